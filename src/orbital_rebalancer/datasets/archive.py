@@ -5,12 +5,14 @@ from collections.abc import Iterator
 import numpy as np
 from xxhash import xxh3_128
 
+from orbital_rebalancer.constellation.segments import expand_ranges
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.arrays import ByteArray, IntArray
 from orbital_rebalancer.records.tiles import (
     compute_checksums,
+    compute_class_offsets,
     compute_splitmix64,
     get_stored_checksums,
 )
@@ -35,7 +37,7 @@ class TileArchive:
     ) -> None:
         self.spec = dataset.spec
         self.label_counts = np.ascontiguousarray(label_counts, np.int64)
-        self.class_offsets = np.concatenate([[0], self.label_counts.sum(axis=0).cumsum()])
+        self.class_offsets = compute_class_offsets(self.label_counts)
         self._images = dataset.training_images
         self._salt = compute_splitmix64(np.array([scenario.seed], np.uint64))
         # A block is one satellite's tiles of one class. Blocks are listed in id order.
@@ -61,9 +63,7 @@ class TileArchive:
     def render_segment(self, satellite: int) -> Iterator[ByteArray]:
         """Yield a satellite's initial records in id order, in chunks of bounded size."""
         first_ids = self._block_offsets[satellite : -1 : len(self.label_counts)]
-        counts = self.label_counts[satellite]
-        tile_ids = np.repeat(first_ids - (counts.cumsum() - counts), counts)
-        tile_ids += np.arange(len(tile_ids))
+        tile_ids = expand_ranges(first_ids, self.label_counts[satellite])
         chunk_length = max(1, _CHUNK_BYTES // self.spec.record_byte_count)
         for start in range(0, len(tile_ids), chunk_length):
             yield self._render_ids(tile_ids[start : start + chunk_length])

@@ -121,11 +121,11 @@ class EpochOutcome:
             for attempt, admission in report.refusals
         )
 
-    def compute_charge(self, end_s: float, plan_count: int | None = None) -> Charge:
-        """Charge every action of the first plan_count plans that was not reported as refused."""
+    def compute_charge(self, end_s: float) -> Charge:
+        """Charge every action of the plans so far that was not reported as refused."""
         energy, refusals = self._energy, self._list_refusals()
         transfer_loads, other_loads = [np.empty(0, LOAD)], [np.empty(0, LOAD)]
-        for plan in self.plans[:plan_count]:
+        for plan in self.plans:
             hops, training = plan.schedule.hops, plan.schedule.training
             admissions = np.zeros(len(self._ledger.silent), np.int64)
             for attempt, satellite, admission in refusals:

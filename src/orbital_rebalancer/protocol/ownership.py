@@ -5,12 +5,9 @@ from functools import cached_property
 
 import numpy as np
 
+from orbital_rebalancer.constellation.segments import expand_ranges
 from orbital_rebalancer.records.arrays import SHIPMENT, BoolArray, IntArray, Ranges, Table
-
-
-def compute_class_offsets(initial_counts: IntArray) -> IntArray:
-    """Return each class's first tile id, and then the number of tiles."""
-    return np.concatenate(([0], initial_counts.sum(axis=0).cumsum()))
+from orbital_rebalancer.records.tiles import compute_class_offsets
 
 
 def compute_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
@@ -123,9 +120,7 @@ class Ownership:
         first_pieces = axis.searchsorted(span_firsts, "right") - 1
         piece_counts = axis.searchsorted(span_stops) - first_pieces
         indices = np.repeat(np.arange(len(transfers)), piece_counts)
-        pieces = (
-            np.arange(len(indices)) + (first_pieces + piece_counts - piece_counts.cumsum())[indices]
-        )
+        pieces = expand_ranges(first_pieces, piece_counts)
         shifts = self.bounds[interval_order[pieces]] - axis[pieces]
         shipments = np.empty(len(indices), SHIPMENT)
         shipments["transfer"] = indices

@@ -22,6 +22,11 @@ CHECKSUM_BYTES = 8
 _BLOCK_BYTES = 1 << 18  # keeps the intermediate array in the L2 cache
 
 
+def compute_class_offsets(initial_counts: IntArray) -> IntArray:
+    """Return each class's first tile id, and then the number of tiles."""
+    return np.concatenate(([0], initial_counts.sum(axis=0).cumsum()))
+
+
 def compute_splitmix64(values: Table) -> Table:
     """Return the first SplitMix64 output for each uint64 seed in values."""
     state = values + np.uint64(0x9E3779B97F4A7C15)

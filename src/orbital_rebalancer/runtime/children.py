@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NoReturn
 
+from orbital_rebalancer.datasets.workers import get_core_count
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
 from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
@@ -143,7 +144,7 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
                 _run_child(entries[index][0], pairs[index][1], entries[index][1], launcher_id)
             process_ids[index] = process_id
 
-    forker_count = min(len(os.sched_getaffinity(0)), len(entries) // _MIN_FORKS_PER_FORKER)
+    forker_count = min(get_core_count(), len(entries) // _MIN_FORKS_PER_FORKER)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _LAUNCHER_SIGNALS)
     try:
         if forker_count < 2:

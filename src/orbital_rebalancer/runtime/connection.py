@@ -55,10 +55,6 @@ class Connection(asyncio.Protocol):
         self._connecting: asyncio.Task[None] | None = None
         self.is_closed = False
 
-    @property
-    def is_connecting(self) -> bool:
-        return self._transport is None and not self.is_closed
-
     def connect(self, address: Address, security: Security) -> asyncio.Task[None]:
         """Start connecting to address. The task ends when that has succeeded or failed."""
         self._outgoing.insert(0, security.token)

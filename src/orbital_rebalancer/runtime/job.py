@@ -12,13 +12,14 @@ from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.protocol.leader import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
-from orbital_rebalancer.protocol.ownership import compute_class_offsets, compute_initial_ranges
+from orbital_rebalancer.protocol.ownership import compute_initial_ranges
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
 from orbital_rebalancer.records.arrays import CONTACT, IntArray, Ranges
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.run_directory import WorldRecord
+from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.trainer import Trainer
