@@ -3,7 +3,8 @@ import json
 
 import pytest
 from cluster_support import SCENARIO, Launcher, build_options
-from filelock import FileLock
+
+from orbital_rebalancer.records.file_lock import lock_file
 
 
 @pytest.fixture
@@ -30,7 +31,7 @@ def reference(tmp_path_factory, worker_id):
     root = tmp_path_factory.getbasetemp()
     directory = (root if worker_id == "master" else root.parent) / "cluster-reference"
     path = directory.with_suffix(".json")
-    with FileLock(directory.with_suffix(".lock")):
+    with lock_file(directory.with_suffix(".lock")):
         if not path.exists():
             launcher = Launcher(directory, "run", SCENARIO, "--output", directory)
             with contextlib.closing(launcher):

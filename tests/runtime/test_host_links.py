@@ -4,7 +4,6 @@ import socket
 from unittest import mock
 
 import pytest
-import uvloop
 
 from orbital_rebalancer.protocol.messages import NodeDown
 from orbital_rebalancer.records.codec import encode
@@ -13,7 +12,7 @@ from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.topology import Topology
 
-SECURITY = Security(b"token", None, None, None, 60.0)
+SECURITY = Security(b"token")
 
 
 @pytest.mark.parametrize(
@@ -23,17 +22,18 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
     async def lose_launcher():
         actions, accepted = asyncio.Queue(), {}
 
-        async def start_launcher(index):
+        def start_launcher(index):
             def send_status(connection, frame):
                 accepted[index] = connection
                 connection.send_frame(encode(HostStatus(1, [], 0, False)))
 
             listener = socket.create_server(("127.0.0.1", 0))
             topology.launcher_addresses.append(listener.getsockname())
-            return await serve_connections(listener, SECURITY, send_status)
+            serve_connections(asyncio.get_running_loop(), SECURITY, listener, send_status)
+            return listener
 
         topology = Topology(4, 1, 2, 0, SECURITY)
-        servers = [await start_launcher(index) for index in range(2)]
+        servers = [start_launcher(index) for index in range(2)]
         hosts = HostLinks(topology, 60.0, actions.put_nowait)
         assert await hosts.wait_until(lambda: len(hosts.list_statuses()) == 2, 60)
         with mock.patch.object(signal, "raise_signal", actions.put_nowait):
@@ -43,4 +43,4 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
                 item.close()
         return action
 
-    assert uvloop.run(lose_launcher()) == expected_action
+    assert asyncio.run(lose_launcher()) == expected_action

@@ -4,7 +4,6 @@ import stat
 from contextlib import suppress
 
 import pytest
-import uvloop
 from cryptography import x509
 
 from orbital_rebalancer.scenario.errors import InputError
@@ -35,7 +34,7 @@ def receive_greeting(server_context, client_context):
                     writer.transport.abort()
         return b""
 
-    return uvloop.run(connect())
+    return asyncio.run(connect())
 
 
 def test_hosts_with_one_secret_authenticate_each_other(server, tmp_path):

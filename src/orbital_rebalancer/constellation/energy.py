@@ -64,7 +64,9 @@ class EnergyModel:
             for field in fields(self)
             if field.name not in ("sunlight", "end_s")
         }
-        return replace(self, sunlight=sunlight, **parameters)
+        model = replace(self, sunlight=sunlight, **parameters)
+        model._income.find_knots(0.0)  # here, so that forked processes share the profile
+        return model
 
     def get_floors(self, time_s: float | FloatArray) -> FloatArray:
         """Return the lowest levels from which the idle load keeps the reserve until end_s."""

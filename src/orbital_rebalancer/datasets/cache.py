@@ -12,8 +12,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import platformdirs
-from filelock import FileLock, Timeout
 
+from orbital_rebalancer.records.file_lock import lock_file
 from orbital_rebalancer.scenario.errors import InputError
 
 DIRECTORY_VARIABLE = "ORBITAL_REBALANCER_CACHE"
@@ -39,9 +39,9 @@ def get_limit_bytes() -> int:
         raise InputError(f"{LIMIT_VARIABLE}: {text!r} is not a number of gigabytes") from error
 
 
-def _create_lock(key: str) -> FileLock:
+def _get_lock_path(key: str) -> Path:
     # Deleting a lock file races with its waiters, so keys share a bounded set of permanent files.
-    return FileLock(get_cache_directory() / "locks" / key[:3])
+    return get_cache_directory() / "locks" / key[:3]
 
 
 @contextmanager
@@ -49,7 +49,7 @@ def lock_entry(key: str) -> Iterator[Path]:
     """Lock the entry of a 32-digit hexadecimal key, mark it as used and yield its directory."""
     entry = get_cache_directory() / "entries" / key
     try:
-        with _create_lock(key):
+        with lock_file(_get_lock_path(key)):
             entry.mkdir(parents=True, exist_ok=True)
             for temporary_path in entry.glob("*.tmp"):
                 temporary_path.unlink(missing_ok=True)
@@ -81,7 +81,7 @@ def reserve_space(entry: Path, byte_count: int) -> None:
         if excess_bytes <= 0 and has_space:
             return
         if path != entry:
-            with suppress(Timeout), _create_lock(path.name).acquire(blocking=False):
+            with suppress(BlockingIOError), lock_file(_get_lock_path(path.name), is_blocking=False):
                 shutil.rmtree(path, ignore_errors=True)
                 excess_bytes -= size
     check_free_space(entry, byte_count)

@@ -4,8 +4,6 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from filelock import FileLock
-
 from orbital_rebalancer.experiments.check import build_check_report
 from orbital_rebalancer.experiments.inputs import load_inputs
 from orbital_rebalancer.experiments.outputs import (
@@ -16,6 +14,7 @@ from orbital_rebalancer.experiments.outputs import (
 )
 from orbital_rebalancer.experiments.run import run_scenario
 from orbital_rebalancer.experiments.status import get_cell_lock_path
+from orbital_rebalancer.records.file_lock import lock_file
 from orbital_rebalancer.scenario.errors import InfeasibleError
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -25,7 +24,7 @@ KEPT_SUFFIXES = (".csv", ".json", ".toml", ".safetensors")
 def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> dict[str, Any]:
     """Return the cell's result. Whatever an interrupted attempt left in directory is deleted."""
     # The run's processes inherit the lock, so it also outlasts those of a killed attempt.
-    with FileLock(get_cell_lock_path(directory)):
+    with lock_file(get_cell_lock_path(directory)):
         if not (directory / RESULT_FILE).exists():
             if directory.exists():
                 shutil.rmtree(directory)

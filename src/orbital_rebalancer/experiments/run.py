@@ -1,7 +1,6 @@
 """Run or resume a scenario on real processes, and write its run directory."""
 
 import contextlib
-import fcntl
 import os
 import secrets
 import tempfile
@@ -24,6 +23,7 @@ from orbital_rebalancer.experiments.outputs import (
 from orbital_rebalancer.experiments.run_results import write_results
 from orbital_rebalancer.planning.deferred import DeferredPlanner
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.file_lock import lock_file
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.cluster import bind_host, call_in_child, run_host
@@ -193,10 +193,10 @@ def _open_deployment(job: Job, options: HostOptions, secret: str | None) -> Iter
 
 @contextlib.contextmanager
 def _lock_directory(directory: RunDirectory) -> Iterator[None]:
-    with (directory.root / "run.lock").open("a") as lock_file:
+    with contextlib.ExitStack() as stack:
         for _ in range(LOCK_ATTEMPT_COUNT):  # `status` holds the lock for an instant
             try:
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                stack.enter_context(lock_file(directory.root / "run.lock", is_blocking=False))
                 break
             except BlockingIOError:
                 time.sleep(0.05)

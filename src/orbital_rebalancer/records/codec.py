@@ -41,7 +41,7 @@ def _encode_array(value: Any) -> Any:
     if isinstance(value, np.generic):
         return value.item()
     header = struct.pack(f"<BB{value.ndim}I", _TYPE_CODES[value.dtype], value.ndim, *value.shape)
-    return msgspec.msgpack.Ext(_ARRAY_EXTENSION, header + value.tobytes())
+    return msgspec.msgpack.Ext(_ARRAY_EXTENSION, b"".join((header, value.ravel())))
 
 
 def _decode_array(code: int, data: memoryview) -> Any:

@@ -19,7 +19,7 @@ import numpy as np
 from orbital_rebalancer.records.arrays import BoolArray, ByteArray, IntArray, Table
 
 CHECKSUM_BYTES = 8
-_BLOCK_BYTES = 1 << 18  # keeps the intermediate array in the L2 cache
+_BLOCK_BYTES = 1 << 16  # bounds the intermediate array
 
 
 def compute_class_offsets(initial_counts: IntArray) -> IntArray:

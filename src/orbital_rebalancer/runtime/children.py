@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import struct
+import sys
 import traceback
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -101,6 +102,14 @@ def exit_with_failure(control: socket.socket, error: BaseException) -> None:
         os._exit(1)
 
 
+def _clear_attribute_cache() -> None:
+    """A child that evicts an inherited entry would copy the page of the entry's name."""
+    if sys.version_info >= (3, 13):
+        sys._clear_internal_caches()
+    else:
+        sys._clear_type_cache()
+
+
 def _run_child(
     main: Main, control: socket.socket, kept: Iterable[socket.socket], launcher_id: int
 ) -> NoReturn:
@@ -144,6 +153,7 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
                 _run_child(entries[index][0], pairs[index][1], entries[index][1], launcher_id)
             process_ids[index] = process_id
 
+    _clear_attribute_cache()
     forker_count = min(get_core_count(), len(entries) // _MIN_FORKS_PER_FORKER)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _LAUNCHER_SIGNALS)
     try:

@@ -126,7 +126,8 @@ def run_host(
     started_s = time.perf_counter()
     is_fresh = _prepare_stores(host)
     provisioning_wall_s = time.perf_counter() - started_s
-    _ = job.initial_ranges, job.class_offsets  # computed once, before the forks
+    # What is computed before the forks is shared (journal/satellite-memory.md).
+    _ = job.initial_ranges, job.class_offsets, list(map(job.get_energy_model, host.satellites))
 
     async def run_launcher() -> StopRun | None:
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))

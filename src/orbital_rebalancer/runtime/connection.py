@@ -1,15 +1,18 @@
 """Length-prefixed frames over TCP or mutual TLS, with a handshake and size limits."""
 
-import asyncio
+import contextlib
+import errno
 import hmac
 import socket
 import ssl
 import struct
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import cast
 
 import msgspec
+
+from orbital_rebalancer.runtime.poller import Poller
 
 Address = tuple[str, int]
 
@@ -22,6 +25,7 @@ MAX_PENDING_HANDSHAKE_COUNT = 128
 KEEPALIVE_INTERVAL_S = 2
 
 _LENGTH = struct.Struct("<I")
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 @dataclass(frozen=True)
@@ -29,105 +33,136 @@ class Security:
     """How peers prove that they belong to the run. Every connection starts with token."""
 
     token: bytes
-    server_context: ssl.SSLContext | None
-    client_context: ssl.SSLContext | None
-    link_timeout_s: float | None
+    server_context: ssl.SSLContext | None = None
+    client_context: ssl.SSLContext | None = None
+    link_timeout_s: float | None = None
     """Time after which unacknowledged data fails a connection. None on a single host."""
-    handshake_timeout_s: float
 
 
-class Connection(asyncio.Protocol):
-    """One connection. Frames sent before it is established wait in order."""
+class Connection:
+    """One non-blocking connection. Frames sent before it is established wait in order.
+
+    on_frame and on_close run only in the poller's callbacks and in abort.
+    """
 
     def __init__(
         self,
-        on_frame: Callable[["Connection", memoryview], None],
+        poller: Poller,
+        security: Security,
+        endpoint: Address | socket.socket,
+        on_frame: Callable[["Connection", bytearray], None],
         on_close: Callable[["Connection"], None],
-        expected_token: bytes = b"",
     ) -> None:
+        """endpoint is the address to connect to, or an accepted socket."""
+        self._poller = poller
         self._on_frame = on_frame
         self._on_close = on_close
-        self.expected_token = expected_token
-        """Empty once the peer has sent it."""
-        self._transport: asyncio.Transport | None = None
-        self._incoming = bytearray()
-        self._outgoing: list[bytes] = []
-        self._connecting: asyncio.Task[None] | None = None
+        self._outgoing: deque[memoryview] = deque()
+        self._outgoing_byte_count = 0
+        self._flushed_count = 0
+        """How many of _outgoing may be written."""
+        self._is_established = False
+        self.is_connecting = True
         self.is_closed = False
+        if isinstance(endpoint, tuple):
+            self._address: Address | None = endpoint
+            self._socket = _create_client_socket(security.link_timeout_s)
+            self._context, self.expected_token = security.client_context, b""
+            self._queue_bytes(security.token)
+        else:
+            self._address, self._socket = None, endpoint
+            self._context, self.expected_token = security.server_context, security.token
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._descriptor = self._socket.fileno()
+        self._expect_bytes(len(self.expected_token) or _LENGTH.size, is_frame=False)
+        self._establish()
 
-    def connect(self, address: Address, security: Security) -> asyncio.Task[None]:
-        """Start connecting to address. The task ends when that has succeeded or failed."""
-        self._outgoing.insert(0, security.token)
-        self._connecting = asyncio.ensure_future(self._connect(address, security))
-        return self._connecting
-
-    async def _connect(self, address: Address, security: Security) -> None:
-        loop = asyncio.get_running_loop()
-        connection = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+    def _establish(self) -> None:
+        """Continue the TCP and TLS handshakes."""
+        self._remove_callbacks()
         try:
-            connection.setblocking(False)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if security.link_timeout_s is not None:
-                timeout_ms = int(1000 * security.link_timeout_s)
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
-                # Probes end a connection, or its handshake, whose peer has lost power.
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-                for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-                    connection.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_S)
-            await loop.sock_connect(connection, address)
-            if security.client_context is None:
-                await loop.create_connection(lambda: self, sock=connection)
-            else:
-                await loop.create_connection(
-                    lambda: self,
-                    sock=connection,
-                    ssl=security.client_context,
-                    server_hostname="localhost",
-                    ssl_handshake_timeout=security.handshake_timeout_s,
-                )
+            if self._address is not None:
+                # On loopback, the second call already finds the connection established.
+                error = self._socket.connect_ex(self._address)
+                if error == errno.EINPROGRESS:
+                    error = self._socket.connect_ex(self._address)
+                if error not in (0, errno.EISCONN):
+                    raise OSError(error, "cannot connect")  # BlockingIOError for EALREADY
+                self._address = None
+            if self._context is not None:
+                self._start_tls(self._context)
+            if isinstance(self._socket, ssl.SSLSocket):
+                self._socket.do_handshake()
+        except ssl.SSLWantReadError:
+            self._poller.add_reader(self._descriptor, self._establish)
+        except _WOULD_BLOCK:
+            self._poller.add_writer(self._descriptor, self._establish)
         except OSError:
-            connection.close()
-            self.abort()
+            self._abort_later()
+        else:
+            self.is_connecting, self._is_established = False, True
+            self._poller.add_reader(self._descriptor, self._read_frames)
+            self._write_frames()
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        if self.is_closed:
-            self._transport.abort()
-        self.flush()
+    def _start_tls(self, context: ssl.SSLContext) -> None:
+        # wrap_socket closes the socket that it is given if it fails, so it gets a duplicate.
+        with self._socket.dup() as duplicate:
+            wrapped = context.wrap_socket(
+                duplicate, server_side=bool(self.expected_token), do_handshake_on_connect=False
+            )
+        self._socket.close()
+        self._socket, self._descriptor, self._context = wrapped, wrapped.fileno(), None
 
-    def connection_lost(self, error: Exception | None) -> None:
-        self.abort()
+    def _expect_bytes(self, byte_count: int, is_frame: bool) -> None:
+        self._incoming, self._incoming_count, self._is_frame = bytearray(byte_count), 0, is_frame
 
-    def data_received(self, data: bytes) -> None:
-        if self._incoming:
-            self._incoming += data
-        view = memoryview(self._incoming or data)
-        if self.expected_token and not self.is_closed:
-            token_size = len(self.expected_token)
-            if len(view) >= token_size:
-                if not hmac.compare_digest(view[:token_size], self.expected_token):
-                    self.abort()
-                self.expected_token, view = b"", view[token_size:]
-        while len(view) >= _LENGTH.size and not self.is_closed and not self.expected_token:
-            stop = _LENGTH.size + _LENGTH.unpack_from(view)[0]
-            if stop > MAX_FRAME_BYTES:
+    def _read_frames(self) -> None:
+        while self._is_established:
+            if self._incoming_count == len(self._incoming):
+                self._consume_incoming()
+                continue
+            try:
+                count = self._socket.recv_into(memoryview(self._incoming)[self._incoming_count :])
+            except _WOULD_BLOCK:
+                return
+            except OSError:
+                count = 0
+            self._incoming_count += count
+            if count == 0:
                 self.abort()
-            elif stop > len(view):
-                break
+
+    def _consume_incoming(self) -> None:
+        """Handle a complete token, length or frame."""
+        data, is_frame = self._incoming, self._is_frame
+        self._expect_bytes(_LENGTH.size, is_frame=False)
+        if self.expected_token:
+            if hmac.compare_digest(data, self.expected_token):
+                self.expected_token = b""
             else:
-                frame, view = view[_LENGTH.size : stop], view[stop:]
-                try:
-                    self._on_frame(self, frame)
-                except msgspec.DecodeError:
-                    self.abort()
-        if len(view) != len(self._incoming) or not self._incoming:
-            self._incoming = bytearray(view)
+                self.abort()
+        elif not is_frame:
+            (length,) = _LENGTH.unpack(data)
+            if length + _LENGTH.size > MAX_FRAME_BYTES:
+                self.abort()
+            else:
+                self._expect_bytes(length, is_frame=True)
+        elif not self.is_closed:
+            try:
+                self._on_frame(self, data)
+            except msgspec.DecodeError:
+                self.abort()
+
+    def _queue_bytes(self, data: bytes) -> None:
+        self._outgoing.append(memoryview(data))
+        self._outgoing_byte_count += len(data)
 
     def queue_frame(self, frame: bytes) -> None:
         """Queue frame until the next flush."""
         if len(frame) + _LENGTH.size > MAX_FRAME_BYTES:
             raise ValueError(f"a message has {len(frame)} bytes; the limit is {MAX_FRAME_BYTES}")
-        self._outgoing += (_LENGTH.pack(len(frame)), frame)
+        if not self.is_closed:
+            self._queue_bytes(_LENGTH.pack(len(frame)) + frame)
 
     def send_frame(self, frame: bytes) -> None:
         """Queue frame and flush."""
@@ -135,53 +170,100 @@ class Connection(asyncio.Protocol):
         self.flush()
 
     def flush(self) -> None:
-        """Hand the queued frames to the event loop."""
-        if self._transport is None:
-            queued_bytes = sum(map(len, self._outgoing))
+        """Write the queued frames, now or when the socket takes them."""
+        self._flushed_count = len(self._outgoing)
+        if self._is_established:
+            self._write_frames()
+        if self._outgoing_byte_count > MAX_QUEUE_BYTES:
+            self._abort_later()
+
+    def _write_frames(self) -> None:
+        try:
+            while self._flushed_count:
+                count = self._socket.send(self._outgoing[0])
+                self._outgoing_byte_count -= count
+                if count < len(self._outgoing[0]):
+                    self._outgoing[0] = self._outgoing[0][count:]
+                else:
+                    self._outgoing.popleft()
+                    self._flushed_count -= 1
+        except _WOULD_BLOCK:
+            self._poller.add_writer(self._descriptor, self._write_frames)
+        except OSError:
+            self._abort_later()
         else:
-            frames, self._outgoing = self._outgoing, []
-            if self.is_closed or self._transport.is_closing():
-                return
-            self._transport.writelines(frames)
-            queued_bytes = self._transport.get_write_buffer_size()
-        if queued_bytes > MAX_QUEUE_BYTES:
-            self.abort()
+            self._poller.remove_writer(self._descriptor)
+            if self.is_closed:
+                self.abort()
 
     def close(self) -> None:
-        """Close after the queued frames, without calling on_close."""
+        """Close after the flushed frames, or at once if connecting, without calling on_close."""
         self.is_closed = True
-        if self._transport is not None:
-            self._transport.close()
+        if not (self._is_established and self._flushed_count):
+            self.abort()
+
+    def _remove_callbacks(self) -> None:
+        self._poller.remove_reader(self._descriptor)
+        self._poller.remove_writer(self._descriptor)
+
+    def _stop_io(self) -> None:
+        self._remove_callbacks()
+        self._outgoing.clear()
+        self._outgoing_byte_count = self._flushed_count = 0
+        self.is_connecting = self._is_established = False
+
+    def _abort_later(self) -> None:
+        """Abort in the poller's next turn, for which a socket that is shut down is ready."""
+        self._stop_io()
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self._poller.add_writer(self._descriptor, self.abort)
 
     def abort(self) -> None:
-        """Close at once and call on_close."""
+        """Close at once, and call on_close unless close or abort was called before."""
+        if self._socket.fileno() >= 0:
+            self._stop_io()
+            self._socket.close()
         if not self.is_closed:
             self.is_closed = True
-            if self._transport is not None:
-                self._transport.abort()
             self._on_close(self)
 
 
-async def serve_connections(
-    listener: socket.socket,
+def _create_client_socket(link_timeout_s: float | None) -> socket.socket:
+    client = socket.socket(socket.AF_INET, socket.SOCK_STREAM)
+    if link_timeout_s is not None:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * link_timeout_s))
+        # Probes end a connection, or its handshake, whose peer has lost power.
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            client.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_S)
+    return client
+
+
+def serve_connections(
+    poller: Poller,
     security: Security,
-    on_frame: Callable[[Connection, memoryview], None],
+    listener: socket.socket,
+    on_frame: Callable[[Connection, bytearray], None],
     on_close: Callable[[Connection], None] = lambda connection: None,
-) -> asyncio.Server:
-    """Accept connections, and pass on the frames of those that prove their membership."""
+) -> None:
+    """Accept connections, and pass on the frames of those that prove their membership.
+
+    poller.remove_reader on the listener's descriptor ends the accepting.
+    """
     pending: list[Connection] = []
 
-    def accept_connection() -> Connection:
+    def accept_connection() -> None:
+        try:
+            accepted, _ = listener.accept()
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE):
+                raise
+            return  # the peer has gone
         pending[:] = [item for item in pending if item.expected_token and not item.is_closed]
         if len(pending) >= MAX_PENDING_HANDSHAKE_COUNT:
             pending.pop(0).abort()
-        pending.append(Connection(on_frame, on_close, security.token))
-        return pending[-1]
+        pending.append(Connection(poller, security, accepted, on_frame, on_close))
 
-    return await asyncio.get_running_loop().create_server(
-        accept_connection,
-        sock=listener,
-        backlog=MAX_PENDING_HANDSHAKE_COUNT,
-        ssl=security.server_context,
-        ssl_handshake_timeout=security.handshake_timeout_s if security.server_context else None,
-    )
+    listener.setblocking(False)
+    poller.add_reader(listener.fileno(), accept_connection)

@@ -9,8 +9,6 @@ from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import uvloop
-
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
 from orbital_rebalancer.protocol.messages import (
@@ -58,7 +56,10 @@ class CoordinatorProcess:
         self.record_event = self._history.record
         self._hosts = HostLinks(topology, settings.failure_timeout_s, self._queue_event)
         self._links = OutboundLinks(
-            topology.addresses, topology.security, self._handle_link_failure
+            asyncio.get_running_loop(),
+            topology.addresses,
+            topology.security,
+            self._handle_link_failure,
         )
         self.send_frame = self._links.queue_frame
         self._events: deque[LeaderEvent] = deque()
@@ -73,7 +74,7 @@ class CoordinatorProcess:
         """Lead whenever nobody else does, and tell every launcher when the run is over."""
         topology = self._host.topology
         listener = topology.listeners[topology.satellite_count + self._slot]
-        server = await serve_connections(listener, topology.security, self._read_frame)
+        serve_connections(asyncio.get_running_loop(), topology.security, listener, self._read_frame)
         monitor = asyncio.ensure_future(self._hosts.monitor())
         election = Election(self._host, self._log, self._hosts, coordinator_id)
         try:
@@ -85,7 +86,7 @@ class CoordinatorProcess:
             stop = describe_failure(error)
         for link in self._hosts.links:
             link.connection.send_frame(encode(stop))
-        await asyncio.gather(monitor, server.serve_forever())
+        await monitor
 
     async def _lead(self, term: int) -> bool:
         """Run a term. Return whether the job has finished."""
@@ -134,8 +135,7 @@ class CoordinatorProcess:
             case effects.ReceiveEvent():
                 return await self._receive_event()
             case effects.RunInBackground():
-                self._flush()
-                await asyncio.sleep(0)  # the plan leaves before the thread competes
+                self._flush()  # the plan leaves before the thread competes
                 self._background = asyncio.wrap_future(self._thread.submit(effect.task))
             case effects.JoinBackground():
                 await self._join_background()
@@ -167,7 +167,7 @@ class CoordinatorProcess:
         if background is not None:
             await background
 
-    def _read_frame(self, connection: Connection, frame: memoryview) -> None:
+    def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         if isinstance(message := MESSAGE_DECODER.decode(frame), ReportMessage):
             self._queue_event(message)
 
@@ -256,4 +256,4 @@ def run_coordinator(
     async def serve() -> None:
         await CoordinatorProcess(host, slot).serve(coordinator_id, is_first_start)
 
-    uvloop.run(serve())
+    asyncio.run(serve())

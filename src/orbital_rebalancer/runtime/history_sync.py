@@ -66,10 +66,12 @@ class HistoryFetcher:
         topology, directory = self._host.topology, self._host.directory.history
         replies: asyncio.Queue[HistoryChunks | None] = asyncio.Queue()
         connection = Connection(
+            asyncio.get_running_loop(),
+            topology.security,
+            topology.launcher_addresses[self._host_index],
             lambda _, frame: replies.put_nowait(_DECODER.decode(frame)),
             lambda _: replies.put_nowait(None),
         )
-        connection.connect(topology.launcher_addresses[self._host_index], topology.security)
         try:
             while True:
                 sizes = get_file_sizes(directory, self._host_index)

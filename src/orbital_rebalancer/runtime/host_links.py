@@ -75,7 +75,7 @@ class HostLinks:
                     link.connection.abort()
 
     def _connect(self, index: int) -> HostLink:
-        def handle_frame(connection: Connection, frame: memoryview) -> None:
+        def handle_frame(connection: Connection, frame: bytearray) -> None:
             message = HOST_DECODER.decode(frame)
             link.silent_tick_count = 0
             if isinstance(message, HostStatus):
@@ -100,7 +100,8 @@ class HostLinks:
                 self._on_event(NodeDown(list(self._topology.get_satellites(index)), True))
                 self.changed.set()
 
-        link = HostLink(Connection(handle_frame, handle_close))
-        link.connection.connect(self._topology.launcher_addresses[index], self._topology.security)
+        loop, topology = asyncio.get_running_loop(), self._topology
+        address = topology.launcher_addresses[index]
+        link = HostLink(Connection(loop, topology.security, address, handle_frame, handle_close))
         link.connection.send_frame(encode(Subscribe()))
         return link

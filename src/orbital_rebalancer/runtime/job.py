@@ -2,11 +2,12 @@
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
 
+from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
@@ -39,6 +40,7 @@ class Job:
     trainer: Trainer
     planner: EpochPlanner
     faults: list[Fault]
+    _energy_models: dict[int, EnergyModel] = field(default_factory=dict, init=False)
 
     @cached_property
     def archive(self) -> TileArchive:
@@ -55,6 +57,12 @@ class Job:
     @property
     def has_faults(self) -> bool:
         return bool(self.faults or self.scenario.faults.random_per_epoch)
+
+    def get_energy_model(self, satellite: int) -> EnergyModel:
+        """Return the model of satellite alone, which is built once."""
+        if satellite not in self._energy_models:
+            self._energy_models[satellite] = self.world.energy.select(satellite)
+        return self._energy_models[satellite]
 
     def build_world_record(self) -> WorldRecord:
         """Return the physical values that a checker needs."""
@@ -83,7 +91,7 @@ class Job:
             seed=self.scenario.seed,
             class_offsets=self.class_offsets,
             tile_bits=8 * self.scenario.data.tile_bytes,
-            energy=self.world.energy.select(satellite),
+            energy=self.get_energy_model(satellite),
             trainer=self.trainer,
             is_link_open=is_link_open,
         )

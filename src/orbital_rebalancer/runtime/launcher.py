@@ -83,9 +83,10 @@ class Launcher:
             slots = topology.get_slots(topology.host_index)
             self._supervisor.start_children([topology.satellite_count + slot for slot in slots])
             self._supervisor.start_children(self._host.satellites, is_fresh)
-            server = await serve_connections(
-                topology.listeners[None],
+            serve_connections(
+                self._loop,
                 topology.security,
+                topology.listeners[None],
                 self._read_frame,
                 self._subscribers.discard,
             )
@@ -107,7 +108,7 @@ class Launcher:
                 fetcher.stop = stop
             await (self._hand_over_history() if topology.host_index else fetching)
         fetching.cancel()
-        server.close()
+        self._loop.remove_reader(topology.listeners[None])
         for connection in list(self._subscribers):
             connection.abort()
         return stop
@@ -181,7 +182,7 @@ class Launcher:
         else:
             self._broadcast(event)
 
-    def _read_frame(self, connection: Connection, frame: memoryview) -> None:
+    def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         message = LAUNCHER_DECODER.decode(frame)
         if isinstance(message, FetchHistory):
             if message.stop is not None:

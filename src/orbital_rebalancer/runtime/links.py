@@ -1,9 +1,9 @@
 """A node's outbound connections. Each carries messages in one direction."""
 
-import asyncio
 from collections.abc import Callable, Sequence
 
 from orbital_rebalancer.runtime.connection import Address, Connection, Security
+from orbital_rebalancer.runtime.poller import Poller
 
 MAX_IDLE_LINK_COUNT = 16
 
@@ -12,29 +12,40 @@ class OutboundLinks:
     """Connects on first use, and calls on_failure(endpoint) when a connection breaks."""
 
     def __init__(
-        self, addresses: Sequence[Address], security: Security, on_failure: Callable[[int], None]
+        self,
+        poller: Poller,
+        addresses: Sequence[Address],
+        security: Security,
+        on_failure: Callable[[int], None],
     ) -> None:
+        self._poller = poller
         self._addresses = addresses
         self._security = security
         self._on_failure = on_failure
         self._connections: dict[int, Connection] = {}
         """In order of last use."""
         self._unflushed: dict[int, Connection] = {}
-        self.connecting: set[asyncio.Task[None]] = set()
+
+    def is_connecting(self) -> bool:
+        """Whether a connection is in its handshake."""
+        return any(connection.is_connecting for connection in self._connections.values())
 
     def queue_frame(self, endpoint: int, frame: bytes) -> None:
         """Queue frame for endpoint until the next flush."""
         connection = self._connections.pop(endpoint, None)
         if connection is None:
-            connection = Connection(lambda *_: None, lambda _: self._handle_close(endpoint))
-            task = connection.connect(self._addresses[endpoint], self._security)
-            self.connecting.add(task)
-            task.add_done_callback(self.connecting.discard)
+            connection = Connection(
+                self._poller,
+                self._security,
+                self._addresses[endpoint],
+                lambda *_: None,
+                lambda _: self._handle_close(endpoint),
+            )
         self._connections[endpoint] = self._unflushed[endpoint] = connection
         connection.queue_frame(frame)
 
     def flush(self) -> None:
-        """Hand the queued frames to the event loop."""
+        """Write the queued frames."""
         connections, self._unflushed = self._unflushed, {}
         for connection in connections.values():
             connection.flush()

@@ -1,14 +1,12 @@
 """A satellite's process: its sockets, store and event loop."""
 
-import asyncio
-import encodings.idna  # noqa: F401  # else each satellite imports it at its first connection
 import os
 import signal
 import socket
 import sys
+import time
 
 import msgspec
-import uvloop
 
 from orbital_rebalancer.datasets.cache import sync_path
 from orbital_rebalancer.protocol.effects import Effect, Send
@@ -24,7 +22,7 @@ from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import DiskDamaged
-from orbital_rebalancer.runtime.children import enter_batch_scheduling, exit_with_failure
+from orbital_rebalancer.runtime.children import enter_batch_scheduling
 from orbital_rebalancer.runtime.connection import Connection, serve_connections
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, FaultFired
 from orbital_rebalancer.runtime.executor import SatelliteExecutor
@@ -32,6 +30,7 @@ from orbital_rebalancer.runtime.fault_gate import FaultGate, get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.links import OutboundLinks
+from orbital_rebalancer.runtime.poller import EpollPoller
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
 
@@ -66,14 +65,14 @@ class SatelliteProcess:
         self._executor = SatelliteExecutor(
             machine, store, self, satellite, topology.satellite_count
         )
+        self._poller = EpollPoller()
         self._links = OutboundLinks(
-            topology.addresses, topology.security, self._executor.handle_link_failure
+            self._poller, topology.addresses, topology.security, self._executor.handle_link_failure
         )
         self.send_frame = self._links.queue_frame
         self._gate = None
         if job.has_faults:
             self._gate = FaultGate(host.armed_faults_path, satellite, topology.satellite_count)
-        self._training: asyncio.Task[None] | None = None
 
     def _recover_store(self, is_fresh: bool) -> tuple[DirectoryDisk, TileStore]:
         job, satellite = self._host.job, self._satellite
@@ -89,15 +88,20 @@ class SatelliteProcess:
         self._history.flush()
         return disk, store
 
-    async def serve(self) -> None:
+    def serve(self) -> None:
         """Process events until the process is killed."""
-        loop, topology = asyncio.get_running_loop(), self._host.topology
-        loop.set_exception_handler(self._handle_loop_error)
-        loop.add_reader(self._control, self._read_control)
+        poller, topology = self._poller, self._host.topology
+        poller.add_reader(self._control.fileno(), self._read_control)
         listener = topology.listeners[self._satellite]
-        await (
-            await serve_connections(listener, topology.security, self._read_frame)
-        ).serve_forever()
+        serve_connections(poller, topology.security, listener, self._read_frame)
+        while True:
+            poller.dispatch_events(None)
+            if self._executor.machine.needs_training:
+                deadline_s = time.monotonic() + CONNECT_WAIT_S
+                while self._links.is_connecting() and (now_s := time.monotonic()) < deadline_s:
+                    poller.dispatch_events(deadline_s - now_s)
+                self._executor.train()
+                self._flush()
 
     def send_notification(self, notification: Silence | Conflict | Expiry) -> None:
         self._control.send(encode(notification))
@@ -117,15 +121,10 @@ class SatelliteProcess:
             return False
         return True
 
-    def _handle_loop_error(self, loop: object, context: dict[str, object]) -> None:
-        error = context.get("exception")
-        if isinstance(error, BaseException) and not isinstance(error, OSError):
-            exit_with_failure(self._control, error)
-
     def _read_control(self) -> None:
         self._process_event(_EXPIRY_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES)))
 
-    def _read_frame(self, connection: Connection, frame: memoryview) -> None:
+    def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         message = MESSAGE_DECODER.decode(frame)
         if isinstance(message, PlanMessage) and message.tag > self._executor.machine.tag:
             self._links.close_idle()
@@ -144,24 +143,8 @@ class SatelliteProcess:
         return True
 
     def _process_event(self, event: Message | Expiry) -> None:
-        try:
-            self._executor.handle_event(event)
-            self._flush()
-        except Exception as error:
-            exit_with_failure(self._control, error)
-        if self._executor.machine.needs_training and self._training is None:
-            self._training = asyncio.ensure_future(self._train())
-
-    async def _train(self) -> None:
-        if self._links.connecting:
-            await asyncio.wait(self._links.connecting, timeout=CONNECT_WAIT_S)
-        await asyncio.sleep(0)  # the event loop writes the queued frames
-        self._training = None
-        try:
-            self._executor.train()
-            self._flush()
-        except Exception as error:
-            exit_with_failure(self._control, error)
+        self._executor.handle_event(event)
+        self._flush()
 
     def _flush(self) -> None:
         self._history.flush()
@@ -171,4 +154,4 @@ class SatelliteProcess:
 def run_satellite(host: Host, satellite: int, is_fresh: bool, control: socket.socket) -> None:
     """The main function of a satellite's process. is_fresh means just provisioned."""
     enter_batch_scheduling()
-    uvloop.run(SatelliteProcess(host, satellite, control, is_fresh).serve())
+    SatelliteProcess(host, satellite, control, is_fresh).serve()

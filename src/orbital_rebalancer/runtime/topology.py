@@ -87,7 +87,7 @@ def _build_security(
 ) -> Security:
     settings = scenario.cluster
     if not deployment.hosts:
-        return Security(secrets.token_bytes(32), None, None, None, settings.stall_timeout_s)
+        return Security(secrets.token_bytes(32))
     if len(deployment.hosts) > 1 and not settings.etcd_endpoints:
         raise InputError("several hosts need cluster.etcd_endpoints; see `orbital-rebalancer etcd`")
     credentials = deployment.credentials
@@ -101,7 +101,6 @@ def _build_security(
         credentials.server_context() if credentials else None,
         credentials.client_context() if credentials else None,
         LINK_TIMEOUT_FACTOR * settings.failure_timeout_s,
-        settings.stall_timeout_s,
     )
 
 

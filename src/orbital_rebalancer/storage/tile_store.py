@@ -15,6 +15,7 @@ from orbital_rebalancer.protocol.ranges import (
 )
 from orbital_rebalancer.records.arrays import ByteArray, Ranges
 from orbital_rebalancer.records.history import Deleted, HistoryEvent, Recovered, Stored
+from orbital_rebalancer.records.scratch import allocate_transient
 from orbital_rebalancer.records.store import (
     JOURNAL_NAME,
     Account,
@@ -205,7 +206,7 @@ class TileStore:
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""
         size = self._record_byte_count
-        records = np.empty((count_tiles(ranges), size), np.uint8)
+        records = allocate_transient(count_tiles(ranges) * size).reshape(-1, size)
         buffer, row = records.reshape(-1).data, 0
         is_read = np.zeros(len(records), bool)
         for first, stop in ranges:

@@ -10,8 +10,8 @@ import numpy as np
 from threadpoolctl import threadpool_info
 
 from orbital_rebalancer.records.arrays import Float32Array
+from orbital_rebalancer.records.scratch import CACHE_LINE_BYTES, Scratch
 
-CACHE_LINE_BYTES = 64
 BROADCAST_LENGTH = 8192
 """NumPy's buffer size. It copies a shorter broadcast operand, and a scalar may get no SIMD loop."""
 
@@ -34,9 +34,9 @@ def allocate_aligned(*shape: int) -> Float32Array:
 class Bias:
     """Adds a vector to every row of a fixed buffer, through one long row of copies of it."""
 
-    def __init__(self, values: Float32Array) -> None:
+    def __init__(self, values: Float32Array, scratch: Scratch) -> None:
         row_count, width = values.shape
-        self._copies = allocate_aligned(math.gcd(row_count, BROADCAST_LENGTH // width), width)
+        self._copies = scratch.allocate(math.gcd(row_count, BROADCAST_LENGTH // width), width)
         self._groups = values.reshape(-1, *self._copies.shape)
 
     def add_vector(self, bias: Float32Array) -> None:

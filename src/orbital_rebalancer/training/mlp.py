@@ -4,7 +4,8 @@ import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.arrays import ByteArray, Float32Array
-from orbital_rebalancer.training.kernels import Relu, allocate_aligned
+from orbital_rebalancer.records.scratch import Scratch
+from orbital_rebalancer.training.kernels import Relu
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.network import FEATURE_COUNT, LayerWidths
 
@@ -12,12 +13,14 @@ from orbital_rebalancer.training.network import FEATURE_COUNT, LayerWidths
 class DenseEncoder:
     """See network.Encoder."""
 
-    def __init__(self, spec: TileSpec, capacity: int, layers: Tensors, gradients: Tensors) -> None:
+    def __init__(
+        self, spec: TileSpec, capacity: int, layers: Tensors, gradients: Tensors, scratch: Scratch
+    ) -> None:
         self._layer, self._gradient = layers["input"], gradients["input"]
         self._means = np.tile(np.array(spec.pixel_mean, np.float32), spec.tile_size**2)
         self._factors = np.tile(1 / np.array(spec.pixel_scale, np.float32), spec.tile_size**2)
-        self._pixels = allocate_aligned(capacity, spec.pixel_byte_count)
-        self._features = allocate_aligned(capacity, FEATURE_COUNT)
+        self._pixels = scratch.allocate(capacity, spec.pixel_byte_count)
+        self._features = scratch.allocate(capacity, FEATURE_COUNT)
         self._relu = Relu(self._features)
 
     @staticmethod

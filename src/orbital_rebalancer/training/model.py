@@ -24,6 +24,9 @@ class Model(Protocol):
     def start_training(self, rng: np.random.Generator) -> None:
         """Seed the randomness that the following compute_gradient calls use, such as dropout."""
 
+    def release_buffers(self) -> None:
+        """Free what memory can be freed. Write parameters again before the next use."""
+
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         """Return logits[n, C] for any number of tiles."""
 

@@ -11,6 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.records.scratch import Scratch
 from orbital_rebalancer.training.kernels import Relu, allocate_aligned
 from orbital_rebalancer.training.model import (
     Tensors,
@@ -33,7 +34,9 @@ class Encoder(Protocol):
     A layer is one matrix[input width + 1, output width] whose last row is the bias.
     """
 
-    def __init__(self, spec: TileSpec, capacity: int, layers: Tensors, gradients: Tensors): ...
+    def __init__(
+        self, spec: TileSpec, capacity: int, layers: Tensors, gradients: Tensors, scratch: Scratch
+    ): ...
 
     @staticmethod
     def get_layer_widths(spec: TileSpec) -> LayerWidths:
@@ -56,20 +59,21 @@ class Network:
         }
         shapes = {name: (rows + 1, columns) for name, (rows, columns) in self._widths.items()}
         self._shapes: TensorShapes = shapes
-        self.parameters = allocate_aligned(count_parameters(shapes))
-        self._gradient = allocate_aligned(len(self.parameters))
+        self._scratch = scratch = Scratch()
+        self.parameters = scratch.allocate(count_parameters(shapes))
+        self._gradient = scratch.allocate(len(self.parameters))
         self._layers = split_tensors(self.parameters, shapes)
         self._gradients = split_tensors(self._gradient, shapes)
         capacity = max(1, min(batch_size, MAX_PIXELS_PER_PASS // spec.tile_size**2))
         self._capacity = capacity
-        self._encoder = encoder_type(spec, capacity, self._layers, self._gradients)
+        self._encoder = encoder_type(spec, capacity, self._layers, self._gradients, scratch)
         self._features = allocate_aligned(FEATURE_COUNT + 1, capacity)
         self._hidden = allocate_aligned(HIDDEN_COUNT + 1, capacity)
         self._features[-1] = self._hidden[-1] = 1
         self._relu = Relu(self._hidden[:-1])
-        self._logits = allocate_aligned(spec.class_count, capacity)
-        self._hidden_errors = allocate_aligned(HIDDEN_COUNT, capacity)
-        self._feature_errors = allocate_aligned(capacity, FEATURE_COUNT)
+        self._logits = scratch.allocate(spec.class_count, capacity)
+        self._hidden_errors = scratch.allocate(HIDDEN_COUNT, capacity)
+        self._feature_errors = scratch.allocate(capacity, FEATURE_COUNT)
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
@@ -82,6 +86,9 @@ class Network:
 
     def start_training(self, rng: np.random.Generator) -> None:
         """These models use no randomness."""
+
+    def release_buffers(self) -> None:
+        self._scratch.release()
 
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         logits = np.empty((len(tiles), len(self._logits)), np.float32)

@@ -8,6 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.arrays import ByteArray, Float32Array
+from orbital_rebalancer.records.scratch import Scratch
 from orbital_rebalancer.training.kernels import (
     Bias,
     Relu,
@@ -26,24 +27,29 @@ ROWS_PER_PRODUCT = 64
 class PatchEncoder:
     """See network.Encoder."""
 
-    def __init__(self, spec: TileSpec, capacity: int, layers: Tensors, gradients: Tensors) -> None:
+    def __init__(
+        self, spec: TileSpec, capacity: int, layers: Tensors, gradients: Tensors, scratch: Scratch
+    ) -> None:
         self._patch_layer, self._patch_gradient = layers["patch"], gradients["patch"]
         self._block_layer, self._block_weight = layers["block"], layers["block"][:-1]
         self._block_gradient = gradients["block"]
         self._normalization = _build_normalization(spec)
-        self._raw_layer = allocate_aligned(*self._patch_layer.shape)
-        self._transposed_block_weight = allocate_aligned(FEATURE_COUNT, BLOCK_INPUT_COUNT)
+        self._raw_layer = scratch.allocate(*self._patch_layer.shape)
+        self._transposed_block_weight = scratch.allocate(FEATURE_COUNT, BLOCK_INPUT_COUNT)
 
         position_count = (spec.tile_size // 4) ** 2
         block_count = capacity * position_count
-        self._pixels = allocate_aligned(4 * block_count, 4 * spec.band_count)
+        self._pixels = scratch.allocate(4 * block_count, 4 * spec.band_count)
         self._ones = allocate_aligned(len(self._pixels))
         self._ones[:] = 1
-        self._patches = allocate_aligned(4 * block_count, PATCH_CHANNEL_COUNT)
-        self._blocks = allocate_aligned(block_count, FEATURE_COUNT)
+        self._patches = scratch.allocate(4 * block_count, PATCH_CHANNEL_COUNT)
+        self._blocks = scratch.allocate(block_count, FEATURE_COUNT)
         self._tile_blocks = self._blocks.reshape(capacity, position_count, FEATURE_COUNT)
-        self._features = allocate_aligned(capacity, FEATURE_COUNT)
-        self._patch_bias, self._block_bias = Bias(self._patches), Bias(self._blocks)
+        self._features = scratch.allocate(capacity, FEATURE_COUNT)
+        self._patch_bias, self._block_bias = (
+            Bias(self._patches, scratch),
+            Bias(self._blocks, scratch),
+        )
         self._patch_relu, self._block_relu = Relu(self._patches), Relu(self._tile_blocks)
         self._pooling_weights = allocate_aligned(position_count)
         self._pooling_weights[:] = 1 / position_count
@@ -54,9 +60,9 @@ class PatchEncoder:
         self._stacked_blocks = self._blocks.reshape(product_count, -1, FEATURE_COUNT)
         # The partial gradients are summed before the patch errors overwrite their memory.
         partial_count = product_count * self._block_weight.size
-        scratch = allocate_aligned(max(partial_count, self._patches.size))
-        self._partial_gradients = scratch[:partial_count].reshape(-1, *self._block_weight.shape)
-        self._patch_errors = scratch[: self._patches.size].reshape(self._patches.shape)
+        shared = scratch.allocate(max(partial_count, self._patches.size))
+        self._partial_gradients = shared[:partial_count].reshape(-1, *self._block_weight.shape)
+        self._patch_errors = shared[: self._patches.size].reshape(self._patches.shape)
         self._stacked_errors = self._patch_errors.reshape(self._stacked_patches.shape)
 
     @staticmethod

@@ -65,6 +65,9 @@ class TorchModel:
         self._module.train()
         torch.default_generator.manual_seed(_draw_seed(rng))
 
+    def release_buffers(self) -> None:
+        """PyTorch frees its activations itself."""
+
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         _limit_threads()
         self._module.eval()

@@ -60,7 +60,9 @@ class Trainer:
                 step_size *= settings.gradient_clip / norm
             gradient *= step_size
             model.parameters -= gradient
-        return model.parameters - parameters
+        delta = model.parameters - parameters
+        model.release_buffers()
+        return delta
 
     def predict_logits(self, parameters: Float32Array, tiles: ByteArray) -> Float32Array:
         """Return logits[n, C], without logit adjustment."""

@@ -1,0 +1,18 @@
+"""Advisory file locks, which the kernel releases when their holders end."""
+
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+
+@contextmanager
+def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
+    """Create path and lock it exclusively. Unless is_blocking, raise BlockingIOError if taken."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX if is_blocking else fcntl.LOCK_EX | fcntl.LOCK_NB)
+        try:
+            yield
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may still have the descriptor
