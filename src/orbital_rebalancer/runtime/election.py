@@ -77,7 +77,8 @@ class Election:
                 # The other hosts exit when the job ends, so a late host never finds them again.
                 if not self._hosts.has_half_of_hosts() and self._has_finished():
                     return None
-                leadership = self._log.get_leadership()
+                # etcd may be electing its own leader, and HostLinks must keep counting ticks.
+                leadership = await asyncio.to_thread(self._log.get_leadership)
                 is_absent = self._is_leader_absent(leadership)
                 # Two sightings, because a new leader may be ahead of its launcher's heartbeat.
                 if self._may_skip_watch or (is_absent and leadership == suspected):

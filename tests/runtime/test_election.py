@@ -1,0 +1,24 @@
+import asyncio
+import threading
+from unittest import mock
+
+from orbital_rebalancer.runtime.election import Election
+from orbital_rebalancer.storage.commit_log import Leadership
+
+
+def test_failure_detector_runs_while_the_log_does_not_answer():
+    has_ticked, log, hosts = threading.Event(), mock.Mock(), mock.Mock()
+
+    def get_leadership():
+        assert has_ticked.wait(20), "the event loop is blocked"
+        return Leadership(1, "failed")
+
+    log.get_leadership, log.acquire_term.return_value = get_leadership, 2
+    hosts.list_statuses.return_value = []
+
+    async def acquire_term():
+        asyncio.get_running_loop().call_soon(has_ticked.set)
+        return await Election(mock.Mock(), log, hosts, "standby").acquire_term()
+
+    assert asyncio.run(acquire_term()) == 2
+    log.acquire_term.assert_called_once_with(1, "standby")
