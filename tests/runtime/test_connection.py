@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from orbital_rebalancer.runtime import connection as connection_module
-from orbital_rebalancer.runtime.connection import Connection, Security, serve_connections
+from orbital_rebalancer.runtime.connection import Connection, Listener, Security, serve_connections
 from orbital_rebalancer.runtime.poller import EpollPoller
 from orbital_rebalancer.storage.credentials import derive_credentials
 
@@ -33,8 +33,7 @@ class Server:
         stack.callback(lambda: [connection.abort() for connection in self.connections])
         serve_connections(
             self.poller,
-            security,
-            listener,
+            Listener(listener, security),
             lambda _, frame: self.frames.append(decode_frame(frame)),
             self.closed.append,
         )
@@ -48,7 +47,7 @@ class Server:
     def connect_client(self, security=None, address=None):
         on_close = mock.Mock()
         endpoint = address or self.address
-        client = Connection(self.poller, security or self.security, endpoint, mock.Mock(), on_close)
+        client = Connection(self.poller, endpoint, security or self.security, mock.Mock(), on_close)
         return client, on_close
 
     def connect_socket(self):
@@ -211,7 +210,9 @@ def test_connection_waits_for_a_full_backlog(start_server):
         client, _ = server.connect_client(address=listener.getsockname())
         client.send_frame(b"delayed")
         assert client.is_connecting
-        serve_connections(server.poller, PLAIN, listener, lambda _, frame: frames.append(frame))
+        serve_connections(
+            server.poller, Listener(listener, PLAIN), lambda _, frame: frames.append(frame)
+        )
         server.wait_until(lambda: frames)
     assert frames == [b"delayed"]
 

@@ -7,7 +7,7 @@ import pytest
 
 from orbital_rebalancer.protocol.messages import NodeDown
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.connection import Security, serve_connections
+from orbital_rebalancer.runtime.connection import Listener, Route, Security, serve_connections
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.topology import Topology
@@ -28,11 +28,11 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
                 connection.send_frame(encode(HostStatus(1, [], 0, False)))
 
             listener = socket.create_server(("127.0.0.1", 0))
-            topology.launcher_addresses.append(listener.getsockname())
-            serve_connections(asyncio.get_running_loop(), SECURITY, listener, send_status)
+            topology.launcher_routes.append(Route(listener.getsockname(), SECURITY))
+            serve_connections(asyncio.get_running_loop(), Listener(listener, SECURITY), send_status)
             return listener
 
-        topology = Topology(4, 1, 2, 0, SECURITY)
+        topology = Topology(4, 1, 2, 0)
         servers = [start_launcher(index) for index in range(2)]
         hosts = HostLinks(topology, 60.0, actions.put_nowait)
         assert await hosts.wait_until(lambda: len(hosts.list_statuses()) == 2, 60)

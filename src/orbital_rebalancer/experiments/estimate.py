@@ -16,9 +16,10 @@ from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.trainer import build_trainer
 
-# Fitted to the peak summed PSS of runs with 16, 60 and 600 satellites (journal/grid-runner.md).
+# Fitted to the peak summed PSS of runs with 16, 60 and 600 satellites (journal/grid-runner.md),
+# with room for kernels that interleave the satellites' training (journal/satellite-memory.md).
 BASE_MEMORY_BYTES = 150 * 2**20
-SATELLITE_MEMORY_BYTES = 11 * 2**20
+SATELLITE_MEMORY_BYTES = 8 * 2**20
 BYTES_PER_PARAMETER = 48  # weights, gradients, and the int64 update and partial sum
 BASE_DISK_BYTES = 50 * 2**20
 SATELLITE_DISK_BYTES = 2**20  # state and history

@@ -25,6 +25,7 @@ from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 DESCRIPTORS_PER_SATELLITE = 3
+"""A listener and both ends of the control socket. Several hosts add a second listener."""
 DESCRIPTOR_RESERVE = 512
 
 
@@ -59,7 +60,8 @@ def bind_host(job: Job, deployment: Deployment) -> Topology:
     """Bind this host's ports. Raise InputError if the host cannot hold its satellites."""
     satellite_count = job.world.satellite_count
     local_count = satellite_count // max(len(deployment.hosts), 1) + 1
-    required_count = DESCRIPTORS_PER_SATELLITE * local_count + DESCRIPTOR_RESERVE
+    descriptor_count = DESCRIPTORS_PER_SATELLITE + (len(deployment.hosts) > 1)
+    required_count = descriptor_count * local_count + DESCRIPTOR_RESERVE
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if hard_limit < required_count:
         raise InputError(

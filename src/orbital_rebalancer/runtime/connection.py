@@ -9,6 +9,7 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
@@ -36,7 +37,21 @@ class Security:
     server_context: ssl.SSLContext | None = None
     client_context: ssl.SSLContext | None = None
     link_timeout_s: float | None = None
-    """Time after which unacknowledged data fails a connection. None on a single host."""
+    """Time after which unacknowledged data fails a connection. None within a host."""
+
+
+class Route(NamedTuple):
+    """How to reach a listener."""
+
+    address: Address
+    security: Security
+
+
+class Listener(NamedTuple):
+    """A listening socket, and what its peers must prove."""
+
+    socket: socket.socket
+    security: Security
 
 
 class Connection:
@@ -48,8 +63,8 @@ class Connection:
     def __init__(
         self,
         poller: Poller,
-        security: Security,
         endpoint: Address | socket.socket,
+        security: Security,
         on_frame: Callable[["Connection", bytearray], None],
         on_close: Callable[["Connection"], None],
     ) -> None:
@@ -242,8 +257,7 @@ def _create_client_socket(link_timeout_s: float | None) -> socket.socket:
 
 def serve_connections(
     poller: Poller,
-    security: Security,
-    listener: socket.socket,
+    listener: Listener,
     on_frame: Callable[[Connection, bytearray], None],
     on_close: Callable[[Connection], None] = lambda connection: None,
 ) -> None:
@@ -255,7 +269,7 @@ def serve_connections(
 
     def accept_connection() -> None:
         try:
-            accepted, _ = listener.accept()
+            accepted, _ = listener.socket.accept()
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):
                 raise
@@ -263,7 +277,7 @@ def serve_connections(
         pending[:] = [item for item in pending if item.expected_token and not item.is_closed]
         if len(pending) >= MAX_PENDING_HANDSHAKE_COUNT:
             pending.pop(0).abort()
-        pending.append(Connection(poller, security, accepted, on_frame, on_close))
+        pending.append(Connection(poller, accepted, listener.security, on_frame, on_close))
 
-    listener.setblocking(False)
-    poller.add_reader(listener.fileno(), accept_connection)
+    listener.socket.setblocking(False)
+    poller.add_reader(listener.socket.fileno(), accept_connection)

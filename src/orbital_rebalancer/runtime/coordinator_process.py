@@ -1,6 +1,7 @@
 """A coordinator's process: stands by, acquires a term, and executes the leader's effects."""
 
 import asyncio
+import importlib
 import os
 import signal
 import socket
@@ -55,12 +56,8 @@ class CoordinatorProcess:
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
         self._hosts = HostLinks(topology, settings.failure_timeout_s, self._queue_event)
-        self._links = OutboundLinks(
-            asyncio.get_running_loop(),
-            topology.addresses,
-            topology.security,
-            self._handle_link_failure,
-        )
+        loop = asyncio.get_running_loop()
+        self._links = OutboundLinks(loop, topology.routes, self._handle_link_failure)
         self.send_frame = self._links.queue_frame
         self._events: deque[LeaderEvent] = deque()
         self._thread = ThreadPoolExecutor(1)
@@ -73,8 +70,8 @@ class CoordinatorProcess:
     async def serve(self, coordinator_id: str, is_first_start: bool) -> None:
         """Lead whenever nobody else does, and tell every launcher when the run is over."""
         topology = self._host.topology
-        listener = topology.listeners[topology.satellite_count + self._slot]
-        serve_connections(asyncio.get_running_loop(), topology.security, listener, self._read_frame)
+        for listener in topology.listeners[topology.satellite_count + self._slot]:
+            serve_connections(asyncio.get_running_loop(), listener, self._read_frame)
         monitor = asyncio.ensure_future(self._hosts.monitor())
         election = Election(self._host, self._log, self._hosts, coordinator_id)
         try:
@@ -252,6 +249,8 @@ def run_coordinator(
 ) -> None:
     """The main function of a coordinator's process."""
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    if slot == 0 and is_first_start:  # loads the solvers while the launchers still fork
+        importlib.import_module("orbital_rebalancer.planning.planner")
 
     async def serve() -> None:
         await CoordinatorProcess(host, slot).serve(coordinator_id, is_first_start)

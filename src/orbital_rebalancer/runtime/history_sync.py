@@ -63,12 +63,12 @@ class HistoryFetcher:
             await asyncio.sleep(FETCH_INTERVAL_S)
 
     async def _fetch_over_one_connection(self) -> None:
-        topology, directory = self._host.topology, self._host.directory.history
+        directory = self._host.directory.history
+        route = self._host.topology.launcher_routes[self._host_index]
         replies: asyncio.Queue[HistoryChunks | None] = asyncio.Queue()
         connection = Connection(
             asyncio.get_running_loop(),
-            topology.security,
-            topology.launcher_addresses[self._host_index],
+            *route,
             lambda _, frame: replies.put_nowait(_DECODER.decode(frame)),
             lambda _: replies.put_nowait(None),
         )
@@ -76,7 +76,7 @@ class HistoryFetcher:
             while True:
                 sizes = get_file_sizes(directory, self._host_index)
                 connection.send_frame(encode(FetchHistory(sizes, self.stop)))
-                reply = await asyncio.wait_for(replies.get(), topology.security.link_timeout_s)
+                reply = await asyncio.wait_for(replies.get(), route.security.link_timeout_s)
                 if reply is None:
                     raise ConnectionError
                 for name, offset, data in reply.chunks:

@@ -100,8 +100,7 @@ class HostLinks:
                 self._on_event(NodeDown(list(self._topology.get_satellites(index)), True))
                 self.changed.set()
 
-        loop, topology = asyncio.get_running_loop(), self._topology
-        address = topology.launcher_addresses[index]
-        link = HostLink(Connection(loop, topology.security, address, handle_frame, handle_close))
+        loop, route = asyncio.get_running_loop(), self._topology.launcher_routes[index]
+        link = HostLink(Connection(loop, *route, handle_frame, handle_close))
         link.connection.send_frame(encode(Subscribe()))
         return link

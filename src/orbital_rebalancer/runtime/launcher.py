@@ -83,13 +83,8 @@ class Launcher:
             slots = topology.get_slots(topology.host_index)
             self._supervisor.start_children([topology.satellite_count + slot for slot in slots])
             self._supervisor.start_children(self._host.satellites, is_fresh)
-            serve_connections(
-                self._loop,
-                topology.security,
-                topology.listeners[None],
-                self._read_frame,
-                self._subscribers.discard,
-            )
+            for listener in topology.listeners[None]:
+                serve_connections(self._loop, listener, self._read_frame, self._subscribers.discard)
             fetching = asyncio.gather(*(fetcher.fetch_until_complete() for fetcher in fetchers))
             heartbeats = asyncio.ensure_future(self._send_heartbeats())
             stop = await self._stop
@@ -108,7 +103,8 @@ class Launcher:
                 fetcher.stop = stop
             await (self._hand_over_history() if topology.host_index else fetching)
         fetching.cancel()
-        self._loop.remove_reader(topology.listeners[None])
+        for listener in topology.listeners[None]:
+            self._loop.remove_reader(listener.socket)
         for connection in list(self._subscribers):
             connection.abort()
         return stop

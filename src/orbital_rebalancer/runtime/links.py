@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from orbital_rebalancer.runtime.connection import Address, Connection, Security
+from orbital_rebalancer.runtime.connection import Connection, Route
 from orbital_rebalancer.runtime.poller import Poller
 
 MAX_IDLE_LINK_COUNT = 16
@@ -14,13 +14,11 @@ class OutboundLinks:
     def __init__(
         self,
         poller: Poller,
-        addresses: Sequence[Address],
-        security: Security,
+        routes: Sequence[Route],
         on_failure: Callable[[int], None],
     ) -> None:
         self._poller = poller
-        self._addresses = addresses
-        self._security = security
+        self._routes = routes
         self._on_failure = on_failure
         self._connections: dict[int, Connection] = {}
         """In order of last use."""
@@ -36,8 +34,7 @@ class OutboundLinks:
         if connection is None:
             connection = Connection(
                 self._poller,
-                self._security,
-                self._addresses[endpoint],
+                *self._routes[endpoint],
                 lambda *_: None,
                 lambda _: self._handle_close(endpoint),
             )

@@ -67,7 +67,7 @@ class SatelliteProcess:
         )
         self._poller = EpollPoller()
         self._links = OutboundLinks(
-            self._poller, topology.addresses, topology.security, self._executor.handle_link_failure
+            self._poller, topology.routes, self._executor.handle_link_failure
         )
         self.send_frame = self._links.queue_frame
         self._gate = None
@@ -92,14 +92,15 @@ class SatelliteProcess:
         """Process events until the process is killed."""
         poller, topology = self._poller, self._host.topology
         poller.add_reader(self._control.fileno(), self._read_control)
-        listener = topology.listeners[self._satellite]
-        serve_connections(poller, topology.security, listener, self._read_frame)
+        for listener in topology.listeners[self._satellite]:
+            serve_connections(poller, listener, self._read_frame)
         while True:
             poller.dispatch_events(None)
             if self._executor.machine.needs_training:
                 deadline_s = time.monotonic() + CONNECT_WAIT_S
                 while self._links.is_connecting() and (now_s := time.monotonic()) < deadline_s:
                     poller.dispatch_events(deadline_s - now_s)
+                os.sched_yield()  # relays go first, and training starts a new time slice
                 self._executor.train()
                 self._flush()
 

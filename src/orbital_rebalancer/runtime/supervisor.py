@@ -45,7 +45,10 @@ class Supervisor:
         if not endpoints:
             return
         listeners = self._host.topology.listeners
-        entries = [(self._build_main(item, is_fresh), [listeners[item]]) for item in endpoints]
+        entries = [
+            (self._build_main(item, is_fresh), [listener.socket for listener in listeners[item]])
+            for item in endpoints
+        ]
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
             self.children[endpoint] = child
             self._loop.add_reader(child.control, self._read_control, endpoint, child)

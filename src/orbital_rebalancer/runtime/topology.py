@@ -7,7 +7,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from orbital_rebalancer.runtime.connection import MAX_PENDING_HANDSHAKE_COUNT, Address, Security
+from orbital_rebalancer.runtime.connection import (
+    MAX_PENDING_HANDSHAKE_COUNT,
+    Address,
+    Listener,
+    Route,
+    Security,
+)
 from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog
@@ -15,6 +21,7 @@ from orbital_rebalancer.storage.credentials import Credentials, is_loopback
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
 
 DEFAULT_PORT = 13000
+LOOPBACK_ADDRESS = ("127.0.0.1", 0)
 LINK_TIMEOUT_FACTOR = 5
 """TCP gives up after this many failure timeouts. Heartbeats find a lost host sooner."""
 
@@ -48,11 +55,10 @@ class Topology:
     slot_count: int
     host_count: int
     host_index: int
-    security: Security
-    launcher_addresses: list[Address] = field(default_factory=list)
-    addresses: list[Address] = field(default_factory=list)
+    launcher_routes: list[Route] = field(default_factory=list)
+    routes: list[Route] = field(default_factory=list)
     """Per endpoint."""
-    listeners: dict[int | None, socket.socket] = field(default_factory=dict)
+    listeners: dict[int | None, list[Listener]] = field(default_factory=dict)
     """Per local endpoint, and None for the launcher. They outlive restarts of their process."""
 
     def get_satellites(self, host_index: int) -> range:
@@ -70,8 +76,9 @@ class Topology:
 
     def close(self) -> None:
         """Free the ports."""
-        for listener in self.listeners.values():
-            listener.close()
+        for listeners in self.listeners.values():
+            for listener in listeners:
+                listener.socket.close()
 
 
 def _resolve_host(text: str) -> Address:
@@ -86,8 +93,6 @@ def _build_security(
     scenario: Scenario, deployment: Deployment, job_id: str, names: Sequence[str]
 ) -> Security:
     settings = scenario.cluster
-    if not deployment.hosts:
-        return Security(secrets.token_bytes(32))
     if len(deployment.hosts) > 1 and not settings.etcd_endpoints:
         raise InputError("several hosts need cluster.etcd_endpoints; see `orbital-rebalancer etcd`")
     credentials = deployment.credentials
@@ -104,11 +109,27 @@ def _build_security(
     )
 
 
+def _bind_listener(topology: Topology, endpoint: int | None, route: Route) -> Route:
+    """Listen for endpoint on route, and return it with the port that was bound."""
+    try:
+        listener = socket.create_server(route.address, backlog=MAX_PENDING_HANDSHAKE_COUNT)
+    except (OSError, OverflowError) as error:
+        topology.close()
+        name, port = route.address
+        raise InputError(f"cannot listen on {name}:{port}: {error}") from error
+    topology.listeners.setdefault(endpoint, []).append(Listener(listener, route.security))
+    return Route(listener.getsockname(), route.security)
+
+
 def build_topology(
     scenario: Scenario, deployment: Deployment, job_id: str, satellite_count: int
 ) -> Topology:
-    """Assign the addresses and bind this host's. A host uses consecutive ports from its own."""
-    hosts = [_resolve_host(text) for text in deployment.hosts] or [("127.0.0.1", 0)]
+    """Assign the routes and bind this host's ports.
+
+    The processes of one host reach each other on loopback, with a random token in place of TLS.
+    Other hosts reach them on consecutive ports from the host's own.
+    """
+    hosts = [_resolve_host(text) for text in deployment.hosts] or [LOOPBACK_ADDRESS]
     if not 0 <= deployment.host_index < len(hosts) <= satellite_count:
         raise InputError(
             f"--index must be below the number of --hosts ({len(hosts)}), which must not exceed "
@@ -119,24 +140,19 @@ def build_topology(
         scenario, deployment, job_id, [bind_address, *(name for name, _ in hosts)]
     )
     slot_count = 1 + scenario.cluster.standby_count
-    topology = Topology(satellite_count, slot_count, len(hosts), deployment.host_index, security)
-    addresses: dict[int | None, Address] = {}
+    topology = Topology(satellite_count, slot_count, len(hosts), deployment.host_index)
+    routes: dict[int | None, Route] = {}
     for host_index, (name, first_port) in enumerate(hosts):
         coordinators = (satellite_count + slot for slot in topology.get_slots(host_index))
         endpoints = (None, *coordinators, *topology.get_satellites(host_index))
-        for offset, endpoint in enumerate(endpoints):
-            port = first_port and first_port + offset
-            if host_index == deployment.host_index:
-                try:
-                    listener = socket.create_server(
-                        (bind_address, port), backlog=MAX_PENDING_HANDSHAKE_COUNT
-                    )
-                except (OSError, OverflowError) as error:
-                    topology.close()
-                    raise InputError(f"cannot listen on {bind_address}:{port}: {error}") from error
-                topology.listeners[endpoint] = listener
-                port = listener.getsockname()[1]
-            addresses[endpoint] = (name, port)
-        topology.launcher_addresses.append(addresses[None])
-    topology.addresses.extend(addresses[index] for index in range(satellite_count + slot_count))
+        for port, endpoint in enumerate(endpoints, first_port):
+            routes[endpoint] = Route((name, port), security)
+        if host_index == deployment.host_index:
+            for port, endpoint in enumerate(endpoints if len(hosts) > 1 else (), first_port):
+                _bind_listener(topology, endpoint, Route((bind_address, port), security))
+            local_route = Route(LOOPBACK_ADDRESS, Security(secrets.token_bytes(32)))
+            for endpoint in endpoints:
+                routes[endpoint] = _bind_listener(topology, endpoint, local_route)
+        topology.launcher_routes.append(routes[None])
+    topology.routes.extend(routes[index] for index in range(satellite_count + slot_count))
     return topology
