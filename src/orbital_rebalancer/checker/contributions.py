@@ -1,61 +1,75 @@
 """Matches each committed update with the recorded training steps (P3)."""
 
 from bisect import bisect_right
-from collections import defaultdict
+from itertools import pairwise
 
 import numpy as np
 
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, Epoch, LogReplay, Round
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.tile_set import count_tiles
-from orbital_rebalancer.records.arrays import FloatArray, Ranges
-from orbital_rebalancer.records.history import Trained
+from orbital_rebalancer.records.arrays import FloatArray, Table
 
-Samples = dict[tuple[int, int, int], Ranges]
-"""The tiles behind each (satellite, sample_count, checksum)."""
+Samples = dict[tuple[int, int, int], int]
+"""The index of the Trained event behind each (satellite, sample_count, checksum)."""
+
+
+def select_logged_trainings(log: LogReplay, history: History, findings: Findings) -> Table:
+    """Return the TRAINED rows of the epochs that have a plan, and report the others."""
+    trainings = history.trainings
+    is_logged = (trainings["epoch"] >= 1) & (trainings["epoch"] <= len(log.epochs))
+    for event in map(history.read_event, trainings["index"][~is_logged].tolist()):
+        findings.add_violation("unlogged-plan", f"the log has no plan for {event}")
+    return trainings if is_logged.all() else trainings[is_logged]
 
 
 def check_contributions(
     log: LogReplay,
     history: History,
+    trainings: Table,
     tiles_per_s: FloatArray,
     min_participation: float,
     findings: Findings,
 ) -> None:
-    """Check every Trained event, and every round's contributors."""
-    samples: dict[int, Samples] = defaultdict(dict)
-    rates = tiles_per_s.tolist()
-    for event in history.trainings:
-        if (event.epoch, 0) not in log.plans:
-            findings.add_violation("unlogged-plan", f"the log has no plan for {event}")
-            continue
-        sample_count = count_tiles(event.ranges)
-        _check_training(event, sample_count, log.epochs[event.epoch - 1], rates, findings)
-        samples[event.epoch][event.satellite, sample_count, event.checksum] = event.ranges
-    for epoch in log.epochs:
+    """Check the TRAINED rows of logged epochs, and every round's contributors."""
+    _check_base_models(log, trainings, findings)
+    _check_speeds(trainings, tiles_per_s, findings)
+    order = trainings["epoch"].argsort(kind="stable")
+    bounds = np.bincount(trainings["epoch"], minlength=len(log.epochs) + 1).cumsum()
+    for epoch, (first, stop) in zip(log.epochs, pairwise(bounds), strict=True):
         if epoch.round is not None:
+            rows = trainings.take(order[first:stop])
+            keys = rows[["satellite", "sample_count", "checksum"]].tolist()
+            samples = dict(zip(keys, rows["index"].tolist(), strict=True))
             _check_quorum(epoch, epoch.round, min_participation, findings)
-            _check_samples(log, epoch, epoch.round, samples[epoch.number], history, findings)
+            _check_samples(log, epoch, epoch.round, samples, history, findings)
     findings.counts["round_count"] = len(log.rounds)
 
 
-def _check_training(
-    event: Trained, sample_count: int, epoch: Epoch, rates: list[float], findings: Findings
-) -> None:
-    if event.model_hash != epoch.base_model_hash or event.model_version != epoch.base_version:
+def _check_base_models(log: LogReplay, trainings: Table, findings: Findings) -> None:
+    epoch_indices = trainings["epoch"] - 1
+    hashes = np.array([epoch.base_model_hash for epoch in log.epochs], np.uint64)
+    versions = np.array([epoch.base_version for epoch in log.epochs], np.int64)
+    is_wrong = trainings["model_hash"] != hashes[epoch_indices]
+    for row in trainings[is_wrong | (trainings["model_version"] != versions[epoch_indices])]:
+        epoch = log.epochs[row["epoch"] - 1]
         findings.add_violation(
             "wrong-base-model",
-            f"epoch {event.epoch}: satellite {event.satellite} trained from version "
-            f"{event.model_version} with hash {event.model_hash}, not from the committed version "
+            f"epoch {epoch.number}: satellite {row['satellite']} trained from version "
+            f"{row['model_version']} with hash {row['model_hash']}, not from the committed version "
             f"{epoch.base_version} with hash {epoch.base_model_hash}",
         )
-    duration_s = event.end_s - event.start_s
-    if sample_count > (duration_s + TIME_TOLERANCE_S) * rates[event.satellite]:
+
+
+def _check_speeds(trainings: Table, tiles_per_s: FloatArray, findings: Findings) -> None:
+    durations_s = trainings["end_s"] - trainings["start_s"]
+    max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
+    is_too_fast = trainings["sample_count"] > max_counts
+    for row, duration_s in zip(trainings[is_too_fast], durations_s[is_too_fast], strict=True):
         findings.add_violation(
             "training-too-fast",
-            f"epoch {event.epoch}: satellite {event.satellite} trained on {sample_count} tiles in "
-            f"{duration_s} s at tiles_per_s = {rates[event.satellite]}",
+            f"epoch {row['epoch']}: satellite {row['satellite']} trained on {row['sample_count']} "
+            f"tiles in {duration_s} s at tiles_per_s = {tiles_per_s[row['satellite']]}",
         )
 
 
@@ -87,7 +101,7 @@ def _check_samples(
     sample_counts = epoch.plans[0].schedule.sample_counts
     uncovered, is_complete = set(np.flatnonzero(sample_counts.any(axis=0)).tolist()), True
     for row in item.contributions.tolist():
-        if (ranges := samples.get(row)) is None:
+        if (index := samples.get(row)) is None:
             is_complete = False
             findings.add_missing_evidence(
                 "contribution-not-trained",
@@ -96,7 +110,7 @@ def _check_samples(
                 history.has_gap(row[0], epoch.number),
             )
         elif uncovered:
-            for first, stop in ranges:
+            for first, stop in history.read_event(index).ranges:
                 low, high = (bisect_right(log.class_offsets, end) - 1 for end in (first, stop - 1))
                 uncovered.difference_update(range(low, high + 1))
     if uncovered:

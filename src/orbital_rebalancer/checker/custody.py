@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.history import LAST_EPOCH, History
+from orbital_rebalancer.checker.history import LAST_EPOCH, History, Timeline
 from orbital_rebalancer.checker.ownership import OwnedTiles, Ownership
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
 from orbital_rebalancer.records.arrays import Ranges
@@ -53,17 +53,15 @@ class Custody:
         """A fault struck after the last recovery, which reads every tile."""
         self._follows_gap = False
 
-    def check_events(self) -> None:
+    def check_events(self, timeline: Timeline) -> None:
         """Replay the satellite's events, then check the commits that rest on them."""
-        for item in self._history.timelines[self._satellite]:
-            if isinstance(item, int):
-                restart = self._history.restarts[item]
-                self._epoch = max(self._epoch, restart.epoch)
-                self._follows_gap |= restart.follows_gap
-            else:
-                if item[0] > self._epoch:
-                    self._epoch = item[0]
-                self._apply_event(item[1])
+        for restart, events in timeline:
+            self._epoch = max(self._epoch, restart.epoch)
+            self._follows_gap |= restart.follows_gap
+            for host_epoch, event in events:
+                if host_epoch > self._epoch:
+                    self._epoch = host_epoch
+                self._apply_event(event)
         for epoch, change in self._changes.items():
             for code, ranges, evidence, phrase in (
                 ("missing-receipt", change.received, self._receipts[epoch], "has no receipt for"),

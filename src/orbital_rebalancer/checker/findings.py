@@ -69,6 +69,15 @@ class Findings:
         else:
             self.add_violation(code, message)
 
+    def merge_findings(self, other: "Findings") -> None:
+        """Add the findings of other, as if they had been reported after these."""
+        self.counts.update(other.counts)
+        self.unverified.update(other.unverified)
+        totals = self._violation_counts + other._violation_counts
+        for violation in other._violations:
+            self.add_violation(violation.code, violation.message)
+        self._violation_counts = totals
+
     def build_result(self, event_count: int) -> CheckResult:
         """Return the result."""
         return CheckResult(

@@ -1,40 +1,29 @@
-"""Sorts the history's events by consumer, and finds the epochs whose evidence may be lost."""
+"""Joins the history's files, and finds the epochs whose evidence may be lost."""
 
 import sys
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple
 
+from orbital_rebalancer.checker.event_tables import ROW_TYPES, EventFile
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.records.arrays import BoolArray, IntArray, Table
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
-    Debited,
     EpochStarted,
     FaultInjected,
     HistoryEvent,
     HostStarted,
     HostStopped,
     SatelliteEvent,
-    Sent,
-    Trained,
 )
 from orbital_rebalancer.scenario.errors import InputError
 
 LAST_EPOCH = sys.maxsize
-
-SENT = np.dtype(
-    [(name, "<i8") for name in ("source", "target", "term", "epoch", "attempt", "kind", "transfer")]
-    + [("start_s", "<f8"), ("end_s", "<f8"), ("bits", "<f8"), ("byte_count", "<i8")]
-    + [("execution", "<i8"), ("is_late", "?")]
-)
-"""A Sent event. execution is the index of the sender's Debited event, or -term for a station.
-
-is_late: the sender's launcher had already begun another attempt.
-"""
 
 
 class HostFile(NamedTuple):
@@ -44,6 +33,7 @@ class HostFile(NamedTuple):
     first_epoch: int | None
     last_epoch: int | None
     is_stopped: bool
+    read_events: Callable[[IntArray], list[Any]]
 
 
 class Restart(NamedTuple):
@@ -53,116 +43,175 @@ class Restart(NamedTuple):
     follows_gap: bool
 
 
+Timeline = list[tuple[Restart, list[tuple[int, SatelliteEvent]]]]
+"""A satellite's events, file by file, each with its host's epoch at that point."""
+
+
 class LinkFault(NamedTuple):
-    """A fault, and the rows of History.sent that its file recorded after it."""
+    """A fault, and the indices of the events that its file recorded after it."""
 
     fault: FaultInjected
-    rows: slice
+    first: int
+    stop: int
 
 
 class History:
-    """The events of all files. Files of one host must be given in the order of their starts."""
+    """The events of all files. Files of one host must be given in the order of their starts.
+
+    An event's index counts through all files.
+    """
 
     def __init__(
-        self, files: Iterable[Iterable[HistoryEvent]], satellite_count: int, findings: Findings
+        self, files: Iterable[EventFile], satellite_count: int, findings: Findings
     ) -> None:
         self.event_count = 0
         self.hosts: dict[int, list[HostFile]] = defaultdict(list)
-        self.timelines: list[list[tuple[int, SatelliteEvent] | int]] = [
-            [] for _ in range(satellite_count)
-        ]
-        """Per satellite: (the host's epoch, event), and an index into restarts per file."""
-        self.restarts: list[Restart] = []
-        self.debits: list[Debited] = []
-        self.trainings: list[Trained] = []
         self.leader_events: list[HistoryEvent] = []
         self.link_faults: list[LinkFault] = []
+        self._satellite_count = satellite_count
         self._findings = findings
-        self._rows: list[tuple[object, ...]] = []
         self._files: list[HostFile] = []
-        for events in files:
-            self._add_file(iter(events))
-        self.sent = np.array(self._rows, SENT)
-        self._rows.clear()
+        self._file_offsets = [0]
+        """The index of each file's first event, and then event_count."""
+        self._attempt_rows: list[tuple[int, int, int, int, int]] = []
+        """(index, term, epoch, attempt, the host's epoch) per file start and EpochStarted."""
+        parts = [[np.empty(0, row_type)] for row_type in ROW_TYPES]
+        for file in files:
+            self._add_file(file, parts)
+        self.sent, self.debits, self.trainings, store_events = map(np.concatenate, parts)
+        """SENT, DEBITED and TRAINED rows, in the order of their indices."""
+        self._attempts = np.array(self._attempt_rows, np.int64).reshape(-1, 5).T.copy()
+        tables = (self.debits, self.trainings, store_events)
+        self._timeline_keys = np.concatenate([self._compute_keys(rows) for rows in tables])
+        self._timeline_keys.sort()
+        self.executions = self._find_executions()
+        """Per SENT row, the index of its sender's Debited event, or -term for a station."""
         self.host_indices = [-1] * satellite_count
         """Per satellite. -1 stands for the hosts that left no file."""
-        for index, (file, *_) in self.hosts.items():
-            for satellite in range(file.start.first_satellite, file.start.stop_satellite):
+        for index, (first_file, *_) in self.hosts.items():
+            start = first_file.start
+            for satellite in range(start.first_satellite, start.stop_satellite):
                 self.host_indices[satellite] = index
         self.is_single_host = not self.hosts.get(0) or not any(self.host_indices)
         self._gaps = {index: self._find_gaps(index) for index in set(self.host_indices)}
-        self.restarts = [self._build_restart(file) for file in self._files]
+        self._restarts = [self._build_restart(item) for item in self._files]
 
-    def _add_file(self, events: Iterable[HistoryEvent]) -> None:
-        start, report = next(iter(events), None), self._findings.add_violation
-        if start is None:
+    def _add_file(self, file: EventFile, parts: list[list[Table]]) -> None:
+        """Append the file's rows to parts, and apply the events of its launcher."""
+        report, first = self._findings.add_violation, self.event_count
+        if not any(block.event_count for block in file.blocks):
             return  # the launcher died between creating the file and its first write
-        satellite_count = len(self.timelines)
-        if not isinstance(start, HostStarted) or start.stop_satellite > satellite_count:
+        (start,) = file.read_events(np.zeros(1, np.int64))
+        if not isinstance(start, HostStarted) or start.stop_satellite > self._satellite_count:
             report("history-malformed", f"a history file starts with {start}")
             return
         if start.format_version != FORMAT_VERSION:
             raise InputError(f"history: format_version {start.format_version} is unknown")
-        satellites = range(start.first_satellite, start.stop_satellite)
-        timelines, rows, debits = self.timelines, self._rows, self.debits
-        for satellite in satellites:
-            timelines[satellite].append(len(self._files))
-        executions: dict[int, tuple[int, int, int]] = {}
-        faults, tag, first_epoch, epoch, event_count = [], (0, 0, 0), None, 0, 1
-        event: HistoryEvent = start
-        for event in events:
-            event_count += 1
-            if type(event) is Sent:
-                values = astuple(event)
-                execution = -event.term
-                if event.source < satellite_count:
-                    execution = self._find_execution(
-                        executions, event.source, event.epoch, event.attempt, event
+        host_events, epoch_marks, invalid_indices = [], [], []
+        for block in file.blocks:
+            offset = self.event_count
+            self.event_count += block.event_count
+            host_events += [(offset + index, event) for index, event in block.host_events]
+            invalid_indices += [offset + index for index in block.overflow_indices]
+            for rows, part in zip(block.tables, parts, strict=True):
+                rows["index"] += offset
+                if "satellite" in (rows.dtype.names or ()):
+                    satellites = rows["satellite"]
+                    is_own = (satellites >= start.first_satellite) & (
+                        satellites < start.stop_satellite
                     )
-                rows.append((*values, execution, values[2:5] != tag))
-            elif isinstance(event, SatelliteEvent):
-                if event.satellite not in satellites:
-                    report("history-malformed", f"host {start.host_index} recorded {event}")
-                    continue
-                timelines[event.satellite].append((epoch, event))
-                if type(event) is Debited:
-                    executions[event.satellite] = (event.epoch, event.attempt, len(debits))
-                    debits.append(event)
-                    first_epoch = first_epoch or event.epoch
-                elif type(event) is Trained:
-                    self._find_execution(executions, event.satellite, event.epoch, 0, event)
-                    self.trainings.append(event)
-            elif isinstance(event, EpochStarted):
+                    invalid_indices += rows["index"][~is_own].tolist()
+                    rows = rows if is_own.all() else rows[is_own]
+                part.append(rows)
+            debits = parts[1][-1]
+            epoch_marks += debits[["index", "epoch"]][np.flatnonzero(debits["epoch"])[:1]].tolist()
+        for event in file.read_events(np.array(sorted(invalid_indices), np.int64) - first):
+            report("history-malformed", f"host {start.host_index} recorded {event}")
+        tag, epoch = (0, 0, 0), 0
+        self._attempt_rows.append((first, *tag, epoch))
+        for index, event in host_events[1:]:
+            if isinstance(event, EpochStarted):
                 attempt = tag[2] + 1 if tag[:2] == (event.term, event.epoch) else 0
                 tag, epoch = (event.term, event.epoch, attempt), max(epoch, event.epoch)
-                first_epoch = first_epoch or epoch
+                self._attempt_rows.append((index, *tag, epoch))
+                epoch_marks.append((index, epoch))
             elif isinstance(event, FaultInjected):
                 if event.kind in ("partition", "link_drop"):
-                    faults.append((event, len(rows)))
+                    self.link_faults.append(LinkFault(event, index, self.event_count))
             else:
                 self.leader_events.append(event)
-        self.event_count += event_count
-        self.link_faults += [LinkFault(fault, slice(row, len(rows))) for fault, row in faults]
-        file = HostFile(start, first_epoch, epoch or None, isinstance(event, HostStopped))
-        self._files.append(file)
-        self.hosts[start.host_index].append(file)
+        first_epoch = next((mark for _, mark in sorted(epoch_marks) if mark), None)
+        is_stopped = host_events[-1] == (self.event_count - 1, HostStopped())
+        self._files.append(
+            HostFile(start, first_epoch, epoch or None, is_stopped, file.read_events)
+        )
+        self._file_offsets.append(self.event_count)
+        self.hosts[start.host_index].append(self._files[-1])
 
-    def _find_execution(
-        self,
-        executions: dict[int, tuple[int, int, int]],
-        satellite: int,
-        epoch: int,
-        attempt: int,
-        event: HistoryEvent,
-    ) -> int:
-        """Return the index of the satellite's latest debit, which must be for this attempt."""
-        debit_epoch, debit_attempt, index = executions.get(satellite, (0, 0, -LAST_EPOCH))
-        if debit_epoch != epoch or debit_attempt != attempt:
+    def _compute_keys(self, rows: Table, node_column: str = "satellite") -> IntArray:
+        """Return keys that sort rows by node, and then by index."""
+        return np.asarray(rows[node_column] * self.event_count + rows["index"])
+
+    def _find_executions(self) -> IntArray:
+        """Match each action with its satellite's latest debit, which must be for this attempt."""
+        debits = np.append(self.debits, np.zeros(1, self.debits.dtype))  # the last stands for none
+        debits["index"][-1] = -LAST_EPOCH
+        keys = self._compute_keys(self.debits)
+        order = np.append(keys.argsort(), -1)
+        keys, file_offsets = keys[order[:-1]], np.array(self._file_offsets)
+
+        def match_debits(
+            rows: Table, node_column: str, attempts: IntArray | int
+        ) -> tuple[IntArray, BoolArray]:
+            matches = order[keys.searchsorted(self._compute_keys(rows, node_column)) - 1]
+            file_firsts = file_offsets[file_offsets.searchsorted(rows["index"], "right") - 1]
+            is_found = debits["satellite"][matches] == rows[node_column]
+            matches[~is_found | (debits["index"][matches] < file_firsts)] = -1
+            is_other = debits["epoch"][matches] != rows["epoch"]
+            return debits["index"][matches], is_other | (debits["attempt"][matches] != attempts)
+
+        sent, trainings = self.sent, self.trainings
+        executions, is_undebited = match_debits(sent, "source", sent["attempt"])
+        is_satellite = sent["source"] < self._satellite_count
+        undebited = sent["index"][is_undebited & is_satellite].tolist()
+        undebited += trainings["index"][match_debits(trainings, "satellite", 0)[1]].tolist()
+        for event in map(self.read_event, sorted(undebited)):
+            satellite = event.satellite if isinstance(event, SatelliteEvent) else event.source
             self._findings.add_violation(
                 "action-before-debit",
-                f"epoch {epoch}: satellite {satellite} has no debit before {event}",
+                f"epoch {event.epoch}: satellite {satellite} has no debit before {event}",
             )
-        return index
+        return np.where(is_satellite, executions, -sent["term"])
+
+    def _find_attempts(self, indices: IntArray) -> IntArray:
+        return np.asarray(self._attempts[0].searchsorted(indices) - 1)
+
+    def find_late_messages(self) -> BoolArray:
+        """Return, per SENT row, whether the sender's launcher had already begun another attempt."""
+        attempts, is_late = self._find_attempts(self.sent["index"]), np.zeros(len(self.sent), bool)
+        for name, column in zip(("term", "epoch", "attempt"), self._attempts[1:], strict=False):
+            is_late |= self.sent[name] != column[attempts]
+        return is_late
+
+    def read_event(self, index: int) -> Any:
+        """Return the event at index."""
+        file_index = bisect_right(self._file_offsets, index) - 1
+        indices = np.array([index - self._file_offsets[file_index]])
+        return self._files[file_index].read_events(indices)[0]
+
+    def read_timeline(self, satellite: int) -> Timeline:
+        """Return the events of satellite."""
+        base, timeline = satellite * self.event_count, []
+        for file, restart, bounds in zip(
+            self._files, self._restarts, pairwise(self._file_offsets), strict=True
+        ):
+            if file.start.first_satellite <= satellite < file.start.stop_satellite:
+                first, stop = self._timeline_keys.searchsorted(np.add(bounds, base))
+                indices = self._timeline_keys[first:stop] - base
+                epochs = self._attempts[-1][self._find_attempts(indices)].tolist()
+                events = file.read_events(indices - bounds[0])
+                timeline.append((restart, list(zip(epochs, events, strict=True))))
+        return timeline
 
     def _find_gaps(self, host_index: int) -> list[tuple[int, int]]:
         """Return the closed intervals of epochs in which the host's events may be lost."""

@@ -1,16 +1,12 @@
 """Verifies a host's stores in parallel, and passes the result from other hosts to host 0."""
 
-import multiprocessing
 import os
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
 
 import msgspec
 
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
-from orbital_rebalancer.checker.tile_set import TileSet
+from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -20,7 +16,6 @@ Stores = dict[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""
 
 BYTES_PER_WORKER = 2**28
-BATCHES_PER_WORKER = 4
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -30,43 +25,9 @@ class Inventory(msgspec.Struct, frozen=True):
     stores: Stores
 
 
-_inherited_tasks: list[Callable[[int], list[Piece]]] = []
-
-
-def _run_inherited_task(satellite: int) -> list[Piece]:
-    return _inherited_tasks[-1](satellite)
-
-
-@contextmanager
-def start_verification(
-    directory: RunDirectory,
-    satellites: Sequence[int],
-    initial_counts: IntArray,
-    record_byte_count: int,
-    owned: Sequence[TileSet] | None,
-) -> Iterator[Callable[[], Stores]]:
-    """Verify the stores of satellites in the background. Yield a function that awaits them."""
-    initial_ranges = list_initial_ranges(initial_counts)
-
-    def verify_satellite(satellite: int) -> list[Piece]:
-        files = DirectoryFiles(directory.get_satellite_directory(satellite))
-        selection = None if owned is None else owned[satellite]
-        return verify_store(files, initial_ranges[satellite], record_byte_count, selection)
-
-    byte_count = int(initial_counts[list(satellites)].sum()) * record_byte_count
-    worker_count = min(len(os.sched_getaffinity(0)), byte_count // BYTES_PER_WORKER)
-    if worker_count < 2:
-        yield lambda: {satellite: verify_satellite(satellite) for satellite in satellites}
-        return
-    with ProcessPoolExecutor(
-        worker_count,
-        multiprocessing.get_context("fork"),
-        initializer=_inherited_tasks.append,  # a forked worker inherits initargs unpickled
-        initargs=(verify_satellite,),
-    ) as pool:
-        batch_size = len(satellites) // (BATCHES_PER_WORKER * worker_count) + 1
-        results = pool.map(_run_inherited_task, satellites, chunksize=batch_size)
-        yield lambda: dict(zip(satellites, results, strict=True))
+def count_store_workers(satellites: range, initial_counts: IntArray, record_byte_count: int) -> int:
+    """Return the number of workers that the stores of satellites keep busy."""
+    return int(initial_counts[satellites].sum()) * record_byte_count // BYTES_PER_WORKER
 
 
 def write_inventory(
@@ -77,10 +38,25 @@ def write_inventory(
     record_byte_count: int,
 ) -> None:
     """Verify the stores of satellites and atomically write history/host-H.inventory.json."""
-    with start_verification(
-        directory, satellites, initial_counts, record_byte_count, None
-    ) as await_stores:
-        inventory = Inventory(FORMAT_VERSION, await_stores())
+    initial_ranges = list_initial_ranges(initial_counts)
+
+    def verify_batch(batch: range) -> Stores:
+        return {
+            satellite: verify_store(
+                DirectoryFiles(directory.get_satellite_directory(satellite)),
+                initial_ranges[satellite],
+                record_byte_count,
+                None,
+            )
+            for satellite in batch
+        }
+
+    inventory = Inventory(FORMAT_VERSION, {})
+    worker_count = count_store_workers(satellites, initial_counts, record_byte_count)
+    batches = split_satellites(satellites, worker_count)
+    with start_tasks(verify_batch, batches, worker_count) as results:
+        for stores in results:
+            inventory.stores.update(stores)
     path = directory.history / f"host-{host_index}.inventory.json"
     temporary_path = path.with_name(f".{path.name}.tmp")
     with temporary_path.open("wb") as file:

@@ -22,7 +22,7 @@ def check_links(
 ) -> None:
     """Check every planned Sent event."""
     _check_contacts(history, traffic, contacts, findings)
-    _check_overlaps(traffic.sent, traffic.node_count, findings)
+    _check_overlaps(traffic, findings)
     _check_sizes(scenario, log, traffic, findings)
     _check_faults(log, history, traffic, findings)
     findings.counts["message_count"] = len(history.sent)
@@ -55,8 +55,9 @@ def _check_contacts(
     report_rows(findings, "rate-exceeded", sent, is_too_fast, "exceeds its contact's rate")
 
 
-def _check_overlaps(sent: Table, node_count: int, findings: Findings) -> None:
-    links, executions = sent["source"] * node_count + sent["target"], sent["execution"]
+def _check_overlaps(traffic: Traffic, findings: Findings) -> None:
+    sent, executions = traffic.sent, traffic.executions
+    links = sent["source"] * traffic.node_count + sent["target"]
     order = np.lexsort((sent["start_s"], executions, links))
     earlier, later = order[:-1], order[1:]
     is_overlapping = np.zeros(len(sent), bool)
@@ -93,14 +94,17 @@ def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: 
         return
     sent = history.sent
     # A receiver drops the uplinks of a cut link, so stations do record those.
-    is_bound = traffic.is_planned & ~sent["is_late"] & (sent["source"] < log.satellite_count)
+    is_bound = traffic.is_planned & (sent["source"] < log.satellite_count)
+    is_bound &= ~history.find_late_messages()
     for epoch in log.epochs:
         if len(epoch.plans) > 1:
             # An amendment's start ends faults that a later term's repetition then precedes.
             term = log.entry_terms[log.plans[epoch.number, 1].entry_index]
             is_bound &= (sent["epoch"] != epoch.number) | (sent["term"] <= term)
     starts_s, ends_s = np.where(is_bound, sent["start_s"], np.inf), sent["end_s"].copy()
-    for fault, rows in history.link_faults:
+    indices = sent["index"].copy()
+    for fault, first, stop in history.link_faults:
+        rows = slice(*indices.searchsorted([first, stop]))
         end_s = fault.time_s + fault.duration_s
         during = sent[rows][(ends_s[rows] >= fault.time_s) & (starts_s[rows] < end_s)]
         is_target = np.zeros(traffic.node_count, np.int64)

@@ -165,8 +165,8 @@ class RouteCheck:
     def _sum_carried_bits(self) -> Table:
         """Return, per hop, the most bits that one execution sent over it."""
         traffic, bits = self._traffic, np.zeros(len(self._hops))
-        order = np.lexsort((traffic.sent["execution"], traffic.hop_indices))
-        hops, executions = traffic.hop_indices[order], traffic.sent["execution"][order]
+        order = np.lexsort((traffic.executions, traffic.hop_indices))
+        hops, executions = traffic.hop_indices[order], traffic.executions[order]
         is_first = np.ones(len(order), bool)
         is_first[1:] = (hops[1:] != hops[:-1]) | (executions[1:] != executions[:-1])
         totals = np.bincount(is_first.cumsum() - 1, traffic.sent["bits"][order])

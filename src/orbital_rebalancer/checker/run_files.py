@@ -13,17 +13,16 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.checker.commit_log import Entry, Term
-from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import CONTACT, Table
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder
-from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 
 
 @contextmanager
-def _translate_errors(path: Path) -> Iterator[None]:
+def translate_errors(path: Path) -> Iterator[None]:
+    """Raise InputError if reading path fails."""
     try:
         yield
     except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
@@ -34,7 +33,7 @@ def require_stopped(directory: RunDirectory) -> None:
     """Raise InputError while a launcher changes the directory."""
     path = directory.root / "run.lock"
     if path.exists():
-        with _translate_errors(path), path.open("rb") as file:
+        with translate_errors(path), path.open("rb") as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -43,13 +42,13 @@ def require_stopped(directory: RunDirectory) -> None:
 
 def read_scenario(directory: RunDirectory) -> Scenario:
     """Read the resolved scenario. The files that it names need not exist."""
-    with _translate_errors(directory.scenario):
+    with translate_errors(directory.scenario):
         return msgspec.toml.decode(directory.scenario.read_bytes(), type=Scenario)
 
 
 def read_world(directory: RunDirectory) -> WorldRecord:
     """Read the satellites' physical values."""
-    with _translate_errors(directory.world):
+    with translate_errors(directory.world):
         world: WorldRecord = build_decoder(WorldRecord).decode(directory.world.read_bytes())
     if world.format_version != FORMAT_VERSION:
         raise InputError(f"{directory.world}: format_version {world.format_version} is unknown")
@@ -58,7 +57,7 @@ def read_world(directory: RunDirectory) -> WorldRecord:
 
 def read_contacts(directory: RunDirectory) -> Table:
     """Read the CONTACT rows, without a partly written last one."""
-    with _translate_errors(directory.contacts):
+    with translate_errors(directory.contacts):
         data = directory.contacts.read_bytes()
     return np.frombuffer(data, CONTACT, len(data) // CONTACT.itemsize)
 
@@ -67,14 +66,14 @@ def read_summary(directory: RunDirectory) -> dict[str, Any] | None:
     """Read summary.json, which only a finished run has."""
     if not directory.summary.exists():
         return None
-    with _translate_errors(directory.summary):
+    with translate_errors(directory.summary):
         return msgspec.json.decode(directory.summary.read_bytes(), type=dict[str, Any])
 
 
 def hash_model(directory: RunDirectory) -> str:
     """Return the SHA-256 of the final model's file."""
     path = directory.root / "model.safetensors"
-    with _translate_errors(path):
+    with translate_errors(path):
         return hashlib.sha256(path.read_bytes()).hexdigest()
 
 
@@ -85,7 +84,7 @@ def open_log(directory: RunDirectory) -> Iterator[tuple[Iterator[Entry], list[Te
     # immutable creates no -wal and -shm files, but would ignore the WAL of a killed run.
     mode = "mode=ro" if Path(f"{path}-wal").exists() else "mode=ro&immutable=1"
     with (
-        _translate_errors(path),
+        translate_errors(path),
         closing(sqlite3.connect(f"{path.as_uri()}?{mode}", uri=True)) as connection,
     ):
         terms = connection.execute("SELECT term, leader_id, first_index FROM terms").fetchall()
@@ -101,19 +100,3 @@ def list_history_files(directory: RunDirectory) -> dict[Path, int]:
     )
     files = sorted((int(match[1]), int(match[2]), path) for match, path in matches if match)
     return {path: host_index for host_index, _, path in files}
-
-
-def read_history_file(path: Path, findings: Findings) -> Iterator[HistoryEvent]:
-    """Yield a file's events. Partial lines are skipped, and invalid events reported."""
-    decode = EVENT_DECODER.decode
-    with _translate_errors(path), path.open("rb", buffering=2**20) as lines:
-        for line in lines:
-            if line != b"\n":
-                try:
-                    yield decode(line)
-                except msgspec.ValidationError as error:
-                    findings.add_violation("history-malformed", f"{path.name}: {error}")
-                except (msgspec.DecodeError, UnicodeDecodeError):
-                    findings.counts["partial_line_count"] += 1
-                    if b"\0" in line:
-                        return  # a power loss left a hole, so the evidence ends here

@@ -4,6 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.arrays import HOP, BoolArray, HopKind, IntArray, Table
 
 
@@ -21,7 +22,8 @@ def report_rows(findings: Findings, code: str, sent: Table, is_bad: BoolArray, p
 class Traffic:
     """The hops of all plans, and the part of each that was used."""
 
-    def __init__(self, log: LogReplay, sent: Table, findings: Findings) -> None:
+    def __init__(self, log: LogReplay, history: History, findings: Findings) -> None:
+        sent = history.sent
         plans = [logged.plan for logged in log.plans.values()]
         self.node_count = len(log.genesis.node_names)
         self.plan_epochs = np.array([plan.epoch for plan in plans], np.int64)
@@ -30,13 +32,14 @@ class Traffic:
         self.hop_plans = np.repeat(np.arange(len(plans)), np.array(hop_counts, np.int64))
         self.transfer_offsets = np.cumsum([0, *(len(plan.schedule.transfers) for plan in plans)])
         """Per plan, the index of its first transfer among those of all plans."""
-        self.sent_hops = self._find_hops(sent)
-        """Per SENT row, its hop, or -1."""
-        is_planned = self.sent_hops >= 0
+        sent_hops = self._find_hops(sent)
+        is_planned = sent_hops >= 0
         report_rows(findings, "unplanned-traffic", sent, ~is_planned, "is in no logged plan")
         self.is_planned = is_planned
         self.sent = sent if is_planned.all() else sent[is_planned]
-        self.hop_indices = self.sent_hops[is_planned]
+        self.hop_indices = sent_hops[is_planned]
+        """Per row of self.sent."""
+        self.executions = history.executions[is_planned]
         """Per row of self.sent."""
         self.used_start_s = np.full(len(self.hops), np.inf)
         self.used_end_s = np.full(len(self.hops), -np.inf)

@@ -1,0 +1,90 @@
+"""Decodes a run's history files in parallel, and reads single events again on demand."""
+
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from orbital_rebalancer.checker.event_tables import EventBlock, EventFile, build_block
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.run_files import translate_errors
+from orbital_rebalancer.checker.workers import start_tasks
+from orbital_rebalancer.records.arrays import IntArray
+from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
+
+BLOCK_BYTES = 2**21
+BLOCKS_PER_WORKER = 2
+
+
+class _DecodedBlock(NamedTuple):
+    path: Path
+    block: EventBlock
+    extents: IntArray
+    """(offset, length) of each event's line."""
+    findings: Findings
+    ends_at_hole: bool
+
+
+def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
+    """Decode the lines that start in the BLOCK_BYTES from an offset."""
+    path, first = task
+    with translate_errors(path), path.open("rb") as file:
+        if first:
+            file.seek(first - 1)
+            file.readline()
+        offset = file.tell()
+        data = file.read(max(first + BLOCK_BYTES - offset, 0))
+        if data and not data.endswith(b"\n"):
+            data += file.readline()
+    decode, findings, ends_at_hole = EVENT_DECODER.decode, Findings(), False
+    events: list[HistoryEvent] = []
+    extents: list[int] = []
+    for line in data.split(b"\n"):
+        if length := len(line):
+            try:
+                events.append(decode(line))
+                extents += (offset, length)
+            except msgspec.ValidationError as error:
+                findings.add_violation("history-malformed", f"{path.name}: {error}")
+            except (msgspec.DecodeError, UnicodeDecodeError):
+                findings.counts["partial_line_count"] += 1
+                if ends_at_hole := b"\0" in line:
+                    break
+        offset += length + 1
+    extent_rows = np.array(extents, np.int64).reshape(-1, 2)
+    return _DecodedBlock(path, build_block(events), extent_rows, findings, ends_at_hole)
+
+
+def _read_events(path: Path, extents: IntArray, indices: IntArray) -> list[HistoryEvent]:
+    decode, (offsets, lengths) = EVENT_DECODER.decode, extents[indices].T.tolist()
+    with translate_errors(path), path.open("rb", buffering=0) as file:
+        return list(map(decode, map(partial(os.pread, file.fileno()), lengths, offsets)))
+
+
+def _join_blocks(results: Iterable[_DecodedBlock], findings: Findings) -> Iterator[EventFile]:
+    for path, file_results in groupby(results, lambda result: result.path):
+        blocks, extents = [], []
+        for result in file_results:
+            blocks.append(result.block)
+            extents.append(result.extents)
+            findings.merge_findings(result.findings)
+            if result.ends_at_hole:
+                break  # a power loss left a hole, so the evidence ends here
+        yield EventFile(blocks, partial(_read_events, path, np.concatenate(extents)))
+
+
+@contextmanager
+def start_decoding(paths: Iterable[Path], findings: Findings) -> Iterator[Iterator[EventFile]]:
+    """Yield the files. Partial lines are skipped, and invalid events reported."""
+    tasks = []
+    for path in paths:
+        with translate_errors(path):
+            tasks += [(path, first) for first in range(0, path.stat().st_size, BLOCK_BYTES)]
+    with start_tasks(_decode_block, tasks, len(tasks) // BLOCKS_PER_WORKER) as results:
+        yield _join_blocks(results, findings)
