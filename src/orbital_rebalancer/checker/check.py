@@ -11,10 +11,10 @@ from orbital_rebalancer.checker.event_tables import build_memory_file
 from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.history_files import start_decoding
-from orbital_rebalancer.checker.inventory import count_store_workers, read_inventories
+from orbital_rebalancer.checker.inventory import read_inventories, start_verification
 from orbital_rebalancer.checker.ownership import Ownership
-from orbital_rebalancer.checker.replay import Evidence, check_evidence
-from orbital_rebalancer.checker.stores import DirectoryFiles, MemoryFiles
+from orbital_rebalancer.checker.replay import Replay
+from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import check_summary
 from orbital_rebalancer.records.arrays import Table
 from orbital_rebalancer.records.history import HistoryEvent
@@ -59,9 +59,17 @@ def check_history(
         return findings.build_result(0)
     ownership = Ownership(log, findings)
     history = History(map(build_memory_file, history_files), log.satellite_count, findings)
-    files = {satellite: MemoryFiles(contents) for satellite, contents in stores.items()}
-    evidence = Evidence(scenario, world, contacts, log, terms, ownership, history, files, {})
-    check_evidence(evidence, 1, findings)
+    verified = {
+        satellite: verify_store(
+            MemoryFiles(files),
+            ownership.initial_ranges[satellite],
+            log.genesis.record_byte_count,
+            ownership.owned[satellite],
+        )
+        for satellite, files in stores.items()
+    }
+    replay = Replay(scenario, world, log, ownership, history, findings)
+    replay.check_all(terms, contacts, verified, max_worker_count=1)
     return findings.build_result(history.event_count)
 
 
@@ -91,18 +99,13 @@ def check_run(run_directory: Path | str) -> CheckResult:
     if local_files:
         start = local_files[0].start
         satellites = satellites[start.first_satellite : start.stop_satellite]
-    files = {
-        index: DirectoryFiles(directory.get_satellite_directory(index)) for index in satellites
-    }
-    inventories = read_inventories(directory)
-    worker_count = max(
-        count_store_workers(satellites, log.genesis.initial_counts, log.genesis.record_byte_count),
-        history.event_count // EVENTS_PER_WORKER,
-    )
-    evidence = Evidence(
-        scenario, world, contacts, log, terms, ownership, history, files, inventories
-    )
-    check_evidence(evidence, worker_count, findings)
+    genesis = log.genesis
+    with start_verification(
+        directory, satellites, genesis.initial_counts, genesis.record_byte_count, ownership.owned
+    ) as await_stores:
+        replay = Replay(scenario, world, log, ownership, history, findings)
+        stores = read_inventories(directory) | await_stores()
+    replay.check_all(terms, contacts, stores, history.event_count // EVENTS_PER_WORKER)
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.history import LAST_EPOCH, History, Timeline
+from orbital_rebalancer.checker.history import LAST_EPOCH, History
 from orbital_rebalancer.checker.ownership import OwnedTiles, Ownership
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
 from orbital_rebalancer.records.arrays import Ranges
@@ -53,15 +53,24 @@ class Custody:
         """A fault struck after the last recovery, which reads every tile."""
         self._follows_gap = False
 
-    def check_events(self, timeline: Timeline) -> None:
-        """Replay the satellite's events, then check the commits that rest on them."""
-        for restart, events in timeline:
+    def replay_events(self) -> list[Debited]:
+        """Apply the satellite's events. Return its debits, to save decoding them again."""
+        debits = []
+        for restart, events in self._history.read_timeline(self._satellite):
             self._epoch = max(self._epoch, restart.epoch)
             self._follows_gap |= restart.follows_gap
             for host_epoch, event in events:
                 if host_epoch > self._epoch:
                     self._epoch = host_epoch
-                self._apply_event(event)
+                if type(event) is Debited:
+                    self._epoch = max(self._epoch, event.epoch)
+                    debits.append(event)
+                else:
+                    self._apply_event(event)
+        return debits
+
+    def check_commits(self) -> None:
+        """Check the commits that rest on the replayed events."""
         for epoch, change in self._changes.items():
             for code, ranges, evidence, phrase in (
                 ("missing-receipt", change.received, self._receipts[epoch], "has no receipt for"),
@@ -97,9 +106,7 @@ class Custody:
 
     def _apply_event(self, event: SatelliteEvent) -> None:
         require_empty = self._require_empty
-        if type(event) is Debited:
-            self._epoch = max(self._epoch, event.epoch)
-        elif type(event) is Trained:
+        if type(event) is Trained:
             epoch, ranges = event.epoch, event.ranges
             owned = self._owned.seek_commit(epoch - 1)
             unowned = owned.find_absent(ranges)

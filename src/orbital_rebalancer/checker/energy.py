@@ -1,14 +1,14 @@
 """Integrates each battery from the debits, and compares the debits with the actions (P4)."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain
 
 import numpy as np
 
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.checker.history import History, Timeline
+from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import FloatArray, HopKind, IntArray, Table
 from orbital_rebalancer.records.history import Debited
@@ -120,10 +120,10 @@ class EnergyCheck:
             findings.add_missing_evidence("uncharged-energy", message, is_in_gap)
 
     def check_battery(
-        self, satellite: int, timeline: Timeline, actions: FloatArray, findings: Findings
+        self, satellite: int, events: Iterable[Debited], actions: FloatArray, findings: Findings
     ) -> None:
         """Check the satellite's account from mission time 0 to the end of the log."""
-        debits, claims = self._collect_debits(timeline)
+        debits, claims = self._collect_debits(events)
         logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
         loads = np.concatenate((debits, self._sunlit[satellite]))
         for code, time_s, phrase in chain(
@@ -135,13 +135,13 @@ class EnergyCheck:
             findings.add_violation(code, message)
         findings.counts["load_count"] += len(debits)
 
-    def _collect_debits(self, timeline: Timeline) -> tuple[FloatArray, FloatArray]:
+    def _collect_debits(self, events: Iterable[Debited]) -> tuple[FloatArray, FloatArray]:
         """Return the debited loads, and (time_s, level_wh) of each debit."""
         loads: dict[int, list[tuple[float, float, float]]] = {}
         claims: list[float] = []
         plans = self._log.plans
-        for _, debit in chain.from_iterable(events for _, events in timeline):
-            if type(debit) is Debited and (logged := plans.get((debit.epoch, debit.attempt))):
+        for debit in events:
+            if logged := plans.get((debit.epoch, debit.attempt)):
                 previous = loads.setdefault(logged.plan_index, debit.loads)
                 if previous is not debit.loads and previous != debit.loads:
                     union = Counter(previous) | Counter(debit.loads)

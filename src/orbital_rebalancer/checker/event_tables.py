@@ -1,11 +1,10 @@
 """Converts history events to tables, which omit their loads and tile ranges."""
 
-from collections import defaultdict
-from collections.abc import Callable, Sequence
-from operator import attrgetter
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import astuple
 
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.records.arrays import IntArray, Table
@@ -17,20 +16,21 @@ def _list_fields(names: str, element_type: str) -> list[tuple[str, str]]:
 
 
 SENT = np.dtype(
-    _list_fields("index source target term epoch attempt kind transfer byte_count", "<i8")
+    _list_fields("index source target term epoch attempt kind transfer", "<i8")
     + _list_fields("start_s end_s bits", "<f8")
+    + _list_fields("byte_count", "<i8")
 )
 DEBITED = np.dtype(_list_fields("index satellite epoch attempt admission", "<i8"))
 TRAINED = np.dtype(
-    _list_fields("index satellite epoch model_version sample_count", "<i8")
+    _list_fields("index satellite epoch", "<i8")
     + _list_fields("start_s end_s", "<f8")
+    + _list_fields("sample_count model_version", "<i8")
     + _list_fields("model_hash checksum", "<u8")
 )
 STORE_EVENT = np.dtype(_list_fields("index satellite", "<i8"))
 """Any other SatelliteEvent."""
 
 ROW_TYPES = (SENT, DEBITED, TRAINED, STORE_EVENT)
-_COMPUTED_FIELDS = {"sample_count": lambda event: count_tiles(event.ranges)}
 
 
 class EventBlock(NamedTuple):
@@ -49,49 +49,43 @@ class EventFile(NamedTuple):
     """One history file."""
 
     blocks: Sequence[EventBlock]
-    read_events: Callable[[IntArray], list[Any]]
-    """Returns the events at indices that count from the start of the file."""
+    read_events: Callable[[IntArray], Iterator[Any]]
+    """Yields the events at indices that count from the start of the file."""
 
 
-def _build_table(row_type: np.dtype[Any], events: Sequence[Any], indices: list[int]) -> Table:
-    table, selected = np.empty(len(indices), row_type), [events[index] for index in indices]
-    table["index"] = indices
-    for name in (row_type.names or ())[1:]:
-        values = map(_COMPUTED_FIELDS.get(name) or attrgetter(name), selected)
-        table[name] = np.fromiter(values, row_type[name], len(indices))
-    return table
-
-
-def _is_overflowing(row_type: np.dtype[Any], event: HistoryEvent) -> bool:
+def _build_table(rows: list[Any], row_type: np.dtype[Any], overflow_indices: list[int]) -> Table:
     try:
-        _build_table(row_type, [event], [0])
+        return np.array(rows, row_type)
     except OverflowError:
-        return True
-    return False
+        if len(rows) == 1:
+            overflow_indices.append(rows[0][0])
+            return np.empty(0, row_type)
+        return np.concatenate([_build_table([row], row_type, overflow_indices) for row in rows])
 
 
-def build_block(events: Sequence[HistoryEvent]) -> EventBlock:
-    """Sort events by type."""
-    by_type: dict[type, list[int]] = defaultdict(list)
-    for index, event_type in enumerate(map(type, events)):
-        by_type[event_type].append(index)
-    groups = [by_type.pop(event_type, []) for event_type in (Sent, Debited, Trained)]
-    store_indices: list[int] = []
-    host_indices: list[int] = []
-    for event_type, indices in by_type.items():
-        (store_indices if issubclass(event_type, SatelliteEvent) else host_indices).extend(indices)
-    block = EventBlock(len(events), [], [(i, events[i]) for i in sorted(host_indices)], [])
-    for row_type, indices in zip(ROW_TYPES, [*groups, store_indices], strict=True):
-        try:
-            block.tables.append(_build_table(row_type, events, indices))
-        except OverflowError:
-            overflowing = {i for i in indices if _is_overflowing(row_type, events[i])}
-            block.overflow_indices.extend(sorted(overflowing))
-            valid_indices = [index for index in indices if index not in overflowing]
-            block.tables.append(_build_table(row_type, events, valid_indices))
+def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
+    """Consume events one at a time. Decoding into a list first takes twice as long."""
+    groups: list[list[Any]] = [[] for _ in ROW_TYPES]
+    sent, debits, trainings, store_events = groups
+    host_events, index = [], -1
+    for index, event in enumerate(events):
+        if type(event) is Sent:
+            sent.append((index, *astuple(event)))
+        elif type(event) is Debited:
+            debits.append((index, event.satellite, event.epoch, event.attempt, event.admission))
+        elif type(event) is Trained:
+            satellite, epoch, start_s, end_s, ranges, *rest = astuple(event)
+            trainings.append((index, satellite, epoch, start_s, end_s, count_tiles(ranges), *rest))
+        elif isinstance(event, SatelliteEvent):
+            store_events.append((index, event.satellite))
+        else:
+            host_events.append((index, event))
+    block = EventBlock(index + 1, [], host_events, [])
+    for rows, row_type in zip(groups, ROW_TYPES, strict=True):
+        block.tables.append(_build_table(rows, row_type, block.overflow_indices))
     return block
 
 
 def build_memory_file(events: Sequence[HistoryEvent]) -> EventFile:
     """Return the file of events that are held in memory."""
-    return EventFile([build_block(events)], lambda indices: [events[i] for i in indices.tolist()])
+    return EventFile([build_block(events)], lambda indices: (events[i] for i in indices.tolist()))

@@ -3,7 +3,7 @@
 import sys
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -33,7 +33,7 @@ class HostFile(NamedTuple):
     first_epoch: int | None
     last_epoch: int | None
     is_stopped: bool
-    read_events: Callable[[IntArray], list[Any]]
+    read_events: Callable[[IntArray], Iterator[Any]]
 
 
 class Restart(NamedTuple):
@@ -41,10 +41,6 @@ class Restart(NamedTuple):
 
     epoch: int
     follows_gap: bool
-
-
-Timeline = list[tuple[Restart, list[tuple[int, SatelliteEvent]]]]
-"""A satellite's events, file by file, each with its host's epoch at that point."""
 
 
 class LinkFault(NamedTuple):
@@ -84,8 +80,6 @@ class History:
         tables = (self.debits, self.trainings, store_events)
         self._timeline_keys = np.concatenate([self._compute_keys(rows) for rows in tables])
         self._timeline_keys.sort()
-        self.executions = self._find_executions()
-        """Per SENT row, the index of its sender's Debited event, or -term for a station."""
         self.host_indices = [-1] * satellite_count
         """Per satellite. -1 stands for the hosts that left no file."""
         for index, (first_file, *_) in self.hosts.items():
@@ -152,8 +146,11 @@ class History:
         """Return keys that sort rows by node, and then by index."""
         return np.asarray(rows[node_column] * self.event_count + rows["index"])
 
-    def _find_executions(self) -> IntArray:
-        """Match each action with its satellite's latest debit, which must be for this attempt."""
+    def find_executions(self) -> IntArray:
+        """Return, per SENT row, the index of its sender's latest debit, or -term for a station.
+
+        Report the messages and training steps whose latest debit is not for their attempt.
+        """
         debits = np.append(self.debits, np.zeros(1, self.debits.dtype))  # the last stands for none
         debits["index"][-1] = -LAST_EPOCH
         keys = self._compute_keys(self.debits)
@@ -197,11 +194,13 @@ class History:
         """Return the event at index."""
         file_index = bisect_right(self._file_offsets, index) - 1
         indices = np.array([index - self._file_offsets[file_index]])
-        return self._files[file_index].read_events(indices)[0]
+        return next(self._files[file_index].read_events(indices))
 
-    def read_timeline(self, satellite: int) -> Timeline:
-        """Return the events of satellite."""
-        base, timeline = satellite * self.event_count, []
+    def read_timeline(
+        self, satellite: int
+    ) -> Iterator[tuple[Restart, Iterator[tuple[int, SatelliteEvent]]]]:
+        """Yield the events of satellite, file by file, each with its host's epoch at that point."""
+        base = satellite * self.event_count
         for file, restart, bounds in zip(
             self._files, self._restarts, pairwise(self._file_offsets), strict=True
         ):
@@ -210,8 +209,7 @@ class History:
                 indices = self._timeline_keys[first:stop] - base
                 epochs = self._attempts[-1][self._find_attempts(indices)].tolist()
                 events = file.read_events(indices - bounds[0])
-                timeline.append((restart, list(zip(epochs, events, strict=True))))
-        return timeline
+                yield restart, zip(epochs, events, strict=True)
 
     def _find_gaps(self, host_index: int) -> list[tuple[int, int]]:
         """Return the closed intervals of epochs in which the host's events may be lost."""

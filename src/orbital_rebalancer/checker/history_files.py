@@ -1,12 +1,13 @@
 """Decodes a run's history files in parallel, and reads single events again on demand."""
 
 import os
+from array import array
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -34,37 +35,40 @@ class _DecodedBlock(NamedTuple):
 def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
     """Decode the lines that start in the BLOCK_BYTES from an offset."""
     path, first = task
-    with translate_errors(path), path.open("rb") as file:
+    extents, findings, ends_at_hole = array("q"), Findings(), False
+
+    def decode_lines(file: BinaryIO) -> Iterator[HistoryEvent]:
+        nonlocal ends_at_hole
+        decode, offset, stop = EVENT_DECODER.decode, file.tell(), first + BLOCK_BYTES
+        for line in file:
+            if offset >= stop:
+                return
+            if line != b"\n":
+                try:
+                    yield decode(line)
+                    extents.append(offset)
+                    extents.append(len(line))
+                except msgspec.ValidationError as error:
+                    findings.add_violation("history-malformed", f"{path.name}: {error}")
+                except (msgspec.DecodeError, UnicodeDecodeError):
+                    findings.counts["partial_line_count"] += 1
+                    if ends_at_hole := b"\0" in line:
+                        return
+            offset += len(line)
+
+    with translate_errors(path), path.open("rb", buffering=2**16) as file:
         if first:
             file.seek(first - 1)
             file.readline()
-        offset = file.tell()
-        data = file.read(max(first + BLOCK_BYTES - offset, 0))
-        if data and not data.endswith(b"\n"):
-            data += file.readline()
-    decode, findings, ends_at_hole = EVENT_DECODER.decode, Findings(), False
-    events: list[HistoryEvent] = []
-    extents: list[int] = []
-    for line in data.split(b"\n"):
-        if length := len(line):
-            try:
-                events.append(decode(line))
-                extents += (offset, length)
-            except msgspec.ValidationError as error:
-                findings.add_violation("history-malformed", f"{path.name}: {error}")
-            except (msgspec.DecodeError, UnicodeDecodeError):
-                findings.counts["partial_line_count"] += 1
-                if ends_at_hole := b"\0" in line:
-                    break
-        offset += length + 1
-    extent_rows = np.array(extents, np.int64).reshape(-1, 2)
-    return _DecodedBlock(path, build_block(events), extent_rows, findings, ends_at_hole)
+        block = build_block(decode_lines(file))
+    return _DecodedBlock(path, block, np.array(extents).reshape(-1, 2), findings, ends_at_hole)
 
 
-def _read_events(path: Path, extents: IntArray, indices: IntArray) -> list[HistoryEvent]:
-    decode, (offsets, lengths) = EVENT_DECODER.decode, extents[indices].T.tolist()
+def _read_events(path: Path, extents: IntArray, indices: IntArray) -> Iterator[HistoryEvent]:
+    offsets, lengths = extents[indices].T.tolist()
     with translate_errors(path), path.open("rb", buffering=0) as file:
-        return list(map(decode, map(partial(os.pread, file.fileno()), lengths, offsets)))
+        lines = list(map(partial(os.pread, file.fileno()), lengths, offsets))
+    return map(EVENT_DECODER.decode, lines)
 
 
 def _join_blocks(results: Iterable[_DecodedBlock], findings: Findings) -> Iterator[EventFile]:

@@ -1,11 +1,15 @@
 """Verifies a host's stores in parallel, and passes the result from other hosts to host 0."""
 
 import os
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from itertools import chain
 
 import msgspec
 
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
+from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -16,6 +20,8 @@ Stores = dict[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""
 
 BYTES_PER_WORKER = 2**28
+STORE_OVERHEAD_BYTES = 2**19
+"""Verifying an empty store takes as long as verifying this many bytes of tiles."""
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -25,9 +31,30 @@ class Inventory(msgspec.Struct, frozen=True):
     stores: Stores
 
 
-def count_store_workers(satellites: range, initial_counts: IntArray, record_byte_count: int) -> int:
-    """Return the number of workers that the stores of satellites keep busy."""
-    return int(initial_counts[satellites].sum()) * record_byte_count // BYTES_PER_WORKER
+@contextmanager
+def start_verification(
+    directory: RunDirectory,
+    satellites: range,
+    initial_counts: IntArray,
+    record_byte_count: int,
+    owned: Sequence[TileSet] | None,
+) -> Iterator[Callable[[], Stores]]:
+    """Verify the stores of satellites in the background. Yield a function that awaits them."""
+    initial_ranges = list_initial_ranges(initial_counts)
+
+    def verify_satellite(satellite: int) -> list[Piece]:
+        files = DirectoryFiles(directory.get_satellite_directory(satellite))
+        selection = None if owned is None else owned[satellite]
+        return verify_store(files, initial_ranges[satellite], record_byte_count, selection)
+
+    byte_count = int(initial_counts[satellites].sum()) * record_byte_count
+    worker_count = (byte_count + STORE_OVERHEAD_BYTES * len(satellites)) // BYTES_PER_WORKER
+    with start_tasks(
+        lambda batch: list(map(verify_satellite, batch)),
+        split_satellites(satellites, worker_count),
+        worker_count,
+    ) as batches:
+        yield lambda: dict(zip(satellites, chain.from_iterable(batches), strict=True))
 
 
 def write_inventory(
@@ -38,25 +65,10 @@ def write_inventory(
     record_byte_count: int,
 ) -> None:
     """Verify the stores of satellites and atomically write history/host-H.inventory.json."""
-    initial_ranges = list_initial_ranges(initial_counts)
-
-    def verify_batch(batch: range) -> Stores:
-        return {
-            satellite: verify_store(
-                DirectoryFiles(directory.get_satellite_directory(satellite)),
-                initial_ranges[satellite],
-                record_byte_count,
-                None,
-            )
-            for satellite in batch
-        }
-
-    inventory = Inventory(FORMAT_VERSION, {})
-    worker_count = count_store_workers(satellites, initial_counts, record_byte_count)
-    batches = split_satellites(satellites, worker_count)
-    with start_tasks(verify_batch, batches, worker_count) as results:
-        for stores in results:
-            inventory.stores.update(stores)
+    with start_verification(
+        directory, satellites, initial_counts, record_byte_count, None
+    ) as await_stores:
+        inventory = Inventory(FORMAT_VERSION, await_stores())
     path = directory.history / f"host-{host_index}.inventory.json"
     temporary_path = path.with_name(f".{path.name}.tmp")
     with temporary_path.open("wb") as file:

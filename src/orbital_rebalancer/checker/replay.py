@@ -1,8 +1,7 @@
 """Checks the history against the log, satellite by satellite where the checks allow."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 
@@ -18,7 +17,6 @@ from orbital_rebalancer.checker.leadership import check_leadership
 from orbital_rebalancer.checker.links import check_links
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.routes import RouteCheck
-from orbital_rebalancer.checker.stores import StoreFiles, verify_store
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.arrays import Table
@@ -28,51 +26,69 @@ from orbital_rebalancer.scenario.schema import Scenario
 _INTERVAL = np.dtype([("satellite", "<i8"), ("epoch", "<i8"), ("start_s", "<f8"), ("end_s", "<f8")])
 
 
-class Evidence(NamedTuple):
-    """What a run recorded."""
+class Replay:
+    """The constructor joins the history with the log, which needs no store."""
 
-    scenario: Scenario
-    world: WorldRecord
-    contacts: Table
-    log: LogReplay
-    terms: Sequence[Term]
-    ownership: Ownership
-    history: History
-    store_files: Mapping[int, StoreFiles]
-    inventories: Stores
-    """The stores that other hosts verified."""
+    def __init__(
+        self,
+        scenario: Scenario,
+        world: WorldRecord,
+        log: LogReplay,
+        ownership: Ownership,
+        history: History,
+        findings: Findings,
+    ) -> None:
+        self._scenario = scenario
+        self._world = world
+        self._log = log
+        self._ownership = ownership
+        self._history = history
+        self._findings = findings
+        self._trainings = select_logged_trainings(log, history, findings)
+        self._intervals = _list_distinct_intervals(self._trainings)
+        self._traffic = Traffic(log, history, findings)
+        self._energy = EnergyCheck(world, log, history, self._traffic, findings)
 
+    def check_all(
+        self, terms: Sequence[Term], contacts: Table, stores: Stores, max_worker_count: int
+    ) -> None:
+        """Check the satellites in workers, and meanwhile what concerns several nodes."""
+        log, history, findings = self._log, self._history, self._findings
+        batches = split_satellites(range(log.satellite_count), max_worker_count)
+        check_batch = partial(self._check_satellites, stores)
+        with start_tasks(check_batch, batches, max_worker_count) as results:
+            check_leadership(log, terms, history, findings)
+            rates, quorum = self._world.tiles_per_s, self._scenario.training.min_participation
+            check_contributions(log, history, self._trainings, rates, quorum, findings)
+            check_links(self._scenario, log, history, self._traffic, contacts, findings)
+            self._check_routes()
+            self._energy.check_receivers(findings)
+            for batch_findings in results:
+                findings.merge_findings(batch_findings)
+        check_checksum_sums(log, history, stores, findings)
 
-def check_evidence(evidence: Evidence, max_worker_count: int, findings: Findings) -> None:
-    """Check the satellites in workers, and meanwhile the leaders, contributions and messages."""
-    scenario, world, log, history = (
-        evidence.scenario,
-        evidence.world,
-        evidence.log,
-        evidence.history,
-    )
-    trainings = select_logged_trainings(log, history, findings)
-    intervals = _list_distinct_intervals(trainings)
-    traffic = Traffic(log, history, findings)
-    energy = EnergyCheck(world, log, history, traffic, findings)
-    stores = dict(evidence.inventories)
-    check_batch = partial(_check_satellites, evidence, energy, intervals)
-    batches = split_satellites(range(log.satellite_count), max_worker_count)
-    with start_tasks(check_batch, batches, max_worker_count) as results:
-        check_leadership(log, evidence.terms, history, findings)
-        min_participation = scenario.training.min_participation
-        check_contributions(log, history, trainings, world.tiles_per_s, min_participation, findings)
-        check_links(scenario, log, history, traffic, evidence.contacts, findings)
-        routes = RouteCheck(log, history, traffic, findings)
+    def _check_routes(self) -> None:
+        routes = RouteCheck(self._log, self._history, self._traffic, self._findings)
         routes.check_forests()
-        routes.check_trainings(intervals)
+        routes.check_trainings(self._intervals)
         routes.check_updates()
-        routes.check_transfers(evidence.ownership, 8 * scenario.data.tile_bytes)
-        energy.check_receivers(findings)
-        for batch_findings, batch_stores in results:
-            findings.merge_findings(batch_findings)
-            stores |= batch_stores
-    check_checksum_sums(log, history, stores, findings)
+        routes.check_transfers(self._ownership, 8 * self._scenario.data.tile_bytes)
+
+    def _check_satellites(self, stores: Stores, satellites: range) -> Findings:
+        """Check the battery, the tile events and the final store of each of satellites."""
+        history, faults, findings = self._history, self._scenario.faults, Findings()
+        has_faults = bool(faults.schedule or faults.random_per_epoch)
+        actions = self._energy.list_actions(satellites, self._intervals)
+        for satellite, own_actions in zip(satellites, actions, strict=True):
+            custody = Custody(satellite, self._ownership, history, has_faults, findings)
+            debits = custody.replay_events()
+            self._energy.check_battery(satellite, debits, own_actions, findings)
+            custody.check_commits()
+            if satellite in stores or history.is_single_host:
+                custody.check_final_store([piece[:2] for piece in stores.get(satellite, ())])
+            else:
+                findings.unverified["final-store-incomplete"] += 1
+        return findings
 
 
 def _list_distinct_intervals(trainings: Table) -> Table:
@@ -83,33 +99,3 @@ def _list_distinct_intervals(trainings: Table) -> Table:
     is_first = np.ones(len(intervals), bool)
     is_first[1:] = intervals[1:] != intervals[:-1]
     return intervals if is_first.all() else intervals[is_first]
-
-
-def _check_satellites(
-    evidence: Evidence, energy: EnergyCheck, intervals: Table, satellites: range
-) -> tuple[Findings, Stores]:
-    """Check the battery and replay the store of each of satellites. Return the verified stores."""
-    history, ownership, faults = evidence.history, evidence.ownership, evidence.scenario.faults
-    has_faults = bool(faults.schedule or faults.random_per_epoch)
-    findings = Findings()
-    stores: Stores = {}
-    for satellite, actions in zip(
-        satellites, energy.list_actions(satellites, intervals), strict=True
-    ):
-        timeline = history.read_timeline(satellite)
-        energy.check_battery(satellite, timeline, actions, findings)
-        custody = Custody(satellite, ownership, history, has_faults, findings)
-        custody.check_events(timeline)
-        pieces = evidence.inventories.get(satellite)
-        if satellite in evidence.store_files:
-            pieces = stores[satellite] = verify_store(
-                evidence.store_files[satellite],
-                ownership.initial_ranges[satellite],
-                evidence.log.genesis.record_byte_count,
-                ownership.owned[satellite],
-            )
-        if pieces is not None or history.is_single_host:
-            custody.check_final_store([piece[:2] for piece in pieces or ()])
-        else:
-            findings.unverified["final-store-incomplete"] += 1
-    return findings, stores

@@ -39,7 +39,7 @@ class Traffic:
         self.sent = sent if is_planned.all() else sent[is_planned]
         self.hop_indices = sent_hops[is_planned]
         """Per row of self.sent."""
-        self.executions = history.executions[is_planned]
+        self.executions = history.find_executions()[is_planned]
         """Per row of self.sent."""
         self.used_start_s = np.full(len(self.hops), np.inf)
         self.used_end_s = np.full(len(self.hops), -np.inf)
