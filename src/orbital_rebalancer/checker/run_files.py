@@ -1,6 +1,5 @@
 """Readers of a run directory's files. They never change it."""
 
-import fcntl
 import hashlib
 import re
 import sqlite3
@@ -13,6 +12,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.checker.commit_log import Entry, Term
+from orbital_rebalancer.checker.locks import RUN_LOCK_FILE, is_locked
 from orbital_rebalancer.records.arrays import CONTACT, Table
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
@@ -31,13 +31,9 @@ def translate_errors(path: Path) -> Iterator[None]:
 
 def require_stopped(directory: RunDirectory) -> None:
     """Raise InputError while a launcher changes the directory."""
-    path = directory.root / "run.lock"
-    if path.exists():
-        with translate_errors(path), path.open("rb") as file:
-            try:
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise InputError(f"{directory.root} is in use by a running launcher.") from None
+    with translate_errors(path := directory.root / RUN_LOCK_FILE):
+        if is_locked(path):
+            raise InputError(f"{directory.root} is in use by a running launcher.")
 
 
 def read_scenario(directory: RunDirectory) -> Scenario:

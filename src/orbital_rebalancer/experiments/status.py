@@ -1,10 +1,10 @@
 """The state of a live, stopped or finished run or grid, read from its directory."""
 
-import fcntl
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.checker.locks import RUN_LOCK_FILE, is_locked
 from orbital_rebalancer.experiments.outputs import ERROR_FILE, MANIFEST_FILE, RESULT_FILE, read_json
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.errors import InputError
@@ -27,7 +27,7 @@ def read_status(directory: Path) -> dict[str, Any]:
     if (directory / MANIFEST_FILE).is_file():
         return _read_grid_status(directory)
     run_directory = require_run_directory(directory)
-    is_running = _is_locked(directory / "run.lock")  # First: the run may finish meanwhile.
+    is_running = is_locked(directory / RUN_LOCK_FILE)  # First: the run may finish meanwhile.
     if run_directory.summary.exists():
         return {"kind": "run", "state": "finished", **read_json(run_directory.summary)}
     return {
@@ -60,21 +60,10 @@ def _read_grid_status(directory: Path) -> dict[str, Any]:
 def _read_cell_status(directory: Path) -> str:
     if (directory / RESULT_FILE).exists():
         return str(read_json(directory / RESULT_FILE)["status"])
-    if _is_locked(get_cell_lock_path(directory)):
+    if is_locked(get_cell_lock_path(directory)):
         return "running"
     return "failed" if (directory / ERROR_FILE).exists() else "pending"
 
 
 def get_cell_lock_path(directory: Path) -> Path:
     return directory.parent / ".locks" / directory.name
-
-
-def _is_locked(path: Path) -> bool:
-    try:
-        with path.open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except FileNotFoundError:
-        return False
-    except BlockingIOError:
-        return True
-    return False
