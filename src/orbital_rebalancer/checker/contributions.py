@@ -1,7 +1,7 @@
 """Matches each committed update with the recorded training steps (P3)."""
 
 from bisect import bisect_right
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import numpy as np
 
@@ -99,20 +99,25 @@ def _check_samples(
     findings: Findings,
 ) -> None:
     sample_counts = epoch.plans[0].schedule.sample_counts
-    uncovered, is_complete = set(np.flatnonzero(sample_counts.any(axis=0)).tolist()), True
-    for row in item.contributions.tolist():
-        if (index := samples.get(row)) is None:
-            is_complete = False
-            findings.add_missing_evidence(
-                "contribution-not-trained",
-                f"epoch {epoch.number}: satellite {row[0]} has no Trained event with {row[1]} "
-                f"tiles and checksum {row[2]}",
-                history.has_gap(row[0], epoch.number),
-            )
-        elif uncovered:
-            for first, stop in history.read_event(index).ranges:
-                low, high = (bisect_right(log.class_offsets, end) - 1 for end in (first, stop - 1))
-                uncovered.difference_update(range(low, high + 1))
+    rows = item.contributions.tolist()
+    indices = list(map(samples.get, rows))
+    is_complete = None not in indices
+    for row in () if is_complete else (row for row in rows if row not in samples):
+        findings.add_missing_evidence(
+            "contribution-not-trained",
+            f"epoch {epoch.number}: satellite {row[0]} has no Trained event with {row[1]} "
+            f"tiles and checksum {row[2]}",
+            history.has_gap(row[0], epoch.number),
+        )
+    uncovered = set(np.flatnonzero(sample_counts.any(axis=0)).tolist())
+    # Each class's largest planned sample is read first, which usually ends the search.
+    largest = sample_counts[item.contributions["satellite"]].argmax(axis=0) if rows else ()
+    for index in chain((indices[row] for row in largest), indices):
+        if not uncovered:
+            break
+        for first, stop in () if index is None else history.read_event(index).ranges:
+            low, high = (bisect_right(log.class_offsets, end) - 1 for end in (first, stop - 1))
+            uncovered.difference_update(range(low, high + 1))
     if uncovered:
         message = f"epoch {epoch.number}: no contributor sampled the classes {sorted(uncovered)}"
         findings.add_missing_evidence("class-not-covered", message, not is_complete)

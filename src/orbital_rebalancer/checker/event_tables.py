@@ -1,5 +1,6 @@
 """Converts history events to tables, which omit their loads and tile ranges."""
 
+import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -16,18 +17,18 @@ def _list_fields(names: str, element_type: str) -> list[tuple[str, str]]:
 
 
 SENT = np.dtype(
-    _list_fields("index source target term epoch attempt kind transfer", "<i8")
-    + _list_fields("start_s end_s bits", "<f8")
-    + _list_fields("byte_count", "<i8")
+    _list_fields("index source target term epoch attempt kind transfer", "q")
+    + _list_fields("start_s end_s bits", "d")
+    + _list_fields("byte_count", "q")
 )
-DEBITED = np.dtype(_list_fields("index satellite epoch attempt admission", "<i8"))
+DEBITED = np.dtype(_list_fields("index satellite epoch attempt admission", "q"))
 TRAINED = np.dtype(
-    _list_fields("index satellite epoch", "<i8")
-    + _list_fields("start_s end_s", "<f8")
-    + _list_fields("sample_count model_version", "<i8")
-    + _list_fields("model_hash checksum", "<u8")
+    _list_fields("index satellite epoch", "q")
+    + _list_fields("start_s end_s", "d")
+    + _list_fields("sample_count model_version", "q")
+    + _list_fields("model_hash checksum", "Q")
 )
-STORE_EVENT = np.dtype(_list_fields("index satellite", "<i8"))
+STORE_EVENT = np.dtype(_list_fields("index satellite", "q"))
 """Any other SatelliteEvent."""
 
 ROW_TYPES = (SENT, DEBITED, TRAINED, STORE_EVENT)
@@ -53,37 +54,37 @@ class EventFile(NamedTuple):
     """Yields the events at indices that count from the start of the file."""
 
 
-def _build_table(rows: list[Any], row_type: np.dtype[Any], overflow_indices: list[int]) -> Table:
-    try:
-        return np.array(rows, row_type)
-    except OverflowError:
-        if len(rows) == 1:
-            overflow_indices.append(rows[0][0])
-            return np.empty(0, row_type)
-        return np.concatenate([_build_table([row], row_type, overflow_indices) for row in rows])
+def _build_packer(row_type: np.dtype[Any]) -> Callable[..., bytes]:
+    return struct.Struct("".join(row_type[name].char for name in row_type.names or ())).pack
 
 
 def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
-    """Consume events one at a time. Decoding into a list first takes twice as long."""
-    groups: list[list[Any]] = [[] for _ in ROW_TYPES]
-    sent, debits, trainings, store_events = groups
-    host_events, index = [], -1
+    """Consume events one at a time, so that they stay in the CPU cache."""
+    buffers = [bytearray() for _ in ROW_TYPES]
+    sent, debits, trainings, store_events = buffers
+    pack_sent, pack_debit, pack_training, pack_store_event = map(_build_packer, ROW_TYPES)
+    host_events, overflow_indices, index = [], [], -1
     for index, event in enumerate(events):
-        if type(event) is Sent:
-            sent.append((index, *astuple(event)))
-        elif type(event) is Debited:
-            debits.append((index, event.satellite, event.epoch, event.attempt, event.admission))
-        elif type(event) is Trained:
-            satellite, epoch, start_s, end_s, ranges, *rest = astuple(event)
-            trainings.append((index, satellite, epoch, start_s, end_s, count_tiles(ranges), *rest))
-        elif isinstance(event, SatelliteEvent):
-            store_events.append((index, event.satellite))
-        else:
-            host_events.append((index, event))
-    block = EventBlock(index + 1, [], host_events, [])
-    for rows, row_type in zip(groups, ROW_TYPES, strict=True):
-        block.tables.append(_build_table(rows, row_type, block.overflow_indices))
-    return block
+        try:
+            if type(event) is Sent:
+                sent += pack_sent(index, *astuple(event))
+            elif type(event) is Debited:
+                debits += pack_debit(
+                    index, event.satellite, event.epoch, event.attempt, event.admission
+                )
+            elif type(event) is Trained:
+                satellite, epoch, start_s, end_s, ranges, *rest = astuple(event)
+                trainings += pack_training(
+                    index, satellite, epoch, start_s, end_s, count_tiles(ranges), *rest
+                )
+            elif isinstance(event, SatelliteEvent):
+                store_events += pack_store_event(index, event.satellite)
+            else:
+                host_events.append((index, event))
+        except struct.error:
+            overflow_indices.append(index)
+    tables = [np.frombuffer(*item) for item in zip(buffers, ROW_TYPES, strict=True)]
+    return EventBlock(index + 1, tables, host_events, overflow_indices)
 
 
 def build_memory_file(events: Sequence[HistoryEvent]) -> EventFile:

@@ -74,7 +74,7 @@ class History:
         parts = [[np.empty(0, row_type)] for row_type in ROW_TYPES]
         for file in files:
             self._add_file(file, parts)
-        self.sent, self.debits, self.trainings, store_events = map(np.concatenate, parts)
+        self.sent, self.debits, self.trainings, store_events = map(_concatenate_tables, parts)
         """SENT, DEBITED and TRAINED rows, in the order of their indices."""
         self._attempts = np.array(self._attempt_rows, np.int64).reshape(-1, 5).T.copy()
         tables = (self.debits, self.trainings, store_events)
@@ -241,6 +241,11 @@ class History:
         is_satellite = node is not None and node < len(self.host_indices)
         hosts = [self.host_indices[node or 0]] if is_satellite else self._gaps
         return any(first <= epoch <= last for host in hosts for first, last in self._gaps[host])
+
+
+def _concatenate_tables(tables: list[Table]) -> Table:
+    """NumPy copies structured arrays field by field, which is slower than copying their bytes."""
+    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)
 
 
 def _find_first_epoch(files: list[HostFile]) -> int:

@@ -47,6 +47,6 @@ def start_tasks(
 def split_satellites(satellites: range, max_worker_count: int) -> list[range]:
     """Return consecutive batches, several per worker so that the workers finish together."""
     worker_count = _limit_worker_count(max_worker_count)
-    batch_count = BATCHES_PER_WORKER * worker_count if worker_count > 1 else 1
+    batch_count = BATCHES_PER_WORKER * worker_count if max_worker_count > 1 else 1
     bounds = (len(satellites) * index // batch_count for index in range(batch_count + 1))
     return [satellites[first:stop] for first, stop in pairwise(bounds) if first < stop]
