@@ -9,6 +9,7 @@ import sys
 from concurrent.futures import Executor, Future
 from pathlib import Path
 
+from orbital_rebalancer.experiments.report.analyses import start_analyses
 from orbital_rebalancer.experiments.report.run_report import build_run_report
 from orbital_rebalancer.experiments.report.writer import render_page
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -40,7 +41,8 @@ class TimedExecutor(Executor):
 def main() -> None:
     print(f"{(start_s := measure_cpu_s()):6.2f} s  imports")
     executor = TimedExecutor()
-    page = render_page(build_run_report(RunDirectory(Path(sys.argv[1])), executor))
+    directory = RunDirectory(Path(sys.argv[1]))
+    page = render_page(build_run_report(directory, start_analyses(directory, executor), executor))
     print(f"{measure_cpu_s() - start_s - executor.total_s:6.2f} s  log, map data, tables and page")
     print(f"{len(page) / 1e6:6.2f} MB of HTML")
 

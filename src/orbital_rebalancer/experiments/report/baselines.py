@@ -7,7 +7,6 @@ import numpy as np
 from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.experiments.report.run_data import read_genesis
-from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.records.arrays import Table
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.errors import InputError
@@ -50,6 +49,8 @@ def _are_close(first: Table, second: Table) -> bool:
 
 def predict_baseline(directory: RunDirectory, policy: str) -> TimeToTarget:
     """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
+    from orbital_rebalancer.planning.forecast import forecast_run  # only its workers need SciPy
+
     scenario, genesis = load_scenario(directory.scenario), read_genesis(directory)
     if scenario.planner.predictor != "builtin":
         raise InputError("planner.predictor is an import path, and a report imports no user code.")

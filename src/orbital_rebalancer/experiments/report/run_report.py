@@ -5,15 +5,10 @@ from typing import Any
 
 import numpy as np
 
-from orbital_rebalancer.experiments.check import build_check_report
 from orbital_rebalancer.experiments.outputs import read_json
 from orbital_rebalancer.experiments.report import run_figures, run_tables
-from orbital_rebalancer.experiments.report.baselines import (
-    BASELINE_POLICIES,
-    TimeToTarget,
-    predict_baseline,
-    rebuild_world,
-)
+from orbital_rebalancer.experiments.report.analyses import Analyses
+from orbital_rebalancer.experiments.report.baselines import TimeToTarget, rebuild_world
 from orbital_rebalancer.experiments.report.content import (
     Report,
     Section,
@@ -77,13 +72,8 @@ SECTION_TEXTS = {
 }
 
 
-def build_run_report(directory: RunDirectory, pool: Executor) -> Report:
+def build_run_report(directory: RunDirectory, analyses: Analyses, pool: Executor) -> Report:
     """Read a finished run and return its report."""
-    check = pool.submit(build_check_report, directory.root)
-    policies = [
-        name for name in BASELINE_POLICIES if name != read_json(directory.summary)["policy"]
-    ]
-    baselines = [pool.submit(predict_baseline, directory, policy) for policy in policies]
     run = read_run(directory)
     notices: list[str] = []
     drawings = {
@@ -106,7 +96,7 @@ def build_run_report(directory: RunDirectory, pool: Executor) -> Report:
         "round-time": [run_tables.build_phase_table(run)],
         "faults": [run_tables.build_fault_table(run)],
     }
-    times = _list_own_times(directory, run) + _collect_baselines(baselines, notices)
+    times = _list_own_times(directory, run) + _collect_baselines(analyses.baselines, notices)
     figures["accuracy"] = pool.submit(render_figure, run_figures.draw_accuracy, run, times)
     tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
     sections = [
@@ -123,7 +113,7 @@ def build_run_report(directory: RunDirectory, pool: Executor) -> Report:
     ]
     if "faults" not in figures:
         sections.append(Section("faults", "Faults", "No fault was recorded."))
-    verdict, check_section = _describe_check(check)
+    verdict, check_section = _describe_check(analyses.check)
     summary_table = run_tables.build_value_table("summary", run.summary)
     sections += [check_section, Section("summary", "Summary", "", tables=[summary_table])]
     summary = run.summary

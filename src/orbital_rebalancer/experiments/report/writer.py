@@ -9,16 +9,16 @@ import jinja2
 
 from orbital_rebalancer.datasets.workers import get_core_count
 from orbital_rebalancer.experiments.outputs import MANIFEST_FILE, RESULT_FILE, prepare_output_file
+from orbital_rebalancer.experiments.report.analyses import start_analyses
 from orbital_rebalancer.experiments.report.content import FigureFormat, Report
-from orbital_rebalancer.experiments.report.grid_report import build_grid_report
+from orbital_rebalancer.experiments.report.fork_executor import ForkExecutor
 from orbital_rebalancer.experiments.report.map_data import compress_bytes
-from orbital_rebalancer.experiments.report.run_report import build_run_report
 from orbital_rebalancer.experiments.status import require_run_directory
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.errors import InputError
 
-MAX_WORKER_COUNT = 9
-"""The check, two forecasts and the six figures that do not wait for a forecast."""
+MAX_FIGURE_WORKER_COUNT = 5
+"""Each has drawn a figure, and so loaded the fonts, before the one that waits for a forecast."""
 
 
 def write_report(
@@ -34,12 +34,7 @@ def write_report(
     run_directory = None if (directory / MANIFEST_FILE).is_file() else _require_run(directory)
     if output.suffix.lower() not in (".html", ".htm"):
         raise InputError(f"--output {output}: expected a directory or a name that ends in .html.")
-    worker_count = min(get_core_count(), MAX_WORKER_COUNT)
-    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
-        if run_directory is None:
-            report = build_grid_report(directory, pool)
-        else:
-            report = build_run_report(run_directory, pool)
+    report = _build_report(directory, run_directory)
     files = {output: render_page(report).encode()}
     if figure_format is not None:
         export_directory = output.with_name(f"{output.stem}-files")
@@ -52,6 +47,23 @@ def write_report(
         with prepare_output_file(path):
             path.write_bytes(content)
     return output
+
+
+def _build_report(directory: Path, run_directory: RunDirectory | None) -> Report:
+    """Import matplotlib after the analyses start, and before the first figure forks the pool."""
+    worker_count = min(get_core_count(), MAX_FIGURE_WORKER_COUNT)
+    with (
+        ForkExecutor() as executor,
+        ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool,
+    ):
+        if run_directory is None:
+            from orbital_rebalancer.experiments.report.grid_report import build_grid_report
+
+            return build_grid_report(directory, pool)
+        analyses = start_analyses(run_directory, executor)
+        from orbital_rebalancer.experiments.report.run_report import build_run_report
+
+        return build_run_report(run_directory, analyses, pool)
 
 
 def render_page(report: Report) -> str:
