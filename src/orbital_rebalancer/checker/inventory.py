@@ -19,7 +19,7 @@ from orbital_rebalancer.scenario.errors import InputError
 Stores = dict[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""
 
-BYTES_PER_WORKER = 2**28
+BYTES_PER_WORKER = 2**26
 STORE_OVERHEAD_BYTES = 2**19
 """Verifying an empty store takes as long as verifying this many bytes of tiles."""
 
