@@ -53,17 +53,24 @@ class Custody:
         """A fault struck after the last recovery, which reads every tile."""
         self._follows_gap = False
 
-    def check_events(self) -> None:
-        """Replay the satellite's events, then check the commits that rest on them."""
-        for item in self._history.timelines[self._satellite]:
-            if isinstance(item, int):
-                restart = self._history.restarts[item]
-                self._epoch = max(self._epoch, restart.epoch)
-                self._follows_gap |= restart.follows_gap
-            else:
-                if item[0] > self._epoch:
-                    self._epoch = item[0]
-                self._apply_event(item[1])
+    def replay_events(self) -> list[Debited]:
+        """Apply the satellite's events. Return its debits, to save decoding them again."""
+        debits = []
+        for restart, events in self._history.read_timeline(self._satellite):
+            self._epoch = max(self._epoch, restart.epoch)
+            self._follows_gap |= restart.follows_gap
+            for host_epoch, event in events:
+                if host_epoch > self._epoch:
+                    self._epoch = host_epoch
+                if type(event) is Debited:
+                    self._epoch = max(self._epoch, event.epoch)
+                    debits.append(event)
+                else:
+                    self._apply_event(event)
+        return debits
+
+    def check_commits(self) -> None:
+        """Check the commits that rest on the replayed events."""
         for epoch, change in self._changes.items():
             for code, ranges, evidence, phrase in (
                 ("missing-receipt", change.received, self._receipts[epoch], "has no receipt for"),
@@ -99,9 +106,7 @@ class Custody:
 
     def _apply_event(self, event: SatelliteEvent) -> None:
         require_empty = self._require_empty
-        if type(event) is Debited:
-            self._epoch = max(self._epoch, event.epoch)
-        elif type(event) is Trained:
+        if type(event) is Trained:
             epoch, ranges = event.epoch, event.ranges
             owned = self._owned.seek_commit(epoch - 1)
             unowned = owned.find_absent(ranges)

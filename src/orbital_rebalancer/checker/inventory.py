@@ -1,16 +1,16 @@
 """Verifies a host's stores in parallel, and passes the result from other hosts to host 0."""
 
-import multiprocessing
 import os
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
+from itertools import chain
 
 import msgspec
 
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
+from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -19,8 +19,9 @@ from orbital_rebalancer.scenario.errors import InputError
 Stores = dict[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""
 
-BYTES_PER_WORKER = 2**28
-BATCHES_PER_WORKER = 4
+BYTES_PER_WORKER = 2**26
+STORE_OVERHEAD_BYTES = 2**19
+"""Verifying an empty store takes as long as verifying this many bytes of tiles."""
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -30,17 +31,10 @@ class Inventory(msgspec.Struct, frozen=True):
     stores: Stores
 
 
-_inherited_tasks: list[Callable[[int], list[Piece]]] = []
-
-
-def _run_inherited_task(satellite: int) -> list[Piece]:
-    return _inherited_tasks[-1](satellite)
-
-
 @contextmanager
 def start_verification(
     directory: RunDirectory,
-    satellites: Sequence[int],
+    satellites: range,
     initial_counts: IntArray,
     record_byte_count: int,
     owned: Sequence[TileSet] | None,
@@ -53,20 +47,14 @@ def start_verification(
         selection = None if owned is None else owned[satellite]
         return verify_store(files, initial_ranges[satellite], record_byte_count, selection)
 
-    byte_count = int(initial_counts[list(satellites)].sum()) * record_byte_count
-    worker_count = min(len(os.sched_getaffinity(0)), byte_count // BYTES_PER_WORKER)
-    if worker_count < 2:
-        yield lambda: {satellite: verify_satellite(satellite) for satellite in satellites}
-        return
-    with ProcessPoolExecutor(
+    byte_count = int(initial_counts[satellites].sum()) * record_byte_count
+    worker_count = (byte_count + STORE_OVERHEAD_BYTES * len(satellites)) // BYTES_PER_WORKER
+    with start_tasks(
+        lambda batch: list(map(verify_satellite, batch)),
+        split_satellites(satellites, worker_count),
         worker_count,
-        multiprocessing.get_context("fork"),
-        initializer=_inherited_tasks.append,  # a forked worker inherits initargs unpickled
-        initargs=(verify_satellite,),
-    ) as pool:
-        batch_size = len(satellites) // (BATCHES_PER_WORKER * worker_count) + 1
-        results = pool.map(_run_inherited_task, satellites, chunksize=batch_size)
-        yield lambda: dict(zip(satellites, results, strict=True))
+    ) as batches:
+        yield lambda: dict(zip(satellites, chain.from_iterable(batches), strict=True))
 
 
 def write_inventory(

@@ -1,0 +1,92 @@
+"""Converts history events to tables, which omit their loads and tile ranges."""
+
+import struct
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import astuple
+
+from orbital_rebalancer.checker.tile_set import count_tiles
+from orbital_rebalancer.records.arrays import IntArray, Table
+from orbital_rebalancer.records.history import Debited, HistoryEvent, SatelliteEvent, Sent, Trained
+
+
+def _list_fields(names: str, element_type: str) -> list[tuple[str, str]]:
+    return [(name, element_type) for name in names.split()]
+
+
+SENT = np.dtype(
+    _list_fields("index source target term epoch attempt kind transfer", "q")
+    + _list_fields("start_s end_s bits", "d")
+    + _list_fields("byte_count", "q")
+)
+DEBITED = np.dtype(_list_fields("index satellite epoch attempt admission", "q"))
+TRAINED = np.dtype(
+    _list_fields("index satellite epoch", "q")
+    + _list_fields("start_s end_s", "d")
+    + _list_fields("sample_count model_version", "q")
+    + _list_fields("model_hash checksum", "Q")
+)
+STORE_EVENT = np.dtype(_list_fields("index satellite", "q"))
+"""Any other SatelliteEvent."""
+
+ROW_TYPES = (SENT, DEBITED, TRAINED, STORE_EVENT)
+
+
+class EventBlock(NamedTuple):
+    """Consecutive events of one file. An event's index counts from the start of the block."""
+
+    event_count: int
+    tables: list[Table]
+    """SENT, DEBITED, TRAINED and STORE_EVENT rows."""
+    host_events: list[tuple[int, HistoryEvent]]
+    """The events of launchers and leaders, with their indices."""
+    overflow_indices: list[int]
+    """Events that have no row, because a value does not fit its column."""
+
+
+class EventFile(NamedTuple):
+    """One history file."""
+
+    blocks: Sequence[EventBlock]
+    read_events: Callable[[IntArray], Iterator[Any]]
+    """Yields the events at indices that count from the start of the file."""
+
+
+def _build_packer(row_type: np.dtype[Any]) -> Callable[..., bytes]:
+    return struct.Struct("".join(row_type[name].char for name in row_type.names or ())).pack
+
+
+def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
+    """Consume events one at a time, so that they stay in the CPU cache."""
+    buffers = [bytearray() for _ in ROW_TYPES]
+    sent, debits, trainings, store_events = buffers
+    pack_sent, pack_debit, pack_training, pack_store_event = map(_build_packer, ROW_TYPES)
+    host_events, overflow_indices, index = [], [], -1
+    for index, event in enumerate(events):
+        try:
+            if type(event) is Sent:
+                sent += pack_sent(index, *astuple(event))
+            elif type(event) is Debited:
+                debits += pack_debit(
+                    index, event.satellite, event.epoch, event.attempt, event.admission
+                )
+            elif type(event) is Trained:
+                satellite, epoch, start_s, end_s, ranges, *rest = astuple(event)
+                trainings += pack_training(
+                    index, satellite, epoch, start_s, end_s, count_tiles(ranges), *rest
+                )
+            elif isinstance(event, SatelliteEvent):
+                store_events += pack_store_event(index, event.satellite)
+            else:
+                host_events.append((index, event))
+        except struct.error:
+            overflow_indices.append(index)
+    tables = [np.frombuffer(*item) for item in zip(buffers, ROW_TYPES, strict=True)]
+    return EventBlock(index + 1, tables, host_events, overflow_indices)
+
+
+def build_memory_file(events: Sequence[HistoryEvent]) -> EventFile:
+    """Return the file of events that are held in memory."""
+    return EventFile([build_block(events)], lambda indices: (events[i] for i in indices.tolist()))

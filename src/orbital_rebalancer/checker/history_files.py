@@ -1,0 +1,94 @@
+"""Decodes a run's history files in parallel, and reads single events again on demand."""
+
+import os
+from array import array
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+import numpy as np
+
+from orbital_rebalancer.checker.event_tables import EventBlock, EventFile, build_block
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.run_files import translate_errors
+from orbital_rebalancer.checker.workers import start_tasks
+from orbital_rebalancer.records.arrays import IntArray
+from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
+
+BLOCK_BYTES = 2**21
+BLOCKS_PER_WORKER = 2
+
+
+class _DecodedBlock(NamedTuple):
+    path: Path
+    block: EventBlock
+    extents: IntArray
+    """(offset, length) of each event's line."""
+    findings: Findings
+    ends_at_hole: bool
+
+
+def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
+    """Decode the lines that start in the BLOCK_BYTES from an offset."""
+    path, first = task
+    extents, findings, ends_at_hole = array("q"), Findings(), False
+
+    def decode_lines(file: BinaryIO) -> Iterator[HistoryEvent]:
+        nonlocal ends_at_hole
+        decode, offset, stop = EVENT_DECODER.decode, file.tell(), first + BLOCK_BYTES
+        for line in file:
+            if offset >= stop:
+                return
+            if line != b"\n":
+                try:
+                    yield decode(line)
+                    extents.append(offset)
+                    extents.append(len(line))
+                except msgspec.ValidationError as error:
+                    findings.add_violation("history-malformed", f"{path.name}: {error}")
+                except (msgspec.DecodeError, UnicodeDecodeError):
+                    findings.counts["partial_line_count"] += 1
+                    if ends_at_hole := b"\0" in line:
+                        return
+            offset += len(line)
+
+    with translate_errors(path), path.open("rb", buffering=2**16) as file:
+        if first:
+            file.seek(first - 1)
+            file.readline()
+        block = build_block(decode_lines(file))
+    return _DecodedBlock(path, block, np.array(extents).reshape(-1, 2), findings, ends_at_hole)
+
+
+def _read_events(path: Path, extents: IntArray, indices: IntArray) -> Iterator[HistoryEvent]:
+    offsets, lengths = extents[indices].T.tolist()
+    with translate_errors(path), path.open("rb", buffering=0) as file:
+        lines = list(map(partial(os.pread, file.fileno()), lengths, offsets))
+    return map(EVENT_DECODER.decode, lines)
+
+
+def _join_blocks(results: Iterable[_DecodedBlock], findings: Findings) -> Iterator[EventFile]:
+    for path, file_results in groupby(results, lambda result: result.path):
+        blocks, extents = [], []
+        for result in file_results:
+            blocks.append(result.block)
+            extents.append(result.extents)
+            findings.merge_findings(result.findings)
+            if result.ends_at_hole:
+                break  # a power loss left a hole, so the evidence ends here
+        yield EventFile(blocks, partial(_read_events, path, np.concatenate(extents)))
+
+
+@contextmanager
+def start_decoding(paths: Iterable[Path], findings: Findings) -> Iterator[Iterator[EventFile]]:
+    """Yield the files. Partial lines are skipped, and invalid events reported."""
+    tasks = []
+    for path in paths:
+        with translate_errors(path):
+            tasks += [(path, first) for first in range(0, path.stat().st_size, BLOCK_BYTES)]
+    with start_tasks(_decode_block, tasks, len(tasks) // BLOCKS_PER_WORKER) as results:
+        yield _join_blocks(results, findings)
