@@ -12,9 +12,9 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.checker.commit_log import Entry, Term
-from orbital_rebalancer.checker.locks import RUN_LOCK_FILE, is_locked
 from orbital_rebalancer.records.arrays import CONTACT, Table
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder
+from orbital_rebalancer.records.file_lock import RUN_LOCK_FILE, is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario

@@ -4,8 +4,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.checker.locks import RUN_LOCK_FILE, is_locked
 from orbital_rebalancer.experiments.outputs import ERROR_FILE, MANIFEST_FILE, RESULT_FILE, read_json
+from orbital_rebalancer.records.file_lock import RUN_LOCK_FILE, is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.errors import InputError
 

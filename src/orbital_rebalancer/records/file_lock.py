@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+RUN_LOCK_FILE = "run.lock"
+
 
 @contextmanager
 def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
@@ -16,3 +18,15 @@ def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
             yield
         finally:
             fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may still have the descriptor
+
+
+def is_locked(path: Path) -> bool:
+    """Whether a process holds an exclusive lock on path. False if path is absent."""
+    try:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except FileNotFoundError:
+        return False
+    except BlockingIOError:
+        return True
+    return False

@@ -57,6 +57,9 @@ class Launcher:
         self._contact_count = 0
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
+        self._supervisor.on_slow_step = self._send_status_if_due
+        self._heartbeat_interval_s = self._settings.failure_timeout_s / HEARTBEATS_PER_TIMEOUT
+        self._status_sent_s = time.monotonic()
         self._injector = None
         if host.job.has_faults:
             self._injector = Injector(host, self._supervisor, self._history)
@@ -138,14 +141,18 @@ class Launcher:
         for connection in list(self._subscribers):
             connection.send_frame(frame)
 
+    def _send_status_if_due(self) -> None:
+        if time.monotonic() - self._status_sent_s >= self._heartbeat_interval_s:
+            self._send_status()
+
     def _send_status(self) -> None:
+        self._status_sent_s = time.monotonic()
         coordinator_ids = self._supervisor.list_coordinator_ids()
         self._broadcast(HostStatus(self._term, coordinator_ids, self._contact_count, self._is_busy))
 
     async def _send_heartbeats(self) -> None:
         """Also ends the run when neither a leader nor a satellite has been active for too long."""
-        stall_timeout_s = self._settings.stall_timeout_s
-        interval_s = self._settings.failure_timeout_s / HEARTBEATS_PER_TIMEOUT
+        stall_timeout_s, interval_s = self._settings.stall_timeout_s, self._heartbeat_interval_s
         sampled_s, cpu_time_s, stalled_s = time.monotonic(), 0.0, 0.0
         while stalled_s < 2 * stall_timeout_s:
             await asyncio.sleep(interval_s)

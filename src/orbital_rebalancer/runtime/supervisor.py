@@ -38,6 +38,8 @@ class Supervisor:
         self.children: dict[int, Child] = {}
         self._coordinator_ids: dict[int, str] = {}
         self.on_coordinator_change: Callable[[], None] = lambda: None
+        self.on_slow_step: Callable[[], None] = lambda: None
+        """Called after each kill and fork. A series of them can block the event loop for seconds."""
         self._loop.add_signal_handler(signal.SIGCHLD, self.poll_children)
 
     def start_children(self, endpoints: Sequence[int], is_fresh: bool = False) -> None:
@@ -52,6 +54,7 @@ class Supervisor:
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
             self.children[endpoint] = child
             self._loop.add_reader(child.control, self._read_control, endpoint, child)
+        self.on_slow_step()
 
     def _build_main(self, endpoint: int, is_fresh: bool) -> Main:
         if endpoint < self._satellite_count:
@@ -65,10 +68,12 @@ class Supervisor:
         if child := self.children.pop(endpoint, None):
             self._loop.remove_reader(child.control)
             child.kill()
+            self.on_slow_step()
 
     def kill_children(self) -> None:
         """End every process."""
         self._loop.remove_signal_handler(signal.SIGCHLD)
+        self.on_slow_step = lambda: None
         for child in self.children.values():
             child.send_signal(signal.SIGKILL)
         for endpoint in list(self.children):
