@@ -39,7 +39,7 @@ class Supervisor:
         self._coordinator_ids: dict[int, str] = {}
         self.on_coordinator_change: Callable[[], None] = lambda: None
         self.on_slow_step: Callable[[], None] = lambda: None
-        """Called after each kill and fork. A series of them can block the event loop for seconds."""
+        """Called after each kill and fork, because a series of them blocks the event loop."""
         self._loop.add_signal_handler(signal.SIGCHLD, self.poll_children)
 
     def start_children(self, endpoints: Sequence[int], is_fresh: bool = False) -> None:
