@@ -28,6 +28,7 @@ class Server:
         self._stack = stack
         self.poller = stack.enter_context(contextlib.closing(EpollPoller()))
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**20)  # far below LARGE_FRAME
         self.address, self.security = listener.getsockname(), security
         self.frames, self.closed, self.connections = [], [], []
         stack.callback(lambda: [connection.abort() for connection in self.connections])
@@ -51,7 +52,7 @@ class Server:
         return client, on_close
 
     def connect_socket(self):
-        client = self._stack.enter_context(socket.create_connection(self.address))
+        client = self._stack.enter_context(socket.create_connection(self.address, TIMEOUT_S))
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.poller.dispatch_events(TIMEOUT_S)
         return client
@@ -152,6 +153,26 @@ def test_unread_frames_beyond_the_queue_limit_fail_the_connection(server, monkey
     assert not on_close.called
     server.wait_until(lambda: on_close.called and server.closed)
     assert (len(server.frames), on_close.call_count) == (3, 1)
+
+
+@pytest.mark.parametrize(("frame_bytes", "is_refused"), [(164, False), (165, True)])
+def test_queue_limit_holds_during_the_handshake(
+    start_server, tmp_path, monkeypatch, frame_bytes, is_refused
+):
+    monkeypatch.setattr(connection_module, "MAX_QUEUE_BYTES", len(TOKEN) + 4 + 164)
+    server = start_server(build_tls_security("the secret of this test", tmp_path / "member"))
+    client, on_close = server.connect_client()
+    assert client.is_connecting
+    client.send_frame(bytes(frame_bytes))
+    server.wait_until(lambda: on_close.called or server.frames)
+    assert (on_close.called, len(server.frames)) == (is_refused, 0 if is_refused else 1)
+
+
+def test_end_of_stream_before_the_token_closes_the_connection(server):
+    client = server.connect_socket()
+    client.shutdown(socket.SHUT_WR)
+    server.wait_until(lambda: server.closed)
+    assert (server.frames, len(server.closed)) == ([], 1)
 
 
 def test_queued_frame_waits_for_the_flush(server):
