@@ -19,4 +19,4 @@ def test_launcher_can_send_heartbeats_between_forks_and_kills(monkeypatch):
     supervisor.kill_child(0)
     supervisor.kill_child(1)
     supervisor.kill_children()  # a host that has stopped sends no heartbeat
-    assert child_counts == [3, 2, 1]
+    assert child_counts == [0, 3, 2, 1]

@@ -58,6 +58,7 @@ class Injector:
             directory = self._host.directory.get_satellite_directory(satellite)
             old_copy = self._get_copy_path(fault_id, satellite)
             damage_directory(fault.kind, directory, old_copy, fault_id)
+            self._supervisor.on_slow_step()
 
     def begin_attempt(self, begin: BeginEpoch) -> tuple[Fault | None, float]:
         """Bring the processes to their state at begin.start_s, and arm the next faults.
@@ -75,6 +76,7 @@ class Injector:
         for key, satellite in schedule.pop_snapshots(begin.deadline_s):
             directory = self._host.directory.get_satellite_directory(satellite)
             copy_directory(directory, self._get_copy_path(key, satellite))
+            self._supervisor.on_slow_step()
         for key, fault, satellite in schedule.pop_overdue(begin.start_s):
             self._fire(key, fault, satellite)
         schedule.remove_ended(begin.start_s)

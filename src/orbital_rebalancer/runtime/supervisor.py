@@ -39,13 +39,14 @@ class Supervisor:
         self._coordinator_ids: dict[int, str] = {}
         self.on_coordinator_change: Callable[[], None] = lambda: None
         self.on_slow_step: Callable[[], None] = lambda: None
-        """Called after each kill and fork, because a series of them blocks the event loop."""
+        """Called after each kill, fork and disk fault: a series of them blocks the event loop."""
         self._loop.add_signal_handler(signal.SIGCHLD, self.poll_children)
 
     def start_children(self, endpoints: Sequence[int], is_fresh: bool = False) -> None:
         """Fork the processes of endpoints. is_fresh means that the stores were just provisioned."""
         if not endpoints:
             return
+        self.on_slow_step()
         listeners = self._host.topology.listeners
         entries = [
             (self._build_main(item, is_fresh), [listener.socket for listener in listeners[item]])
