@@ -36,13 +36,15 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
-def summarize_run(run: Path) -> dict[str, Any]:
+def summarize_run(
+    run: Path, observed: Path | None = None, store_paths: tuple[Path, ...] = ()
+) -> dict[str, Any]:
     """Return the figures of a finished run, and the verdicts of `check` and of the audit."""
     if not (run / "summary.json").exists():
         return {"error": read_last_message(run)}
     summary = json.loads((run / "summary.json").read_text())
     output = subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True, check=False)
-    check, audit = json.loads(output.stdout), audit_run(run)
+    check, audit = json.loads(output.stdout), audit_run(run, observed, store_paths)
     rounds = read_rows(run / "rounds.csv")
     durations_s = sorted(round(float(row["duration_s"]), 1) for row in rounds) or [0.0]
     walls_s = sorted(round(float(row["epoch_wall_s"]), 2) for row in rounds[1:]) or [0.0]

@@ -36,6 +36,9 @@ All four are used. The audit found no violation that `check` missed.
 | 12 | A replaced host 0 returned after the job had ended, and could never write the results. | Its coordinator needed half of the hosts to lead, and they had exited. | A coordinator that lacks half of the hosts stops without a term when the log ends with `Finish`. Verified with three launchers on loopback, and in three runs on five machines (below). |
 | 13 | After each of those three runs, `report` exited 1: `index 1651 is out of bounds for axis 1 with size 0` (5187 and 4884 after the partition). | A launcher appends to `contacts-v1.bin` only when an epoch begins, so a late host 0 lacks contacts that the log's plans refer to. It syncs the file only at exit, and the power loss left 0 bytes. `check` then also left all 10,615 `closed-link` checks unverified. | Host 0 generates the missing contact rows when it writes the results; tested with three launchers on loopback. With the other hosts' contact file and history copied, 11 checks were unverified instead of 62,746. |
 | 14 | A host 0 that returned empty after the end wrote `missing_tile_counts: {}`, while `check` counted 2,399,825 missing tiles. | No epoch follows in which its satellites could report the loss to the log. | Not fixed. The summary lists the 120 satellites as silent, and the limit is documented. |
+| 15 | After a scheduled crash of all processes, one or two healthy hosts were declared lost: 4 of 4 runs with three launchers on loopback, and once on five machines (299 satellites silenced instead of 123). | One callback of the launcher's event loop took 2.9 to 3.4 s, 2.0 to 2.5 s of it for about 210 serial kills. The same loop sends the heartbeats. Killing 200 satellites from outside blocks it for 2.1 s too, but each `NodeDown` counts as a heartbeat. | Heartbeats between the kills and after the forks (e2a58eb). 1 of 4 runs still lost a host. There, 1.1 s of a 2.8 s callback was neither a kill nor a fork; the guess is the disk faults, which send no heartbeat. |
+| 16 | Three mutations of `connection.py` passed the rewritten `test_connection.py`: the queue limit only after the handshake, `>=` in that limit, and no close at an end of stream before the token. | The old file asserted all three, and the rewrite dropped them. Seven other mutations failed a test, and one hung it. | Two tests (642373d). All three mutations now fail. |
+| 17 | The test of the queue limit failed once on correct code, under load and with its timeout cut to 8 s. | Probably the receive buffer: it grew to 32 MiB and held up to 19.7 MB, and the test needs the kernel to take under 20.1 MB. 312 repetitions passed. | The test sets `SO_RCVBUF` (642373d). |
 
 ## The repetition on commit c76947b
 
@@ -66,6 +69,53 @@ deleted to free disk space before `check` had read them. It correctly exited 1 w
 `final-store-incomplete`; the audit, which had their listings, passed. Both runs were repeated
 unchanged with the stores kept, and gave the same model hashes and mission times.
 
+## The repetition after the transport's rewrite
+
+The transport, the file locks and the training buffers had changed, so the check was repeated on
+4677ec9, and on 63716ab after the fix of finding 15. All runs used the reference scenario with
+seed 0. Neither checker found a violation, no check was unverified, and every observed entry was in
+the final log.
+
+The review of the diff found no bug. A throwaway stress test of `OutboundLinks` (60 seeds, TCP and
+TLS, 42,530 frames of up to 6 MB, with cuts, aborts and stalled receivers) found no reordering,
+unreported loss, busy loop or descriptor leak. Without a handshake timeout, a sender to a paused
+satellite of another host should wait `CONNECT_WAIT_S` before each training step; this was not measured.
+
+One machine, 8 cores a run. On 4677ec9, the tables and the three launchers shared their cores.
+
+| Case | 4677ec9 | 63716ab |
+|---|---|---|
+| `peak` | 1,113.3 s | 1,161.7 s |
+| `paused`, `drained`, `returning` | 988.2, 1,031.4, 1,016.7 s | 1,028.9, 1,031.4, 1,016.7 s |
+| `random` | 4,132.1 s, 857 faults | 3,551.2 s, 720 faults |
+| `hopeless` | Exit 3 after 70 s of wall-clock time | |
+| `fault_external.py` | 12 of 12 passed | 12 of 12 passed |
+| Slowest round with a killed satellite; median round | 1.88 s; 1.37 s | 1.92 s; 1.45 s |
+| Leader killed, paused: the next term | 0.21, 0.12 s | 0.14, 0.13 s |
+| The same: the next commit | 2.9, 2.9 s | 3.2, 2.3 s |
+| Slowest round under overload | 16 s | 38 s; the next slowest took 17 s |
+| Simulator, seeds 20000 to 20999 | All passed | All passed |
+| Three launchers: `signals`, `leader`, `hosts` | 1,073.9, 1,034.0, 1,115.4 s | 1,027.6, 1,034.0, 1,118.5 s |
+| Their ten failovers | 0.17 to 1.56 s | 0.18 to 1.65 s |
+| Three launchers, `peak` table | 1,168.5 s (finding 15) | Four runs to accuracy 0.62 |
+| Three launchers, three random faults an epoch | 1,273.7 s | |
+
+`fault_hosts.py` reported the last run as failed, because it requires that no satellite is silent at
+the end. 44 were, while partitions of 35 satellites and other faults were still in force.
+
+Five 4-core machines and an observer ran 63716ab; [docs/guarantees.md](../docs/guarantees.md#five-machines)
+has the results. With two coordinators the leader alternates, so six failovers could be scheduled
+in advance, and etcd's leader was moved before each with `MoveLeader`.
+
+| Run | Mission time | Events in `check` | Notes |
+|---|---|---|---|
+| Six failovers | 3,445.0 s | 140,695 | 1.57, 1.74, 1.94, 1.63, 1.78 and 1.68 s; the next commit after 5.3 to 7.7 s, in rounds of 4.7 s. A one-way partition of host 0 came 0.4 s after `Finish`, and a power loss of all five 50 s later. The results survived both. |
+| Policy `full` | 1,529.6 s | 336,079 | Failover in 1.74 s. The partition between followers held one epoch for 15.9 s, so finding 9 stands. |
+| Overload | 1,034.0 s | 142,587 | Busy processes from another shell only slowed rounds from 1.2 to 2 s, presumably because the kernel schedules each shell's processes as a group. |
+| Overload, from the launcher's shell | 1,034.0 s | 142,587 | Rounds of up to 12 s, and the same model. |
+
+Not repeated on several machines: the fault tables, a replaced machine and a late host 0.
+
 ## The audit's own mistakes
 
 - It required that a trained tile is not logged as missing, and that a receipt follows a `Stored`
@@ -85,10 +135,3 @@ unchanged with the stores kept, and gave the same model hashes and mission times
   in 0.96x of its fault-free time (46 rounds against 51), and seed 101 in 1.06x.
 - The first attempt to destroy a machine came after its job had finished. Faults on several machines
   are now triggered by the observer's commits, not by the clock.
-
-## Still unexplained
-
-In one of two `peak` runs on five machines, 299 satellites were silenced instead of 123, right after
-the crash of all processes, and the job took 1,181 s instead of 1,158 s. That run had the 1.5 s
-timeout, and an audit was using the same cores. A launcher that misses heartbeats while it restarts
-120 processes would look like this, but that was not confirmed. Nothing was violated.
