@@ -88,7 +88,7 @@ One machine, 8 cores a run. On 4677ec9, the tables and the three launchers share
 | `peak` | 1,113.3 s | 1,161.7 s |
 | `paused`, `drained`, `returning` | 988.2, 1,031.4, 1,016.7 s | 1,028.9, 1,031.4, 1,016.7 s |
 | `random` | 4,132.1 s, 857 faults | 3,551.2 s, 720 faults |
-| `hopeless` | Exit 3 after 70 s of wall-clock time | |
+| `hopeless` | Exit 3 after 70 s of wall-clock time | After 65 s |
 | `fault_external.py` | 12 of 12 passed | 12 of 12 passed |
 | Slowest round with a killed satellite; median round | 1.88 s; 1.37 s | 1.92 s; 1.45 s |
 | Leader killed, paused: the next term | 0.21, 0.12 s | 0.14, 0.13 s |
