@@ -14,7 +14,7 @@ decoding, the stores' events, the batteries and the messages, so no local change
 | 60 | `lab.toml` with 6 planes of 10 and `max_range_km = 5000`: 71 rounds |
 | 600 | `lab.toml`: 51 rounds |
 | Long | `lab.toml` with `samples_per_round = 32`: 598 rounds, 359 MB of history |
-| 6,000, processes | 60 planes of 100, 200 tiles each, 32 samples. It failed in round 5: one satellite ended with SIGABRT and no message, at its first training step or just before. The cause is unknown. For `report`, a `Finish` entry was appended to a copy of its log. |
+| 6,000, processes | 60 planes of 100, 200 tiles each, 32 samples. It failed in round 5: one satellite ended with SIGABRT and no message, at its first training step or just before. [The probable cause](wall-clock-time.md#6000-satellites) is gone. For `report`, a `Finish` entry was appended to a copy of its log. |
 | 6,000, simulated | The same scenario for 54 rounds, with the production state machines in one process on the simulator's nodes, written out as a run directory |
 
 No finished 6,000-process run was available. Other jobs kept the 32-core machine at a load average of

@@ -36,7 +36,7 @@ All four are used. The audit found no violation that `check` missed.
 | 12 | A replaced host 0 returned after the job had ended, and could never write the results. | Its coordinator needed half of the hosts to lead, and they had exited. | A coordinator that lacks half of the hosts stops without a term when the log ends with `Finish`. Verified with three launchers on loopback, and in three runs on five machines (below). |
 | 13 | After each of those three runs, `report` exited 1: `index 1651 is out of bounds for axis 1 with size 0` (5187 and 4884 after the partition). | A launcher appends to `contacts-v1.bin` only when an epoch begins, so a late host 0 lacks contacts that the log's plans refer to. It syncs the file only at exit, and the power loss left 0 bytes. `check` then also left all 10,615 `closed-link` checks unverified. | Host 0 generates the missing contact rows when it writes the results; tested with three launchers on loopback. With the other hosts' contact file and history copied, 11 checks were unverified instead of 62,746. |
 | 14 | A host 0 that returned empty after the end wrote `missing_tile_counts: {}`, while `check` counted 2,399,825 missing tiles. | No epoch follows in which its satellites could report the loss to the log. | Not fixed. The summary lists the 120 satellites as silent, and the limit is documented. |
-| 15 | After a scheduled crash of all processes, one or two healthy hosts were declared lost: 4 of 4 runs with three launchers on loopback, and once on five machines (299 satellites silenced instead of 123). | One callback of the launcher's event loop took 2.9 to 3.4 s, 2.0 to 2.5 s of it for about 210 serial kills. The same loop sends the heartbeats. Killing 200 satellites from outside blocks it for 2.1 s too, but each `NodeDown` counts as a heartbeat. | Heartbeats between the kills and after the forks (e2a58eb). 1 of 4 runs still lost a host. There, 1.1 s of a 2.8 s callback was neither a kill nor a fork; the guess is the disk faults, which send no heartbeat. |
+| 15 | After a scheduled crash of all processes, one or two healthy hosts were declared lost: 4 of 4 runs with three launchers on loopback, and once on five machines (299 satellites silenced instead of 123). | One callback of the launcher's event loop took 2.9 to 3.4 s, 2.0 to 2.5 s of it for about 210 serial kills. The same loop sends the heartbeats. Killing 200 satellites from outside blocks it for 2.1 s too, but each `NodeDown` counts as a heartbeat. | Heartbeats between the kills and after the forks (e2a58eb). 1 of 4 runs still lost a host. There, 1.1 s of a 2.8 s callback was neither a kill nor a fork; the guess is the disk faults, which sent no heartbeat. With heartbeats after those and before forks (13db519), 0 of 4 runs lost a host, although the callback still took 2.8 to 3.9 s. The change's author made those four runs. |
 | 16 | Three mutations of `connection.py` passed the rewritten `test_connection.py`: the queue limit only after the handshake, `>=` in that limit, and no close at an end of stream before the token. | The old file asserted all three, and the rewrite dropped them. Seven other mutations failed a test, and one hung it. | Two tests (642373d). All three mutations now fail. |
 | 17 | The test of the queue limit failed once on correct code, under load and with its timeout cut to 8 s. | Probably the receive buffer: it grew to 32 MiB and held up to 19.7 MB, and the test needs the kernel to take under 20.1 MB. 312 repetitions passed. | The test sets `SO_RCVBUF` (642373d). |
 

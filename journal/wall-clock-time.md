@@ -37,27 +37,47 @@ from `cProfile` on thread CPU time in a few satellites, and from `perf` on the l
 ## 6,000 satellites
 
 The first run on 40 machines, with automatic samples (964 a round), had a median round of 2.12 s
-against 1.22 to 1.38 s at 600 (742 a round): 1.6x, but for 1.3x the work. `docs/speed.md` compares
+against 1.22 to 1.38 s at 600 (742 a round): 1.6x, but for 1.3x the work. Later runs compare
 equal samples. Three such runs were started; the second one's figures were not retrieved before its
 machines were released. `report` on the third exited within a second, and the cause was not seen.
 
 On one 32-core machine, 6,000 processes with 1,000 tiles each ran 14 rounds in 150 s, with twice as
 much system time as user time.
 
-## Memory: 4 GiB was not reached
+A later attempt on one machine ended in round 5, when a satellite died of SIGABRT without a message.
+The probable cause: uvloop started four resolver threads in every satellite, which makes 30,000 tasks
+against the kernel's 32,768 process ids, and libuv aborts when it cannot start a thread. It was not
+reproduced on purpose. Without those threads, the same scenario ran its 14 rounds in 62 s.
 
-A satellite had 10.9 MiB of private pages, 4.6 of them before its first message. Most are copies of
-the parent's pages, dirtied by reference counts and bytecode specialization. `gc.freeze()` does not
-prevent those.
+Memory has [its own entry](satellite-memory.md), and so has [`check`](check-speed.md).
 
-| Attempt, at 800 samples | Private memory after 8 epochs |
+## The second look at four machines
+
+One run on four machines took 73 s, and 141 to 171 s on each of them alone. The leader's machine was
+busy for 64 s, against a quarter of its own 165 s. So extra work mattered as much as waiting.
+
+| Finding, on four launchers with 4 cores each on one machine | Change | Gain |
+|---|---|---|
+| OpenSSL took 5.2% of the CPU time, and 79% of the bytes and 57% of the links stayed within a host | Loopback and a random token within a host | Not measured alone |
+| Training was preempted despite its 100 ms slice: the calls' summed duration was 1.3 to 7 times their CPU time. Message handling had used up the slice, or waking tasks had earlier deadlines. | `sched_yield` before training, which also lets relays forward first | 25 rounds in 41.0 and 42.4 s instead of 45.9 and 48.4, with less steal time in the faster runs. System time 4.4 s instead of 5.6. |
+| The first leader imported the solvers only after the election | Import them while the launchers fork | About 0.5 s, from the import time |
+
+What remains per round: 60 to 75 ms of the leader's serial work (evaluation 22, two etcd writes 30),
+and the wait for the slowest host, whose training time differs by 10% from round to round. Start-up
+and the final inventory take 5 s.
+
+| Not kept | Why |
 |---|---|
-| Baseline | 10.9 MiB |
-| Fill the holes of Python's allocator before the fork | 10.8 to 11.0 |
-| Fill the holes of `malloc` before the fork | 10.7 |
-| `malloc_trim` after each report | 10.1 to 10.3, with 200 more page faults a round |
-| That, and importing the `idna` codec before the fork (every satellite loaded it at its first connection) | 9.2 |
-| Those, and running a whole simulated job in the parent first | 9.1 |
+| Evaluate in threads | 27 ms alone, 24 with two threads and 49 with four. Passes of 128 tiles reach 13.5 ms on four, which is 1% of a round and a second set of buffers. |
+| Wait up to 1 s for TLS handshakes before training | 39 s against 41, in one run with less steal time |
+| One etcd transaction for a commit and the next plan | Not built: about 15 ms a round, for a change to three log back ends |
 
-The early import and the lean launcher were kept. Trimming, and releasing the 0.9 MiB of training
-buffers, would by estimate reach about 8 MiB and cost page faults in every round; 4 GiB needs 6.3.
+A series of twelve alternating runs was lost, because its machines were released before the results were fetched.
+Its repetition gave 59 to 60 s on four machines and 141 to 173 s on one: 2.6x, and 2.8x at 2,048 samples.
+
+## Failover
+
+One takeover from a silent machine had taken 3.4 s instead of 2. A standby counts a host's silence in
+ticks of its event loop, and it read the leadership from etcd on that loop. If the machine also had
+etcd's leader, the loop stood still during etcd's election, and the two waits added up. The read now
+runs in a thread. Seven takeovers, five of them from etcd's leader, then took 1.57 to 1.94 s.

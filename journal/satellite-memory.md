@@ -1,0 +1,90 @@
+# A satellite's private memory
+
+## Problem
+
+The reference run had 6.0 GiB of summed PSS against a goal of 4. That needs at most 6.3 MiB of
+private memory per satellite, and the median was 9.6.
+
+## First attempts, which gave up too early
+
+The guess was that reference counts and bytecode specialization dirty the parent's pages, that
+`gc.freeze()` cannot prevent it, and that nothing else could either.
+
+| Attempt, at 800 samples | Private memory after 8 epochs |
+|---|---|
+| The baseline commit | 10.9 MiB |
+| Fill the holes of Python's allocator before the fork | 10.8 to 11.0 |
+| Fill the holes of `malloc` before the fork | 10.7 |
+| `malloc_trim` after each report | 10.1 to 10.3, with 200 more page faults a round |
+| That, and importing the `idna` codec before the fork | 9.2 |
+| Those, and running a whole simulated job in the parent first | 9.1 |
+
+Releasing the training buffers was rejected on an estimate of its page faults, without a measurement.
+
+## What showed the way
+
+Three measurements replaced the guess.
+
+- **Comparing each private page with the launcher's** (`/proc/PID/pagemap` and `mem`). 2.4 MiB of the
+  heap were data. Over 6 MiB were pages that differed in a few words, or in none.
+- **Forking an idle child from a satellite in round 8** makes all its pages shared again. It then
+  dirtied only 3.4 MiB in the next round and 4.2 MiB in five. Half of the copies came from code that
+  runs once.
+- **An empty child.** `os.fork()` alone left 1.6 MiB private, against 0.1 MiB for libc's `fork`. The
+  at-fork hooks did it: `filelock` 0.7 MiB, `threading` 0.55, `logging` 0.1, `random` 0.1. After libc's
+  `fork`, `uvloop.run` of an empty coroutine cost 2.1 MiB.
+
+`perf record -e page-faults` also showed `pthread_create`: uvloop's `sock_connect` resolves even a
+numeric address in libuv's pool of four threads. That is also why `idna` was loaded.
+
+## Changes
+
+Median private memory of 600 satellites after 10 to 14 epochs of `lab.toml`, one run each. Identical
+settings differed by up to 0.08 MiB.
+
+| Change, in this order | MiB |
+|---|---|
+| Before (5900cde) | 9.57 |
+| Training buffers and tile reads in mappings that are released after each round; a 64 KiB checksum block; no resolver threads | 8.23 |
+| `epoll` and non-blocking sockets in place of uvloop; `flock` in place of `filelock` (measured together) | 6.89 |
+| Build each satellite's energy model before the fork | 6.33, 6.41 |
+| Clear the interpreter's attribute cache before the fork | 6.06 |
+| One copy fewer when an array is encoded | 6.04 |
+
+The attribute cache holds a reference to each entry's name. A child that evicts an inherited entry
+decrements that count, on a page that it would never touch otherwise.
+
+Released memory comes back cheaply only as huge pages. Time to map and touch 1 MiB:
+
+| Method | 1 process | 16 processes |
+|---|---|---|
+| 4 KiB faults | 660 µs | 2,410 µs |
+| `MAP_POPULATE` | 551 µs | 1,626 µs |
+| A new huge-page mapping | 88 µs | 123 µs |
+| A kept huge-page mapping, after `MADV_DONTNEED` | 61 µs | 84 µs |
+
+The transport keeps one `Connection` for all processes. It needs only four methods of an event loop,
+which asyncio has in launchers and coordinators and `EpollPoller` has in satellites. The price is
+that the non-blocking TLS handshake is our code.
+
+None of this made a run faster. On an otherwise idle machine with 8 cores and 2,048 samples, the
+old code took 92, 84 and 111 s, and the new code 91, 84 and 117 s.
+
+## Tried and not kept
+
+| Idea | Result | Why not |
+|---|---|---|
+| Reset signals and freeze objects once in the forking process | 6.89 to 6.93 MiB | No gain, although the same calls cost an empty child 0.35 MiB |
+| A low `M_MMAP_THRESHOLD`; `gc.disable()`; `gc.collect()` before the fork | Within 0.02 MiB | No gain |
+| Fill the holes of Python's allocator | −0.04 MiB, and 640 MiB more in total | The filler costs more than it saves |
+| Fill the holes of `malloc` | −0.29 MiB alone, −0.03 after the last two changes | No gain left |
+| Train in the parent first | −0.07 MiB | Within the noise |
+| Run the satellite in a thread, for a fresh `malloc` arena | −0.67 MiB alone, −0.23 at the end | It rests on a glibc detail, and the goal is met |
+| libc's `fork` through `ctypes` | −0.22 MiB at the end | CPython requires its after-fork work before a child runs Python |
+
+## Limit
+
+A satellite holds 4 MiB more while it trains, so the total depends on how many train at once. With
+the 100 ms time slices of Linux 6.12 and later, about one per core does: 3.86 GiB at the peak. With
+3 ms slices, which imitate an older kernel, the peak was 4.58 GiB. A per-host semaphore would remove
+that dependence, but a stopped satellite must not keep its slot. It was not built.
