@@ -5,7 +5,6 @@
 The product does not know about these faults. Exit status 1 means that a case failed.
 """
 
-import argparse
 import json
 import random
 import shutil
@@ -21,7 +20,14 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-from fault_runs import is_success, read_last_message, read_rows, start_command, summarize_run
+from fault_runs import (
+    is_success,
+    parse_case_arguments,
+    read_last_message,
+    read_rows,
+    start_command,
+    summarize_run,
+)
 
 Result = dict[str, Any]
 TIMEOUT_S = 900
@@ -288,11 +294,7 @@ CASES = {name[4:]: value for name, value in globals().items() if name.startswith
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output", type=Path)
-    parser.add_argument("cases", help=f"all, or some of {','.join(CASES)}")
-    parser.add_argument("options", nargs="*", help="passed to `run`")
-    arguments = parser.parse_args()
+    arguments = parse_case_arguments(__doc__, CASES, "run")
     arguments.output.mkdir(parents=True)
     run = arguments.output / "baseline"
     start_command(run, "run", *arguments.options, "--output", run).wait()
@@ -300,7 +302,7 @@ def main() -> None:
     print(
         json.dumps({"case": "baseline", "is_passed": is_success(baseline), **baseline}), flush=True
     )
-    for case in CASES if arguments.cases == "all" else arguments.cases.split(","):
+    for case in arguments.cases:
         trial = Trial(arguments.output / case, arguments.options, baseline)
         try:
             result = CASES[case](trial)

@@ -5,7 +5,6 @@
 Exit status 1 means that a case failed.
 """
 
-import argparse
 import json
 import os
 import random
@@ -22,7 +21,7 @@ from typing import Any
 
 import psutil
 from fault_external import TIMEOUT_S, Result, signal_processes
-from fault_runs import is_success, start_command, summarize_run
+from fault_runs import is_success, parse_case_arguments, start_command, summarize_run
 
 from orbital_rebalancer.storage.credentials import SECRET_VARIABLE
 
@@ -187,18 +186,15 @@ def run_case(directory: Path, options: list[str]) -> bool:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output", type=Path)
-    parser.add_argument("cases", help=f"all, or some of {','.join(CASES)}")
-    parser.add_argument("options", nargs="*", help="passed to `launch`")
-    arguments = parser.parse_args()
+    arguments = parse_case_arguments(__doc__, CASES, "launch")
     arguments.output.mkdir(parents=True)
     os.environ[SECRET_VARIABLE] = secrets.token_hex(32)
     directory = arguments.output / "etcd"
     etcd = start_command(directory, "etcd", directory, "--members", ",".join(ETCD_MEMBERS))
     try:
-        cases = CASES if arguments.cases == "all" else arguments.cases.split(",")
-        outcomes = [run_case(arguments.output / case, arguments.options) for case in cases]
+        outcomes = [
+            run_case(arguments.output / case, arguments.options) for case in arguments.cases
+        ]
     finally:
         etcd.terminate()
         etcd.wait()

@@ -1,10 +1,12 @@
 """Starts, checks and summarizes runs for the other fault_*.py scripts."""
 
+import argparse
 import csv
 import json
 import statistics
 import subprocess
 import sys
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +18,21 @@ SUMMARY_KEYS = (
     "amendment_count", "fault_count", "term_count", "moved_tile_count", "restored_tile_count",
     "silenced_count", "refused_action_count", "test_accuracy", "wall_time_s", "model_sha256",
 )  # fmt: skip
+
+
+def parse_case_arguments(
+    description: str, case_names: Collection[str], command: str
+) -> argparse.Namespace:
+    """Parse OUTPUT, the cases and the options of command. "all" stands for case_names."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("output", type=Path)
+    parser.add_argument(
+        "cases",
+        type=lambda text: list(case_names) if text == "all" else text.split(","),
+        help=f"all, or some of {','.join(case_names)}",
+    )
+    parser.add_argument("options", nargs="*", help=f"passed to `{command}`")
+    return parser.parse_args()
 
 
 def start_command(run: Path, *arguments: object, **options: Any) -> subprocess.Popen[bytes]:

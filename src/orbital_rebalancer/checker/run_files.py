@@ -14,7 +14,7 @@ import numpy as np
 from orbital_rebalancer.checker.commit_log import Entry, Term
 from orbital_rebalancer.records.arrays import CONTACT, Table
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder
-from orbital_rebalancer.records.file_lock import RUN_LOCK_FILE, is_locked
+from orbital_rebalancer.records.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
@@ -31,8 +31,8 @@ def translate_errors(path: Path) -> Iterator[None]:
 
 def require_stopped(directory: RunDirectory) -> None:
     """Raise InputError while a launcher changes the directory."""
-    with translate_errors(path := directory.root / RUN_LOCK_FILE):
-        if is_locked(path):
+    with translate_errors(directory.lock):
+        if is_locked(directory.lock):
             raise InputError(f"{directory.root} is in use by a running launcher.")
 
 

@@ -23,7 +23,7 @@ from orbital_rebalancer.experiments.outputs import (
 from orbital_rebalancer.experiments.run_results import write_results
 from orbital_rebalancer.planning.deferred import DeferredPlanner
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.file_lock import RUN_LOCK_FILE, lock_file
+from orbital_rebalancer.records.file_lock import lock_file
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.cluster import bind_host, call_in_child, run_host
@@ -196,7 +196,7 @@ def _lock_directory(directory: RunDirectory) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for _ in range(LOCK_ATTEMPT_COUNT):  # `status` holds the lock for an instant
             try:
-                stack.enter_context(lock_file(directory.root / RUN_LOCK_FILE, is_blocking=False))
+                stack.enter_context(lock_file(directory.lock, is_blocking=False))
                 break
             except BlockingIOError:
                 time.sleep(0.05)

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.experiments.outputs import ERROR_FILE, MANIFEST_FILE, RESULT_FILE, read_json
-from orbital_rebalancer.records.file_lock import RUN_LOCK_FILE, is_locked
+from orbital_rebalancer.records.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.errors import InputError
 
@@ -27,7 +27,7 @@ def read_status(directory: Path) -> dict[str, Any]:
     if (directory / MANIFEST_FILE).is_file():
         return _read_grid_status(directory)
     run_directory = require_run_directory(directory)
-    is_running = is_locked(directory / RUN_LOCK_FILE)  # First: the run may finish meanwhile.
+    is_running = is_locked(run_directory.lock)  # First: the run may finish meanwhile.
     if run_directory.summary.exists():
         return {"kind": "run", "state": "finished", **read_json(run_directory.summary)}
     return {

@@ -5,8 +5,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-RUN_LOCK_FILE = "run.lock"
-
 
 @contextmanager
 def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:

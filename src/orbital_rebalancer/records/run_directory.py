@@ -46,6 +46,11 @@ class RunDirectory:
         return self.root / "progress.json"
 
     @property
+    def lock(self) -> Path:
+        """Locked while a launcher runs."""
+        return self.root / "run.lock"
+
+    @property
     def forecast(self) -> Path:
         return self.root / "forecast.json"
 

@@ -93,7 +93,7 @@ def describe_failure(error: BaseException) -> StopRun:
     )
 
 
-def exit_with_failure(control: socket.socket, error: BaseException) -> None:
+def _exit_with_failure(control: socket.socket, error: BaseException) -> None:
     """Tell the launcher about error, and end this process."""
     try:
         control.setblocking(True)
@@ -133,7 +133,7 @@ def _run_child(
             signal.pthread_sigmask(signal.SIG_UNBLOCK, _LAUNCHER_SIGNALS)
             main(control)
     except BaseException as error:
-        exit_with_failure(control, error)
+        _exit_with_failure(control, error)
     os._exit(0)
 
 

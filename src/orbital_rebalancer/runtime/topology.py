@@ -148,6 +148,7 @@ def build_topology(
         for port, endpoint in enumerate(endpoints, first_port):
             routes[endpoint] = Route((name, port), security)
         if host_index == deployment.host_index:
+            # The fixed ports come first, so that no ephemeral port can take one of them.
             for port, endpoint in enumerate(endpoints if len(hosts) > 1 else (), first_port):
                 _bind_listener(topology, endpoint, Route((bind_address, port), security))
             local_route = Route(LOOPBACK_ADDRESS, Security(secrets.token_bytes(32)))
