@@ -9,7 +9,7 @@ import timeit
 
 import numpy as np
 
-from orbital_rebalancer.constellation.segments import merge_intervals
+from orbital_rebalancer.base.segments import merge_intervals
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.scenario.loader import load_scenario

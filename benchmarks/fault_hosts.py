@@ -23,7 +23,7 @@ import psutil
 from fault_external import TIMEOUT_S, Result, signal_processes
 from fault_runs import is_success, parse_case_arguments, start_command, summarize_run
 
-from orbital_rebalancer.storage.credentials import SECRET_VARIABLE
+from orbital_rebalancer.transport.credentials import SECRET_VARIABLE
 
 HOSTS = ("127.0.0.1:14000", "127.0.0.1:14700", "127.0.0.1:15400")
 ETCD_MEMBERS = ("127.0.0.1:13900", "127.0.0.1:13903", "127.0.0.1:13906")

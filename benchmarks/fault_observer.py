@@ -16,8 +16,8 @@ from pathlib import Path
 
 from orbital_rebalancer.records.log import decode_log_record
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
-from orbital_rebalancer.storage.credentials import derive_credentials, read_secret
 from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
 POLL_INTERVAL_S = 0.05
 

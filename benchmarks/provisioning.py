@@ -11,12 +11,13 @@ from pathlib import Path
 
 import numpy as np
 
+from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
 from orbital_rebalancer.constellation.world import build_world
-from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE, publish_file
+from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.provisioning import TileArchive, provision_segments
 from orbital_rebalancer.datasets.skew import build_label_counts
-from orbital_rebalancer.datasets.workers import get_core_count, map_in_workers
 from orbital_rebalancer.records.tiles import verify_records
 from orbital_rebalancer.scenario.loader import load_scenario
 

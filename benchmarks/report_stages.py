@@ -9,10 +9,10 @@ import sys
 from concurrent.futures import Executor, Future
 from pathlib import Path
 
-from orbital_rebalancer.experiments.report.analyses import start_analyses
-from orbital_rebalancer.experiments.report.run_report import build_run_report
-from orbital_rebalancer.experiments.report.writer import render_page
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.analyses import start_analyses
+from orbital_rebalancer.report.run_report import build_run_report
+from orbital_rebalancer.report.writer import render_page
 
 
 def measure_cpu_s() -> float:

@@ -6,10 +6,10 @@ from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.planning.demand import PolicyContext
 from orbital_rebalancer.planning.policies.registry import build_policy
-from orbital_rebalancer.planning.prediction.gains import predict_held_rounds
-from orbital_rebalancer.planning.predictor import build_predictor
 from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import RoutingState
+from orbital_rebalancer.prediction.gains import predict_held_rounds
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.arrays import HOP
 
 CLASS_NAMES = (*(f"Land{index}" for index in range(9)), "SeaLake")

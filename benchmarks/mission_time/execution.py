@@ -9,8 +9,8 @@ from design import Run, build_scenario, estimate_cost
 from result_tables import COUNTED_STATUSES, Outcome, Results, write_results
 
 from orbital_rebalancer.experiments.grid import Cell, CellResult, GridOptions, run_grid
-from orbital_rebalancer.experiments.outputs import RESULT_FILE, read_json
 from orbital_rebalancer.experiments.statistics import find_time_to_accuracy
+from orbital_rebalancer.runs.outputs import RESULT_FILE, read_json
 from orbital_rebalancer.scenario.tables import read_table
 
 MAX_BATCH_COST = 4.0

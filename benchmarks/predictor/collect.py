@@ -18,7 +18,7 @@ from threadpoolctl import threadpool_limits
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
-from orbital_rebalancer.planning.prediction.trials import generate_recalls, render_tile_pool
+from orbital_rebalancer.prediction.trials import generate_recalls, render_tile_pool
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.aggregation import DivergenceError
 

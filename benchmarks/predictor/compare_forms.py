@@ -18,8 +18,8 @@ from threadpoolctl import threadpool_limits
 
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.planning.prediction.formula import compute_contributions, summarize_samples
-from orbital_rebalancer.planning.prediction.trials import render_tile_pool
+from orbital_rebalancer.prediction.formula import compute_contributions, summarize_samples
+from orbital_rebalancer.prediction.trials import render_tile_pool
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 from orbital_rebalancer.training.trainer import build_trainer
 

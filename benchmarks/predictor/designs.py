@@ -5,7 +5,7 @@ import itertools
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.planning.prediction.trials import Placement, raise_to_floor
+from orbital_rebalancer.prediction.trials import Placement, raise_to_floor
 
 SKEWS = ("ocean", "dirichlet", "shards", "hot_spot")
 FAMILIES = (*SKEWS, "iid", "imbalanced", "rare_class", "unequal", "partial", "changing")

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 from study import FIRST_HOLDOUT_SEED, FIRST_TUNING_SEED, TARGETS, TERMS, Study, read_fitting_curves
 
-from orbital_rebalancer.planning.prediction.defaults import COEFFICIENTS_PATH
+from orbital_rebalancer.prediction.defaults import COEFFICIENTS_PATH
 
 HOLDOUT_SEED_STOP = 4_000
 

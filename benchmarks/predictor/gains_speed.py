@@ -10,8 +10,8 @@ from functools import partial
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from orbital_rebalancer.planning.prediction.gains import compute_class_gains
-from orbital_rebalancer.planning.predictor import build_predictor
+from orbital_rebalancer.prediction.gains import compute_class_gains
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.scenario.schema import Scenario
 
 BREAKPOINTS = (0, 3, 6, 12, 25, 38, 51, 102, 20000)

@@ -9,9 +9,9 @@ from pathlib import Path
 import numpy as np
 from study import FIRST_TUNING_SEED, build_record, build_training, read_fitting_curves
 
-from orbital_rebalancer.planning.prediction import progress
-from orbital_rebalancer.planning.prediction.trials import count_rounds_to_target
-from orbital_rebalancer.planning.predictor import build_predictor
+from orbital_rebalancer.prediction import progress
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.trials import count_rounds_to_target
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
 CHECKPOINTS = (0.0, 0.1, 0.25, 0.5, 0.75, 0.9)

@@ -3,15 +3,15 @@
 import numpy as np
 from designs import TRAINING_KEYS, read_curves
 
-from orbital_rebalancer.planning.prediction import defaults
-from orbital_rebalancer.planning.prediction.fitting import (
+from orbital_rebalancer.prediction import defaults
+from orbital_rebalancer.prediction.fitting import (
     Observations,
     Regression,
     TrialRecord,
     evaluate_regressions,
     fit_coefficients,
 )
-from orbital_rebalancer.planning.prediction.formula import summarize_samples
+from orbital_rebalancer.prediction.formula import summarize_samples
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.sampler import compute_expected_samples
 

@@ -16,7 +16,7 @@ import numpy as np
 from designs import SKEWS, Trial, read_curves
 from scipy.stats import gmean
 
-from orbital_rebalancer.planning.prediction.trials import count_rounds_to_target
+from orbital_rebalancer.prediction.trials import count_rounds_to_target
 
 FLOORS = (0, 100)
 GRID_SEEDS = (100_000, 100_001)

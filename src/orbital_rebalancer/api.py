@@ -11,13 +11,13 @@ from orbital_rebalancer.api_results import (
     RunResult,
     SweepResult,
 )
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.experiments.compare import run_comparison
 from orbital_rebalancer.experiments.grid import GridOptions
-from orbital_rebalancer.experiments.outputs import choose_run_directory, require_empty_directory
-from orbital_rebalancer.experiments.status import read_progress, require_run_directory
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
+from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
+from orbital_rebalancer.runs.status import read_progress, require_run_directory
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 from orbital_rebalancer.scenario.schema import Scenario

@@ -9,12 +9,12 @@ from typing import get_args
 import pytest
 from checker.recording import get_codes, split_hosts
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import inventory
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.records.history import AnyEvent, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
-from orbital_rebalancer.scenario.errors import InputError
 
 
 @pytest.fixture

@@ -311,7 +311,7 @@ def keep_one_contributor(run):
 @expect_code("contribution-not-sent")
 def shrink_partial_sum(run):
     epoch = find_round(run)[1].epoch
-    run.edit_event(find_message(run, HopKind.UP, lambda e: e.epoch == epoch), byte_count=100)
+    run.edit_event(find_message(run, HopKind.REDUCE, lambda e: e.epoch == epoch), byte_count=100)
 
 
 @expect_code("below-reserve")
@@ -345,7 +345,7 @@ def skip_relay_debit(run):
 
 @expect_code("uncharged-energy")
 def skip_receiver_debit(run):
-    sent = find_message(run, HopKind.DOWN)
+    sent = find_message(run, HopKind.BROADCAST)
     remove_debited_load(run, sent.target, sent.epoch, sent.start_s)
 
 
@@ -368,13 +368,13 @@ def receive_refused_tiles(run):
 
 @expect_code("unplanned-traffic")
 def send_to_other_node(run):
-    sent = find_message(run, HopKind.UP)
+    sent = find_message(run, HopKind.REDUCE)
     run.edit_event(sent, target=sent.source)
 
 
 @expect_code("unplanned-traffic")
 def send_after_hop(run):
-    sent = find_message(run, HopKind.UP)
+    sent = find_message(run, HopKind.REDUCE)
     run.edit_event(sent, end_s=sent.end_s + 0.01)
 
 
@@ -412,7 +412,7 @@ def omit_tile_bytes(run):
 
 @expect_code("causality")
 def remove_plan_message(run):
-    run.events.remove(find_message(run, HopKind.DOWN))
+    run.events.remove(find_message(run, HopKind.BROADCAST))
 
 
 @expect_code("causality")
@@ -435,7 +435,7 @@ def partition_sender(run):
 
 @expect_code("traffic-across-fault")
 def drop_ground_link(run):
-    sent = find_message(run, HopKind.UP, lambda event: event.target >= len(run.stores))
+    sent = find_message(run, HopKind.REDUCE, lambda event: event.target >= len(run.stores))
     run.events.insert(1, FaultInjected("a", "link_drop", (sent.source,), True, sent.start_s, 1.0))
 
 

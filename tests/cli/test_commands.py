@@ -20,7 +20,7 @@ from cli_runner import (
 )
 from PIL import Image
 
-from orbital_rebalancer.experiments.status import read_progress, read_status
+from orbital_rebalancer.runs.status import read_progress, read_status
 
 RUN_KEYS = """reached_target mission_time_s wall_time_s round_count trained_sample_count
 test_accuracy satellite_count tile_count moved_tile_count moved_bits energy_wh

@@ -8,12 +8,12 @@ import psutil
 import pytest
 from etcd_support import SECRET, read_payloads, require_etcd, wait_until
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.etcd import run_etcd
+from orbital_rebalancer.etcd.config import configure_cluster, parse_addresses
 from orbital_rebalancer.runtime.etcd_cluster import find_free_addresses
-from orbital_rebalancer.runtime.etcd_config import configure_cluster, parse_addresses
-from orbital_rebalancer.scenario.errors import InputError
-from orbital_rebalancer.storage.credentials import SECRET_VARIABLE, derive_credentials
 from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.transport.credentials import SECRET_VARIABLE, derive_credentials
 
 COMMAND = [sys.executable, "-c", "from orbital_rebalancer.cli.main import main; main()", "etcd"]
 

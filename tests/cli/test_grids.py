@@ -4,7 +4,7 @@ import pandas
 import psutil
 from cli_runner import QUICK_OPTIONS, is_alive, run_json_command, start_command, wait_until
 
-from orbital_rebalancer.experiments.status import read_status
+from orbital_rebalancer.runs.status import read_status
 from orbital_rebalancer.scenario.loader import BUILTIN_SCENARIO_PATH
 
 

@@ -4,7 +4,7 @@ import json
 import pytest
 from cluster_support import SCENARIO, Launcher, build_options
 
-from orbital_rebalancer.records.file_lock import lock_file
+from orbital_rebalancer.base.file_lock import lock_file
 
 
 @pytest.fixture

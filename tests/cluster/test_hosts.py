@@ -7,8 +7,8 @@ import pytest
 from cluster_support import SCENARIO, build_options, find_free_hosts, get_outcome, write_faults
 from etcd_support import SECRET, require_etcd
 
-from orbital_rebalancer.experiments.report.writer import write_report
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.writer import write_report
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
 HOST_COUNT = 3

@@ -13,10 +13,10 @@ import pytest
 from cli_runner import run_json_command
 from cluster_support import SATELLITE_COUNT, SCENARIO, get_outcome
 
-from orbital_rebalancer.experiments.inputs import load_inputs
-from orbital_rebalancer.experiments.run import HostOptions, launch_host
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.run import HostOptions, launch_host
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

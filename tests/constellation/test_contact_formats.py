@@ -4,9 +4,9 @@ from datetime import UTC, datetime
 import numpy as np
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.export import export_contacts
 from orbital_rebalancer.constellation.topology import get_start_time
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import load_scenario
 
 ABSOLUTE_PLAN = """\

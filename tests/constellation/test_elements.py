@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 from sgp4.io import fix_checksum
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.elements import read_element_sets
-from orbital_rebalancer.scenario.errors import InputError
 
 # An invented satellite in both formats.
 LINE_1 = fix_checksum("1 90001U 26001A   26343.75000000  .00000100  00000+0  25000-3 0  999")

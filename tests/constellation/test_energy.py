@@ -3,9 +3,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.records.arrays import HOP, LOAD, SUNLIGHT, TRAINING
-from orbital_rebalancer.scenario.errors import InputError
 
 # Every event is on a multiple of STEP_S, so stepping through them is an exact reference.
 STEP_S = 137.3

@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from orbital_rebalancer.base.segments import merge_intervals
 from orbital_rebalancer.constellation.links import MAX_ROW_S, STEP_S, WARM_UP_S
 from orbital_rebalancer.constellation.neighbors import find_near_pairs
-from orbital_rebalancer.constellation.segments import merge_intervals
 
 SMALL = {"planes": 6, "satellites_per_plane": 10}
 

@@ -3,9 +3,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import resolve_overlaps
 from orbital_rebalancer.records.arrays import CONTACT
-from orbital_rebalancer.scenario.errors import InputError
 
 HEADER = "source,target,start_s,end_s,rate_bps\n"
 CONTACTS = HEADER + "b10,b2,0,100,1.5e9\ngs0,b2,50,400,1e9\n"

@@ -6,6 +6,7 @@ import pytest
 import tifffile
 from PIL import Image
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets import dataset as dataset_module
 from orbital_rebalancer.datasets import images as images_module
 from orbital_rebalancer.datasets import sources
@@ -13,7 +14,6 @@ from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.images import decode_image, load_tiles, resize_image
 from orbital_rebalancer.datasets.sources import find_images
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.scenario.errors import InputError
 
 
 def get_row_set(tiles):

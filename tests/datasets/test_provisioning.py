@@ -8,21 +8,22 @@ import numpy as np
 import psutil
 import pytest
 
+from orbital_rebalancer.base import parallel
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets import archive as archive_module
-from orbital_rebalancer.datasets import cache, provisioning, workers
+from orbital_rebalancer.datasets import cache, provisioning
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.provisioning import TileArchive, provision_segments
-from orbital_rebalancer.datasets.workers import map_in_workers
 from orbital_rebalancer.records.tiles import get_stored_checksums, verify_records
-from orbital_rebalancer.scenario.errors import InputError
 
 COUNTS = np.array([[0, 0, 0], [0, 1, 0]] + [[50, 0, 70], [30, 90, 0]] * 9)
 
 
 @pytest.fixture
 def build_archive(build_scenario, image_directory, cache_directory, monkeypatch):
-    monkeypatch.setattr(workers, "get_core_count", lambda: 3)
+    monkeypatch.setattr(parallel, "get_core_count", lambda: 3)
 
     def build(counts=COUNTS, **keys):
         scenario = build_scenario(source=image_directory, **keys)
@@ -224,7 +225,7 @@ def test_segments_are_copied_across_file_systems(build_archive, tmp_path, monkey
 
 
 def test_workers_keep_order_and_propagate_errors(monkeypatch):
-    monkeypatch.setattr(workers, "get_core_count", lambda: 3)
+    monkeypatch.setattr(parallel, "get_core_count", lambda: 3)
     children = psutil.Process().children()
     assert map_in_workers(lambda value: -value, range(10), 8) == [-value for value in range(10)]
     with pytest.raises(ZeroDivisionError):

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
-from orbital_rebalancer.scenario.errors import InputError
 
 
 @pytest.fixture

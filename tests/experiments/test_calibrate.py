@@ -5,12 +5,12 @@ import sys
 import numpy as np
 import pytest
 
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.experiments.calibrate import calibrate
-from orbital_rebalancer.experiments.inputs import load_inputs
-from orbital_rebalancer.planning.prediction import trials
-from orbital_rebalancer.planning.prediction.gains import predict_held_rounds
-from orbital_rebalancer.planning.predictor import build_predictor
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
+from orbital_rebalancer.prediction import trials
+from orbital_rebalancer.prediction.gains import predict_held_rounds
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 
 # The learning rate is below the measured range, so the default constants are wrong.

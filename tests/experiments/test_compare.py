@@ -4,11 +4,11 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from scipy import stats
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.compare import compute_ratios
 from orbital_rebalancer.experiments.grid import Cell, CellResult
 from orbital_rebalancer.experiments.seeds import apply_seed, parse_seeds
 from orbital_rebalancer.experiments.statistics import find_time_to_accuracy
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

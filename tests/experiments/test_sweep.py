@@ -1,8 +1,8 @@
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import parse_axes, run_sweep
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import load_scenario
 
 

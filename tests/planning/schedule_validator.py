@@ -57,7 +57,10 @@ def get_path(world, hops_by_satellite, satellite, parent_column):
 
 def validate_forests(world, schedule):
     forests = []
-    for kind, own, parent in (HopKind.DOWN, "target", "source"), (HopKind.UP, "source", "target"):
+    for kind, own, parent in (
+        (HopKind.BROADCAST, "target", "source"),
+        (HopKind.REDUCE, "source", "target"),
+    ):
         hops = schedule.hops[schedule.hops["kind"] == kind]
         forest = {int(hop[own]): hop for hop in hops}
         assert len(forest) == len(hops)
@@ -77,7 +80,7 @@ def validate_windows(world, schedule, down, up):
 
     for hop in schedule.hops:
         validate_action(int(hop["source"]), hop, may_follow_report=hop["kind"] != HopKind.TILES)
-        if hop["kind"] != HopKind.DOWN:
+        if hop["kind"] != HopKind.BROADCAST:
             validate_action(int(hop["target"]), hop)
     for row in schedule.training:
         validate_action(int(row["satellite"]), row)
@@ -90,9 +93,13 @@ def validate_silent_leaves(world, snapshot, schedule):
     for hop in schedule.hops:
         source, target = int(hop["source"]), int(hop["target"])
         if source in silent:
-            assert (hop["kind"], hop["has_model"], target in silent) == (HopKind.UP, False, False)
+            assert (hop["kind"], hop["has_model"], target in silent) == (
+                HopKind.REDUCE,
+                False,
+                False,
+            )
         elif target in silent:
-            assert (hop["kind"], hop["has_model"]) == (HopKind.DOWN, False)
+            assert (hop["kind"], hop["has_model"]) == (HopKind.BROADCAST, False)
         elif hop["kind"] == HopKind.TILES or not may_retry_links:
             assert frozenset((source, target)) not in failed
     assert not (schedule.eligible & snapshot.silent).any()

@@ -1,15 +1,15 @@
 import numpy as np
 import pytest
 
-from orbital_rebalancer.planning.prediction.defaults import compute_default_constants
-from orbital_rebalancer.planning.prediction.fitting import (
+from orbital_rebalancer.prediction.defaults import compute_default_constants
+from orbital_rebalancer.prediction.fitting import (
     Observations,
     Regression,
     TrialRecord,
     fit_coefficients,
 )
-from orbital_rebalancer.planning.prediction.formula import compute_rounds, summarize_samples
-from orbital_rebalancer.planning.prediction.trials import count_rounds_to_target, raise_to_floor
+from orbital_rebalancer.prediction.formula import compute_rounds, summarize_samples
+from orbital_rebalancer.prediction.trials import count_rounds_to_target, raise_to_floor
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 CONSTANTS = compute_default_constants(TrainingSettings(), is_synthetic=False)

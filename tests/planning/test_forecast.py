@@ -9,10 +9,10 @@ from planning.scheduling_worlds import (
     connect_pairs,
 )
 
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.snapshots import advance_snapshot
-from orbital_rebalancer.scenario.errors import InfeasibleError
 
 CLASS_NAMES = [f"class{index}" for index in range(10)]
 

@@ -95,7 +95,7 @@ def test_relay_reserve_keeps_the_mesh_connected_through_eclipses():
         snapshot = advance_snapshot(snapshot, schedule, world)
     assert schedule.paused_satellite_s > 0
     assert 10 < len(schedule.training) < 60
-    assert (schedule.hops["kind"] == HopKind.DOWN).sum() >= 55
+    assert (schedule.hops["kind"] == HopKind.BROADCAST).sum() >= 55
 
 
 def test_profitable_moves_take_energy_from_training():

@@ -8,8 +8,8 @@ import pytest
 from planning.schedule_validator import validate_schedule
 from planning.scheduling_worlds import build_planner, build_random_case
 
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.snapshots import advance_snapshot
-from orbital_rebalancer.scenario.errors import InfeasibleError
 
 SEED_COUNT = int(os.environ.get("PLANNER_FUZZ_SEEDS", 40))
 POLICIES = ("planned", "none", "full", "full-first", "floor:100")
@@ -37,7 +37,7 @@ def test_random_schedules_are_valid(seed):
         if rng.random() < 0.3:
             snapshot = inject_faults(rng, snapshot, world)
             targets = (rng.random(world.satellite_count) < 0.7) & ~snapshot.silent
-            if amendment := planner.schedule_collection(snapshot, targets):
+            if amendment := planner.schedule_amendment(snapshot, targets):
                 collected = [
                     node for node in targets.nonzero()[0] if node in amendment.hops["source"]
                 ]

@@ -10,6 +10,7 @@ from planning.scheduling_worlds import (
     connect_pairs,
 )
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import (
@@ -18,10 +19,9 @@ from orbital_rebalancer.planning.policies.registry import (
     moves_before_training,
 )
 from orbital_rebalancer.planning.policies.table import write_move_table
-from orbital_rebalancer.planning.predictor import build_predictor
 from orbital_rebalancer.planning.routing.router import Router
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.arrays import TRANSFER
-from orbital_rebalancer.scenario.errors import InputError
 
 SHARDS = build_shard_counts(20, tile_count=4000)
 IID = np.random.default_rng(0).multinomial(20000, [0.1] * 10, 20)

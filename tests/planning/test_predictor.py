@@ -5,11 +5,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from orbital_rebalancer.planning.prediction import gains, replacements
-from orbital_rebalancer.planning.prediction.defaults import GENERIC_ERROR_MODEL
-from orbital_rebalancer.planning.prediction.gains import compute_class_gains, predict_held_rounds
-from orbital_rebalancer.planning.predictor import build_predictor
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.prediction import gains, replacements
+from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL
+from orbital_rebalancer.prediction.gains import compute_class_gains, predict_held_rounds
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 

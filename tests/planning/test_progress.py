@@ -2,14 +2,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.planning.prediction.progress import (
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.progress import (
     ProgressState,
     estimate_remaining,
     estimate_remaining_progress,
     record_accuracy,
     record_progress,
 )
-from orbital_rebalancer.planning.predictor import build_predictor
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
 PREDICTOR = build_predictor(Scenario(data=DataSettings(source="images")), 10)

@@ -79,7 +79,7 @@ def test_each_resource_limits_the_transfer(changes, low, high):
 
 def test_transfers_fill_the_time_around_a_reserved_hop():
     world, router = build_router(2, [(0, 1, 0, 100, 1e9)])
-    reserved = np.array([(HopKind.DOWN, True, 0, 1, 0, -1, 8.0, 12.0, 4e9)], HOP)
+    reserved = np.array([(HopKind.BROADCAST, True, 0, 1, 0, -1, 8.0, 12.0, 4e9)], HOP)
     state = build_state([[500], [0]], reserved_hops=reserved)
     packed = route_demand(router, Demand.from_targets(state.held_counts, 250), state)
     validate_packing(world, state, packed)

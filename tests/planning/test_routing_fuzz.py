@@ -26,7 +26,7 @@ def draw_state(rng, world, held_counts, start_s):
     for contact in contacts[rng.random(len(contacts)) < 0.4]:
         source, target, open_s, close_s, _ = world.contacts.rows[contact].tolist()
         times_s = np.sort(rng.uniform(max(open_s, start_s), min(close_s, end_s), 2))
-        reserved_hops.append((HopKind.DOWN, True, source, target, contact, -1, *times_s, 1.0))
+        reserved_hops.append((HopKind.BROADCAST, True, source, target, contact, -1, *times_s, 1.0))
     return build_state(
         held_counts,
         start_s,

@@ -14,9 +14,9 @@ from planning.scheduling_worlds import (
     run_epochs,
 )
 
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.scenario.errors import InfeasibleError
 
 FIXED_SAMPLES = {"training.samples_per_round": 500}
 HOP_S = 0.8
@@ -35,7 +35,7 @@ def schedule_first_epoch(count, contacts, overrides=None, label_counts=None, **s
 
 def get_parents(schedule, kind):
     hops = schedule.hops[schedule.hops["kind"] == kind]
-    columns = ["target", "source"] if kind == HopKind.DOWN else ["source", "target"]
+    columns = ["target", "source"] if kind == HopKind.BROADCAST else ["source", "target"]
     return dict(hops[columns].tolist())
 
 
@@ -58,21 +58,21 @@ def test_auto_lets_well_connected_satellites_use_their_slack():
 def test_update_waits_at_a_relay_for_a_later_contact():
     contacts = connect_pairs([(2, 0)], 0, 2) + connect_pairs([(0, 1)], 0, 30)
     schedule = schedule_first_epoch(2, contacts + connect_pairs([(2, 1)], 100, 200))
-    assert get_parents(schedule, HopKind.DOWN) == {0: 2, 1: 0}
-    assert get_parents(schedule, HopKind.UP) == {0: 1, 1: 2}
+    assert get_parents(schedule, HopKind.BROADCAST) == {0: 2, 1: 0}
+    assert get_parents(schedule, HopKind.REDUCE) == {0: 1, 1: 2}
     assert schedule.deadline_s == pytest.approx(100 + HOP_S, rel=0.02)
 
 
 def test_one_way_ring_trains_every_satellite():
     contacts = [(source, (source + 1) % 4, 0, 1000, 1e9) for source in range(4)]
     schedule = schedule_first_epoch(3, contacts)
-    assert get_parents(schedule, HopKind.UP) == {0: 1, 1: 2, 2: 3}
+    assert get_parents(schedule, HopKind.REDUCE) == {0: 1, 1: 2, 2: 3}
     assert len(schedule.training) == 3
 
 
 def test_relay_that_cannot_report_is_avoided():
     contacts = [(2, 0, 0, 1, 1e10), (0, 1, 0, 0.8803, 1e9), *connect_pairs([(2, 1)], 50, 500)]
-    assert get_parents(schedule_first_epoch(2, contacts), HopKind.DOWN) == {1: 2}
+    assert get_parents(schedule_first_epoch(2, contacts), HopKind.BROADCAST) == {1: 2}
 
 
 def test_slow_satellite_gets_fewer_samples_instead_of_a_later_deadline():
@@ -124,14 +124,14 @@ DIAMOND = connect_pairs([(3, 0), (0, 2)], rate_bps=2e9) + connect_pairs([(3, 1),
 )
 def test_forests_avoid_failed_links_and_silent_or_drained_relays(changes, expected_parent):
     schedule = schedule_first_epoch(3, DIAMOND, **changes)
-    assert get_parents(schedule, HopKind.DOWN)[2] == expected_parent
-    assert get_parents(schedule, HopKind.UP)[2] == expected_parent
+    assert get_parents(schedule, HopKind.BROADCAST)[2] == expected_parent
+    assert get_parents(schedule, HopKind.REDUCE)[2] == expected_parent
 
 
 def test_probe_parent_rotates_and_may_use_a_failed_link():
     changes = {"silent": np.array([False, False, True]), "failed_links": ((0, 2), (1, 2))}
     schedules = [schedule_first_epoch(3, DIAMOND, epoch=epoch, **changes) for epoch in (1, 2)]
-    assert {get_parents(schedule, HopKind.DOWN)[2] for schedule in schedules} == {0, 1}
+    assert {get_parents(schedule, HopKind.BROADCAST)[2] for schedule in schedules} == {0, 1}
 
 
 def test_silent_fleet_rejoins_in_short_epochs():
@@ -205,19 +205,19 @@ def test_amendment_collects_over_another_relay_or_is_none():
     targets = np.array([False, False, True])
     snapshot = planner.build_initial_snapshot()
     snapshot = msgspec.structs.replace(snapshot, silent=np.array([True, False, False]))
-    amendment = planner.schedule_collection(snapshot, targets)
+    amendment = planner.schedule_amendment(snapshot, targets)
     validate_schedule(scenario, world, snapshot, amendment, [2])
-    assert get_parents(amendment, HopKind.UP) == {1: 3, 2: 1}
+    assert get_parents(amendment, HopKind.REDUCE) == {1: 3, 2: 1}
     assert amendment.deadline_s == pytest.approx(2 * HOP_S, rel=0.02)
     isolated = msgspec.structs.replace(snapshot, silent=~targets)
-    assert planner.schedule_collection(isolated, targets) is None
+    assert planner.schedule_amendment(isolated, targets) is None
 
 
 def test_amendment_does_not_outlast_the_round_that_it_saves():
     scenario, world = build_table_world(2, connect_star(2, [0]) + connect_star(2, [1], 100))
     planner = build_planner(scenario, world, np.full((2, 2), 1000))
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), time_s=20.0)
-    assert planner.schedule_collection(snapshot, np.array([False, True])) is None
+    assert planner.schedule_amendment(snapshot, np.array([False, True])) is None
 
 
 @pytest.mark.parametrize(("detour_start_s", "expected_parent"), [(15, 2), (250, 0)])
@@ -228,5 +228,5 @@ def test_failed_link_is_retried_if_avoiding_it_means_a_long_wait(detour_start_s,
     _, snapshots = run_epochs(scenario, world, label_counts, 1)
     snapshot = msgspec.structs.replace(snapshots[1], failed_links=((0, 1),))
     schedule = build_planner(scenario, world, label_counts).schedule_epoch(snapshot)
-    assert get_parents(schedule, HopKind.DOWN)[1] == expected_parent
+    assert get_parents(schedule, HopKind.BROADCAST)[1] == expected_parent
     assert schedule.deadline_s < 40

@@ -37,9 +37,9 @@ def admit_plan(account, bound_wh, index=0, tag=None, energy=ENERGY):
     start_s = index * PLAN_DURATION_S
     header = PlanHeader(b"plan-%d" % index, b"base", start_s, start_s + PLAN_DURATION_S, 0, 0)
     hops = [
-        Hop(HopKind.DOWN, True, 1, 0, 0, -1, start_s, start_s + 1, 1.0),
+        Hop(HopKind.BROADCAST, True, 1, 0, 0, -1, start_s, start_s + 1, 1.0),
         Hop(HopKind.TILES, False, 0, 2, 1, 0, start_s + 10, start_s + 18, 1.0),
-        Hop(HopKind.UP, True, 0, 1, 2, -1, start_s + 50, start_s + 51, 1.0),
+        Hop(HopKind.REDUCE, True, 0, 1, 2, -1, start_s + 50, start_s + 51, 1.0),
     ]
     tag, training = tag or Tag(1, index + 1, 0), (start_s + 2, start_s + 6)
     return admit_actions(energy, account, 0, tag, header, bound_wh, hops, training)

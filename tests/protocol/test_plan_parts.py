@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.protocol.ledger import Ledger
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.lookahead import prepare_epoch
 from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops, slice_parts
@@ -17,54 +17,56 @@ TAG, HEADER = Tag(1, 1, 0), PlanHeader(b"plan", b"base", 0.0, 10.0, 0, 0)
 def prepared(request):
     """The first epoch that has transfers."""
     job = build_small_job(request.param)
-    ledger = Ledger.from_genesis(job.build_leader_config(0).genesis)
-    prepared = prepare_epoch(job.planner, ledger, lambda: 0.0)
+    committed = CommittedState.from_genesis(job.build_leader_config(0).genesis)
+    prepared = prepare_epoch(job.planner, committed, lambda: 0.0)
     assert len(prepared.plan.shipments)
     return prepared
 
 
-def deliver_parts(parts, parameters, down_hops, position):
+def deliver_parts(parts, parameters, broadcast_hops, position):
     """Forward the encoded plan down the forest, and yield each message with its receiver."""
-    for send in forward_plan(TAG, HEADER, parts, parameters, down_hops, position):
+    for send in forward_plan(TAG, HEADER, parts, parameters, broadcast_hops, position):
         message = MESSAGE_DECODER.decode(encode(send.message))
         yield send.target, message
         hops = list_hops(slice_parts(message.parts, 0, 1).hops)
-        outbound = [hop for hop in hops if (hop.kind, hop.source) == (HopKind.DOWN, send.target)]
+        outbound = [
+            hop for hop in hops if (hop.kind, hop.source) == (HopKind.BROADCAST, send.target)
+        ]
         yield from deliver_parts(message.parts, message.parameters, outbound, 1)
 
 
 def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
-    ledger, plan, schedule = prepared.ledger, prepared.plan, prepared.plan.schedule
-    hops, satellite_count = list_hops(schedule.hops), len(ledger.silent)
-    down_hops = {hop.target: hop for hop in hops if hop.kind == HopKind.DOWN}
-    uplinks = [hop for hop in down_hops.values() if hop.source >= satellite_count]
-    assert len(uplinks) < len(down_hops), "the forest must have relays"
+    committed, plan, schedule = prepared.committed, prepared.plan, prepared.plan.schedule
+    hops, satellite_count = list_hops(schedule.hops), len(committed.silent)
+    broadcast_hops = {hop.target: hop for hop in hops if hop.kind == HopKind.BROADCAST}
+    uplinks = [hop for hop in broadcast_hops.values() if hop.source >= satellite_count]
+    assert len(uplinks) < len(broadcast_hops), "the forest must have relays"
 
     def list_subtree(root):
-        children = [child for child, hop in down_hops.items() if hop.source == root]
+        children = [child for child, hop in broadcast_hops.items() if hop.source == root]
         return [root, *(node for child in children for node in list_subtree(child))]
 
-    messages = list(deliver_parts(prepared.parts, ledger.parameters, uplinks, 0))
-    assert sorted(satellite for satellite, _ in messages) == sorted(down_hops)
-    owners = ledger.ownership.owners.repeat(np.diff(ledger.ownership.bounds))
+    messages = list(deliver_parts(prepared.parts, committed.parameters, uplinks, 0))
+    assert sorted(satellite for satellite, _ in messages) == sorted(broadcast_hops)
+    owners = committed.ownership.owners.repeat(np.diff(committed.ownership.bounds))
     senders = schedule.transfers["source"][plan.shipments["transfer"]]
     for satellite, message in messages:
         part = slice_parts(message.parts, 0, 1)
         assert sorted(message.parts.nodes["satellite"]) == sorted(list_subtree(satellite))
-        assert (message.parameters is not None) == down_hops[satellite].has_model
+        assert (message.parameters is not None) == broadcast_hops[satellite].has_model
         assert list_hops(part.hops) == [h for h in hops if satellite in (h.source, h.target)]
         assert part.shipments.tolist() == plan.shipments[senders == satellite].tolist()
         assert part.sample_counts[0].tolist() == schedule.sample_counts[satellite].tolist()
-        assert part.nodes["level_wh"][0] == ledger.levels_wh[satellite]
+        assert part.nodes["level_wh"][0] == committed.levels_wh[satellite]
         tile_ids = [tile_id for row in part.owned for tile_id in range(*row)]
         assert tile_ids == np.flatnonzero(owners == satellite).tolist()
 
 
 def test_cycle_of_down_hops_is_rejected(prepared):
     hops = prepared.plan.schedule.hops.copy()
-    row = np.flatnonzero(hops["kind"] == HopKind.DOWN)[0]
+    row = np.flatnonzero(hops["kind"] == HopKind.BROADCAST)[0]
     hops["source"][row] = hops["target"][row]
     schedule = msgspec.structs.replace(prepared.plan.schedule, hops=hops)
     plan = msgspec.structs.replace(prepared.plan, schedule=schedule)
     with pytest.raises(ValueError, match="forest"):
-        build_parts(plan, prepared.ledger.ownership, prepared.ledger.levels_wh)
+        build_parts(plan, prepared.committed.ownership, prepared.committed.levels_wh)

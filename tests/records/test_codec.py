@@ -4,10 +4,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.records.arrays import Table
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.records.codec import ARRAY_TYPES, build_decoder, encode
 
-DECODER = build_decoder(Table)
+DECODER = build_decoder(RecordArray)
 
 
 @pytest.mark.parametrize("dtype", ARRAY_TYPES, ids=range(len(ARRAY_TYPES)))

@@ -9,7 +9,7 @@ from cli_runner import QUICK_OPTIONS, run_command
 from playwright.sync_api import sync_playwright
 from report_names import CLASS_NAMES, SATELLITE_NAMES
 
-from orbital_rebalancer.experiments.report.writer import write_report
+from orbital_rebalancer.report.writer import write_report
 from orbital_rebalancer.scenario.tables import write_table
 
 CHROMIUM_ARGUMENTS = [

@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from orbital_rebalancer.experiments.report.fork_executor import ForkExecutor
+from orbital_rebalancer.report.fork_executor import ForkExecutor
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
 

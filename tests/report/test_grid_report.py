@@ -4,7 +4,7 @@ import shutil
 import pandas
 from cli_runner import QUICK_OPTIONS, run_command
 
-from orbital_rebalancer.experiments.report.writer import write_report
+from orbital_rebalancer.report.writer import write_report
 
 
 def test_comparison_exports_the_measured_results(comparison):

@@ -9,13 +9,13 @@ from cli_runner import QUICK_OPTIONS, run_command
 from matplotlib.path import Path as PolygonPath
 from report_names import CLASS_NAMES
 
-from orbital_rebalancer.experiments.report.baselines import rebuild_world
-from orbital_rebalancer.experiments.report.map_layout import load_land_rings
-from orbital_rebalancer.experiments.report.run_data import read_run
-from orbital_rebalancer.experiments.report.run_statistics import compute_epoch_utilization
-from orbital_rebalancer.experiments.report.writer import write_report
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.report.baselines import rebuild_world
+from orbital_rebalancer.report.map_layout import load_land_rings
+from orbital_rebalancer.report.run_data import read_run
+from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
+from orbital_rebalancer.report.writer import write_report
 
 
 def read_export(directory, name):

@@ -17,9 +17,9 @@ from etcd_support import (
     wait_until,
 )
 
-from orbital_rebalancer.runtime.child_process import start_child
+from orbital_rebalancer.base.child_process import start_child
+from orbital_rebalancer.etcd.wal import read_log_position
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
-from orbital_rebalancer.runtime.etcd_wal import read_log_position
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 

@@ -2,7 +2,7 @@
 
 import itertools
 
-from orbital_rebalancer.runtime.etcd_restart import (
+from orbital_rebalancer.etcd.restart import (
     MemberStatus,
     StartMode,
     choose_start_mode,

@@ -26,7 +26,7 @@ def test_fault_is_armed_for_local_targets_until_each_has_fired():
     assert schedule.mark_fired("row-0", 1)
     assert not schedule.mark_fired("row-0", 1)
     assert schedule.find_armed(20)["row-0"].targets == (2,)
-    assert schedule.find_held_satellites(is_paused=False) == {1}
+    assert schedule.find_faulted_satellites(is_paused=False) == {1}
     assert [satellite for *_, satellite in schedule.pop_overdue(20)] == [2]
     assert schedule.pop_overdue(30) == []
     assert schedule.find_armed(30) == {}
@@ -38,8 +38,8 @@ def test_fault_ends_at_the_first_boundary_after_its_duration(kind):
     for start_s, expected in [(10, set()), (20, {1}), (34.9, {1}), (35, set())]:
         schedule.pop_overdue(start_s)
         schedule.remove_ended(start_s)
-        assert schedule.find_held_satellites(is_paused=kind == "pause") == expected
-        assert schedule.find_held_satellites(is_paused=kind != "pause") == set()
+        assert schedule.find_faulted_satellites(is_paused=kind == "pause") == expected
+        assert schedule.find_faulted_satellites(is_paused=kind != "pause") == set()
 
 
 def test_restarted_launcher_does_not_repeat_earlier_faults():
@@ -47,7 +47,7 @@ def test_restarted_launcher_does_not_repeat_earlier_faults():
     schedule = FaultSchedule(faults, LOCAL_SATELLITES)
     assert schedule.pop_overdue(50) == []
     schedule.remove_ended(50)
-    assert schedule.find_held_satellites(is_paused=False) == {1}
+    assert schedule.find_faulted_satellites(is_paused=False) == {1}
     assert schedule.pop_leader_fault(5, 60) == (None, 0)
 
 

@@ -7,10 +7,10 @@ import pytest
 
 from orbital_rebalancer.protocol.messages import NodeDown
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.connection import Listener, Route, Security, serve_connections
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.topology import Topology
+from orbital_rebalancer.transport.connection import Listener, Route, Security, serve_connections
 
 SECURITY = Security(b"token")
 

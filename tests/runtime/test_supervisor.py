@@ -14,7 +14,7 @@ def test_launcher_can_send_heartbeats_between_forks_and_kills(monkeypatch):
     host.topology.satellite_count = 3
     host.topology.listeners = {satellite: [] for satellite in range(3)}
     supervisor = Supervisor(host, mock.Mock())
-    supervisor.on_slow_step = lambda: child_counts.append(len(supervisor.children))
+    supervisor.on_blocking_operation = lambda: child_counts.append(len(supervisor.children))
     supervisor.start_children(range(3))
     supervisor.kill_child(0)
     supervisor.kill_child(1)

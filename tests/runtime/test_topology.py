@@ -4,7 +4,7 @@ from cluster_support import SATELLITE_COUNT, find_free_hosts
 
 from orbital_rebalancer.runtime.topology import Deployment, build_topology
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.storage.credentials import derive_credentials
+from orbital_rebalancer.transport.credentials import derive_credentials
 
 
 def test_only_routes_within_a_host_go_without_tls(tmp_path):

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.imports import import_object
 from orbital_rebalancer.scenario.keys import get_keys, get_values
 from orbital_rebalancer.scenario.loader import (

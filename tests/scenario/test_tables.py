@@ -1,6 +1,6 @@
 import pytest
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.faults import Fault, read_faults
 from orbital_rebalancer.scenario.tables import read_table, read_text, write_table
 

@@ -8,16 +8,16 @@ import msgspec
 import numpy as np
 import pytest
 
+from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol import admission, effects, epoch, leader, satellite
 from orbital_rebalancer.protocol.partial_sum import PartialSum
-from orbital_rebalancer.protocol.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.store import TilesRemoved
-from orbital_rebalancer.runtime.executor import SatelliteExecutor
-from orbital_rebalancer.runtime.job import Job
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.storage.commit_log import LogEntry
 from orbital_rebalancer.storage.journal import Journal
@@ -43,7 +43,7 @@ def issue_receipt_before_sync(patch):
         if isinstance(effect, effects.GetHeldRanges):
             return merge_ranges(store.held + getattr(self, "receipted", []))
         result = original(self, effect)
-        if isinstance(effect, effects.Send) and effect.kind == HopKind.UP:
+        if isinstance(effect, effects.Send) and effect.kind == HopKind.REDUCE:
             self.receipted = []
             store.sync_tiles()
         return result

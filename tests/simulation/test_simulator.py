@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.attempt import Attempt
-from orbital_rebalancer.runtime.executor import SatelliteExecutor
 from orbital_rebalancer.simulation.jobs import JOB_COUNT
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.simulator import FAULT_RATES

@@ -10,15 +10,15 @@ import grpc
 import pytest
 from etcd_support import SECRET, read_payloads, require_etcd
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.storage import commit_log, etcd_log
 from orbital_rebalancer.storage.commit_log import FencedError, LogCorruptError, LogUnavailableError
-from orbital_rebalancer.storage.credentials import derive_credentials
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
 from orbital_rebalancer.storage.etcd_log import CHUNK_BYTES, SINGLE_REQUEST_BYTES, EtcdLog
 from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
+from orbital_rebalancer.transport.credentials import derive_credentials
 
 LARGE_PAYLOAD = random.Random(0).randbytes(5 * CHUNK_BYTES + 1)
 

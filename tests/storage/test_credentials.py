@@ -6,8 +6,12 @@ from contextlib import suppress
 import pytest
 from cryptography import x509
 
-from orbital_rebalancer.scenario.errors import InputError
-from orbital_rebalancer.storage.credentials import SECRET_VARIABLE, derive_credentials, read_secret
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.transport.credentials import (
+    SECRET_VARIABLE,
+    derive_credentials,
+    read_secret,
+)
 
 SECRET = "0123456789abcdef"
 

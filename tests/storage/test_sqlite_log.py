@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
 from orbital_rebalancer.storage.sqlite_log import SqliteLog
 

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from orbital_rebalancer.protocol.ranges import subtract_ranges
+from orbital_rebalancer.base.ranges import subtract_ranges
 from orbital_rebalancer.records.store import JOURNAL_NAME, Account, get_segment_name
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk

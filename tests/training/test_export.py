@@ -3,8 +3,8 @@ import pytest
 import safetensors.numpy
 from PIL import Image
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training import export
 from orbital_rebalancer.training.trainer import build_trainer

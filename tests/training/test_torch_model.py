@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.export import load_model, save_model
 from orbital_rebalancer.training.trainer import build_trainer

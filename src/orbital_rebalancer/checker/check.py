@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import run_files
 from orbital_rebalancer.checker.commit_log import Entry, Term, replay_log
 from orbital_rebalancer.checker.event_tables import build_memory_file
@@ -16,10 +18,8 @@ from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.replay import Replay
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import check_summary
-from orbital_rebalancer.records.arrays import Table
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 
 __all__ = ["CheckResult", "Violation", "check_history", "check_run"]
@@ -45,7 +45,7 @@ def check_history(
     terms: Sequence[Term],
     history_files: Iterable[Sequence[HistoryEvent]],
     world: WorldRecord,
-    contacts: Table,
+    contacts: RecordArray,
     stores: Mapping[int, Mapping[str, bytes]],
 ) -> CheckResult:
     """Check a run that is held in memory.

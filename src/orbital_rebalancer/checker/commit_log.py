@@ -10,8 +10,10 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.records.arrays import HopKind, Table
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import (
     Commit,
@@ -23,7 +25,6 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
 )
 from orbital_rebalancer.records.tiles import compute_splitmix64
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 Entry = tuple[int, int, bytes]
@@ -39,7 +40,7 @@ TIME_TOLERANCE_S = 1e-6
 class Round(NamedTuple):
     """A model version without its vectors."""
 
-    contributions: Table
+    contributions: RecordArray
     accuracy: float
     min_recall: float
 

@@ -5,16 +5,16 @@ from itertools import chain, pairwise
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, Epoch, LogReplay, Round
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.records.arrays import FloatArray, Table
 
 Samples = dict[tuple[int, int, int], int]
 """The index of the Trained event behind each (satellite, sample_count, checksum)."""
 
 
-def select_logged_trainings(log: LogReplay, history: History, findings: Findings) -> Table:
+def select_logged_trainings(log: LogReplay, history: History, findings: Findings) -> RecordArray:
     """Return the TRAINED rows of the epochs that have a plan, and report the others."""
     trainings = history.trainings
     is_logged = (trainings["epoch"] >= 1) & (trainings["epoch"] <= len(log.epochs))
@@ -26,7 +26,7 @@ def select_logged_trainings(log: LogReplay, history: History, findings: Findings
 def check_contributions(
     log: LogReplay,
     history: History,
-    trainings: Table,
+    trainings: RecordArray,
     tiles_per_s: FloatArray,
     min_participation: float,
     findings: Findings,
@@ -46,7 +46,7 @@ def check_contributions(
     findings.counts["round_count"] = len(log.rounds)
 
 
-def _check_base_models(log: LogReplay, trainings: Table, findings: Findings) -> None:
+def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Findings) -> None:
     epoch_indices = trainings["epoch"] - 1
     hashes = np.array([epoch.base_model_hash for epoch in log.epochs], np.uint64)
     versions = np.array([epoch.base_version for epoch in log.epochs], np.int64)
@@ -61,7 +61,7 @@ def _check_base_models(log: LogReplay, trainings: Table, findings: Findings) -> 
         )
 
 
-def _check_speeds(trainings: Table, tiles_per_s: FloatArray, findings: Findings) -> None:
+def _check_speeds(trainings: RecordArray, tiles_per_s: FloatArray, findings: Findings) -> None:
     durations_s = trainings["end_s"] - trainings["start_s"]
     max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
     is_too_fast = trainings["sample_count"] > max_counts

@@ -2,11 +2,11 @@
 
 from collections import defaultdict
 
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import LAST_EPOCH, History
 from orbital_rebalancer.checker.ownership import OwnedTiles, Ownership
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
-from orbital_rebalancer.records.arrays import Ranges
 from orbital_rebalancer.records.history import (
     Debited,
     Deleted,

@@ -6,11 +6,12 @@ from itertools import chain
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.records.arrays import FloatArray, HopKind, IntArray, Table
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
@@ -23,7 +24,9 @@ _Violation = tuple[str, float, str]
 """(code, time_s, what the satellite does)"""
 
 
-def _group_rows(satellites: Table, rows: FloatArray, satellite_count: int) -> list[FloatArray]:
+def _group_rows(
+    satellites: RecordArray, rows: FloatArray, satellite_count: int
+) -> list[FloatArray]:
     stops = np.bincount(satellites, minlength=satellite_count).cumsum()
     return np.split(rows[satellites.argsort(kind="stable")], stops[:-1])
 
@@ -79,11 +82,11 @@ class EnergyCheck:
         sunlit_rows = np.column_stack((sunlight["start_s"], ends_s, -gains_w))
         self._sunlit = _group_rows(sunlight["satellite"], sunlit_rows, log.satellite_count)
 
-    def list_actions(self, satellites: range, trainings: Table) -> list[FloatArray]:
+    def list_actions(self, satellites: range, trainings: RecordArray) -> list[FloatArray]:
         """Return, for each of satellites, (start_s, end_s, power_w) rows of what it did."""
         world, traffic, hops = self._world, self._traffic, self._traffic.hops
 
-        def select_rows(nodes: Table) -> IntArray:
+        def select_rows(nodes: RecordArray) -> IntArray:
             return np.flatnonzero((nodes >= satellites.start) & (nodes < satellites.stop))
 
         sent, received = select_rows(hops["source"]), select_rows(hops["target"])

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import astuple
 
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.checker.tile_set import count_tiles
-from orbital_rebalancer.records.arrays import IntArray, Table
 from orbital_rebalancer.records.history import Debited, HistoryEvent, SatelliteEvent, Sent, Trained
 
 
@@ -38,7 +38,7 @@ class EventBlock(NamedTuple):
     """Consecutive events of one file. An event's index counts from the start of the block."""
 
     event_count: int
-    tables: list[Table]
+    tables: list[RecordArray]
     """SENT, DEBITED, TRAINED and STORE_EVENT rows."""
     host_events: list[tuple[int, HistoryEvent]]
     """The events of launchers and leaders, with their indices."""

@@ -9,9 +9,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.event_tables import ROW_TYPES, EventFile
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.records.arrays import BoolArray, IntArray, Table
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     EpochStarted,
@@ -21,7 +22,6 @@ from orbital_rebalancer.records.history import (
     HostStopped,
     SatelliteEvent,
 )
-from orbital_rebalancer.scenario.errors import InputError
 
 LAST_EPOCH = sys.maxsize
 
@@ -90,7 +90,7 @@ class History:
         self._gaps = {index: self._find_gaps(index) for index in set(self.host_indices)}
         self._restarts = [self._build_restart(item) for item in self._files]
 
-    def _add_file(self, file: EventFile, parts: list[list[Table]]) -> None:
+    def _add_file(self, file: EventFile, parts: list[list[RecordArray]]) -> None:
         """Append the file's rows to parts, and apply the events of its launcher."""
         report, first = self._findings.add_violation, self.event_count
         if not any(block.event_count for block in file.blocks):
@@ -142,7 +142,7 @@ class History:
         self._file_offsets.append(self.event_count)
         self.hosts[start.host_index].append(self._files[-1])
 
-    def _compute_keys(self, rows: Table, node_column: str = "satellite") -> IntArray:
+    def _compute_keys(self, rows: RecordArray, node_column: str = "satellite") -> IntArray:
         """Return keys that sort rows by node, and then by index."""
         return np.asarray(rows[node_column] * self.event_count + rows["index"])
 
@@ -158,7 +158,7 @@ class History:
         keys, file_offsets = keys[order[:-1]], np.array(self._file_offsets)
 
         def match_debits(
-            rows: Table, node_column: str, attempts: IntArray | int
+            rows: RecordArray, node_column: str, attempts: IntArray | int
         ) -> tuple[IntArray, BoolArray]:
             matches = order[keys.searchsorted(self._compute_keys(rows, node_column)) - 1]
             file_firsts = file_offsets[file_offsets.searchsorted(rows["index"], "right") - 1]
@@ -243,7 +243,7 @@ class History:
         return any(first <= epoch <= last for host in hosts for first, last in self._gaps[host])
 
 
-def _concatenate_tables(tables: list[Table]) -> Table:
+def _concatenate_tables(tables: list[RecordArray]) -> RecordArray:
     """NumPy copies structured arrays field by field, which is slower than copying their bytes."""
     return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)
 

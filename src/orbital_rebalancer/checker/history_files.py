@@ -12,11 +12,11 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.checker.event_tables import EventBlock, EventFile, build_block
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.run_files import translate_errors
 from orbital_rebalancer.checker.workers import start_tasks
-from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
 
 BLOCK_BYTES = 2**21

@@ -7,14 +7,14 @@ from itertools import chain
 
 import msgspec
 
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
-from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.errors import InputError
 
 Stores = dict[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""

@@ -2,11 +2,12 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic, report_rows
-from orbital_rebalancer.records.arrays import CONTACT, CONTROL_BYTES, HopKind, Table
+from orbital_rebalancer.records.arrays import CONTACT, CONTROL_BYTES, HopKind
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_CHUNK_HEADER_BYTES = 256
@@ -17,7 +18,7 @@ def check_links(
     log: LogReplay,
     history: History,
     traffic: Traffic,
-    contacts: Table,
+    contacts: RecordArray,
     findings: Findings,
 ) -> None:
     """Check every planned Sent event."""
@@ -29,7 +30,7 @@ def check_links(
 
 
 def _check_contacts(
-    history: History, traffic: Traffic, contacts: Table, findings: Findings
+    history: History, traffic: Traffic, contacts: RecordArray, findings: Findings
 ) -> None:
     sent, indices = traffic.sent, traffic.hops["contact"][traffic.hop_indices]
     is_known = (indices >= 0) & (indices < len(contacts))
@@ -78,8 +79,10 @@ def _check_sizes(scenario: Scenario, log: LogReplay, traffic: Traffic, findings:
     is_wrong = np.abs(sent["bits"] - expected_bits) > 1e-9 * expected_bits
     report_rows(findings, "wrong-nominal-size", sent, is_wrong, "has the wrong size for its kind")
 
-    # An UP hop with has_model carries no sum if its subtree failed; routes.py checks the others.
-    model_byte_counts = log.genesis.parameters.nbytes * (has_model & (sent["kind"] == HopKind.DOWN))
+    # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.
+    model_byte_counts = log.genesis.parameters.nbytes * (
+        has_model & (sent["kind"] == HopKind.BROADCAST)
+    )
     minimums = np.where(is_tiles, tile_counts * log.genesis.record_byte_count, model_byte_counts)
     header_byte_counts = sent["byte_count"] - minimums
     is_wrong = (header_byte_counts <= 0) | (

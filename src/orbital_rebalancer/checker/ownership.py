@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray, Ranges
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.tile_set import TileSet, format_tiles
-from orbital_rebalancer.records.arrays import IntArray, Ranges
 from orbital_rebalancer.records.log import Commit, Plan
 
 

@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
@@ -19,7 +20,6 @@ from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
-from orbital_rebalancer.records.arrays import Table
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -50,7 +50,7 @@ class Replay:
         self._energy = EnergyCheck(world, log, history, self._traffic, findings)
 
     def check_all(
-        self, terms: Sequence[Term], contacts: Table, stores: Stores, max_worker_count: int
+        self, terms: Sequence[Term], contacts: RecordArray, stores: Stores, max_worker_count: int
     ) -> None:
         """Check the satellites in workers, and meanwhile what concerns several nodes."""
         log, history, findings = self._log, self._history, self._findings
@@ -91,7 +91,7 @@ class Replay:
         return findings
 
 
-def _list_distinct_intervals(trainings: Table) -> Table:
+def _list_distinct_intervals(trainings: RecordArray) -> RecordArray:
     """A repeated execution may train again in the same interval."""
     names = list(_INTERVAL.names or ())
     order = np.lexsort([trainings[name] for name in reversed(names)])

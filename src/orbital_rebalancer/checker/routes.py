@@ -4,12 +4,13 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.records.arrays import TRANSFER, BoolArray, HopKind, IntArray, Table
+from orbital_rebalancer.records.arrays import TRANSFER, HopKind
 
 
 class RouteCheck:
@@ -24,8 +25,8 @@ class RouteCheck:
         self._findings = findings
         self._hops = traffic.hops
         self._epochs = traffic.plan_epochs[traffic.hop_plans]
-        self._down_hops = self._index_hops(HopKind.DOWN, "target")
-        self._up_hops = self._index_hops(HopKind.UP, "source")
+        self._down_hops = self._index_hops(HopKind.BROADCAST, "target")
+        self._up_hops = self._index_hops(HopKind.REDUCE, "source")
 
     def _index_hops(self, kind: HopKind, end: str) -> IntArray:
         """Return, per plan and node, the hop of kind that has the node at end, or -1."""
@@ -56,7 +57,7 @@ class RouteCheck:
         traffic, hops, satellite_count = self._traffic, self._hops, self._log.satellite_count
         used = np.flatnonzero(traffic.is_used & (hops["source"] < satellite_count))
         parents = self._down_hops[traffic.hop_plans[used], hops["source"][used]]
-        is_model = (hops["kind"][used] == HopKind.DOWN) & hops["has_model"][used]
+        is_model = (hops["kind"][used] == HopKind.BROADCAST) & hops["has_model"][used]
         is_early = (
             (parents < 0)
             | (traffic.used_start_s[used] < hops["end_s"][parents] - TIME_TOLERANCE_S)
@@ -71,7 +72,7 @@ class RouteCheck:
         is_late = traffic.used_end_s[used] > traffic.used_start_s[reports] + TIME_TOLERANCE_S
         self._report_hops("causality", used[is_late & (reports >= 0)], "ends after the report")
 
-    def check_trainings(self, trainings: Table) -> None:
+    def check_trainings(self, trainings: RecordArray) -> None:
         """A satellite trains between the arrival of the model and its report."""
         hops, plans = self._hops, self._traffic.find_plans(trainings["epoch"], 0)
         downs = self._down_hops[plans, trainings["satellite"]]
@@ -119,7 +120,7 @@ class RouteCheck:
     def _find_delivered(self, is_carried: BoolArray) -> BoolArray:
         """Return, per plan and node, whether carried model hops lead from it to a station."""
         hops, node_count = self._hops, self._traffic.node_count
-        indices = np.flatnonzero(is_carried & hops["has_model"] & (hops["kind"] == HopKind.UP))
+        indices = np.flatnonzero(is_carried & hops["has_model"] & (hops["kind"] == HopKind.REDUCE))
         offsets = self._traffic.hop_plans[indices] * node_count
         roots = np.arange(self._up_hops.size)
         roots[offsets + hops["source"][indices]] = offsets + hops["target"][indices]
@@ -162,7 +163,7 @@ class RouteCheck:
         is_early |= hops["end_s"] < np.roll(hops["end_s"], 1) - TIME_TOLERANCE_S
         self._report_hops("causality", indices[is_relayed & is_early], "precedes its tiles")
 
-    def _sum_carried_bits(self) -> Table:
+    def _sum_carried_bits(self) -> RecordArray:
         """Return, per hop, the most bits that one execution sent over it."""
         traffic, bits = self._traffic, np.zeros(len(self._hops))
         order = np.lexsort((traffic.executions, traffic.hop_indices))

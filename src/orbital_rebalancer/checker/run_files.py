@@ -11,12 +11,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.checker.commit_log import Entry, Term
-from orbital_rebalancer.records.arrays import CONTACT, Table
+from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder
-from orbital_rebalancer.records.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 
 
@@ -51,7 +52,7 @@ def read_world(directory: RunDirectory) -> WorldRecord:
     return world
 
 
-def read_contacts(directory: RunDirectory) -> Table:
+def read_contacts(directory: RunDirectory) -> RecordArray:
     """Read the CONTACT rows, without a partly written last one."""
     with translate_errors(directory.contacts):
         data = directory.contacts.read_bytes()

@@ -9,8 +9,8 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges, RecordArray
 from orbital_rebalancer.checker.tile_set import TileSet
-from orbital_rebalancer.records.arrays import BoolArray, IntArray, Ranges, Table
 from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
@@ -81,7 +81,7 @@ def _expand_ranges(firsts: IntArray, sizes: IntArray) -> IntArray:
 
 def _verify_segment(
     files: StoreFiles, segment: int, tile_ids: IntArray, record_byte_count: int
-) -> tuple[Table, BoolArray]:
+) -> tuple[RecordArray, BoolArray]:
     """Return each record's checksum, and whether it equals the stored one."""
     checksums, is_intact = np.zeros(len(tile_ids), np.uint64), np.zeros(len(tile_ids), bool)
     block_bytes, row = max(_BLOCK_BYTES // record_byte_count, 1) * record_byte_count, 0

@@ -5,9 +5,10 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.records.arrays import FloatArray, HopKind
+from orbital_rebalancer.records.arrays import HopKind
 
 
 def _count_moves(log: LogReplay) -> tuple[int, int]:

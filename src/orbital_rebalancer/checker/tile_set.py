@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 
-from orbital_rebalancer.records.arrays import Ranges
+from orbital_rebalancer.base.arrays import Ranges
 
 _SHOWN_RANGE_COUNT = 3
 

@@ -2,13 +2,16 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.records.arrays import HOP, BoolArray, HopKind, IntArray, Table
+from orbital_rebalancer.records.arrays import HOP, HopKind
 
 
-def report_rows(findings: Findings, code: str, sent: Table, is_bad: BoolArray, phrase: str) -> None:
+def report_rows(
+    findings: Findings, code: str, sent: RecordArray, is_bad: BoolArray, phrase: str
+) -> None:
     """Report each SENT row that is_bad selects."""
     for row in sent[is_bad] if is_bad.any() else ():
         findings.add_violation(
@@ -57,7 +60,7 @@ class Traffic:
         is_logged = indices < self.plan_epochs.searchsorted(epochs, "right")
         return np.where(is_logged & (np.asarray(attempts) >= 0), indices, -1)
 
-    def _compute_keys(self, plans: IntArray, rows: Table) -> IntArray:
+    def _compute_keys(self, plans: IntArray, rows: RecordArray) -> IntArray:
         """Number the forests and transfers of all plans, and add the link."""
         is_tiles = rows["kind"] == HopKind.TILES
         streams = np.where(is_tiles, HopKind.TILES + rows["transfer"], rows["kind"])
@@ -65,7 +68,7 @@ class Traffic:
         senders = streams * self.node_count + rows["source"]
         return np.asarray(senders * self.node_count + rows["target"])
 
-    def _find_hops(self, sent: Table) -> IntArray:
+    def _find_hops(self, sent: RecordArray) -> IntArray:
         if len(self.hops) == 0:
             return np.full(len(sent), -1)
         plans = self.find_plans(sent["epoch"], sent["attempt"])

@@ -47,10 +47,10 @@ def launch_cluster(
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
     from orbital_rebalancer.cli.progress import display_progress
-    from orbital_rebalancer.experiments.estimate import require_host_resources
-    from orbital_rebalancer.experiments.inputs import load_inputs
-    from orbital_rebalancer.experiments.run import HostOptions, launch_host
-    from orbital_rebalancer.storage.credentials import read_secret
+    from orbital_rebalancer.runs.inputs import load_inputs
+    from orbital_rebalancer.runs.resources import require_host_resources
+    from orbital_rebalancer.runs.run import HostOptions, launch_host
+    from orbital_rebalancer.transport.credentials import read_secret
 
     host_names = tuple(name.strip() for name in hosts.split(","))
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)

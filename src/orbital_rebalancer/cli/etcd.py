@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 
 _POLL_INTERVAL_S = 0.2
 
@@ -35,9 +35,9 @@ def run_etcd(
     quota_gib: Annotated[int, typer.Option(min=1, max=1024, help="Database size limit.")] = 8,
 ) -> None:
     """Run a three-member etcd for the commit log, or this host's member of one, until stopped."""
-    from orbital_rebalancer.runtime import etcd_config
+    from orbital_rebalancer.etcd import config as etcd_config
     from orbital_rebalancer.runtime.etcd_cluster import run_members
-    from orbital_rebalancer.storage.credentials import is_loopback, read_secret
+    from orbital_rebalancer.transport.credentials import is_loopback, read_secret
 
     if members is None:
         addresses = etcd_config.build_loopback_addresses(etcd_config.DEFAULT_PORT)

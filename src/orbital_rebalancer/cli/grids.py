@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.options import (
     JsonOption,
     PolicyOption,
@@ -23,7 +24,6 @@ from orbital_rebalancer.cli.output import (
     print_message,
     print_table,
 )
-from orbital_rebalancer.scenario.errors import InputError
 
 if TYPE_CHECKING:
     from orbital_rebalancer.experiments.grid import CellResult, GridOptions

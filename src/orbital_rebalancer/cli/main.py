@@ -10,6 +10,7 @@ from typing import Annotated
 
 import typer
 
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.cli import (
     calibration,
     cluster,
@@ -22,8 +23,7 @@ from orbital_rebalancer.cli import (
     scenario_files,
 )
 from orbital_rebalancer.cli.output import EXIT_BAD_INPUT, EXIT_FAILURE, EXIT_NOT_REACHED, print_json
-from orbital_rebalancer.experiments.environment import SINGLE_THREAD_ENVIRONMENT
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
+from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 
 COMMANDS: dict[str, dict[str, Callable[..., object]]] = {
     "One run": {

@@ -24,7 +24,7 @@ def predict_classes(
     as_json: JsonOption = False,
 ) -> None:
     """Classify a directory of images with a trained model."""
-    from orbital_rebalancer.experiments.outputs import (
+    from orbital_rebalancer.runs.outputs import (
         prepare_output_file,
         require_replaceable_table,
     )

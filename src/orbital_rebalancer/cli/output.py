@@ -19,7 +19,7 @@ FAULT_SUMMARY_KEYS = (
 
 
 def print_json(value: Any) -> None:
-    from orbital_rebalancer.experiments.outputs import format_json
+    from orbital_rebalancer.runs.outputs import format_json
 
     print(format_json(value), end="")
 

@@ -42,8 +42,8 @@ def plan_moves(
     """Print the proposed moves and the predicted time and energy. Starts no cluster."""
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
-    from orbital_rebalancer.experiments.inputs import load_inputs
-    from orbital_rebalancer.experiments.plan import build_plan_report
+    from orbital_rebalancer.runs.inputs import load_inputs
+    from orbital_rebalancer.runs.plan import build_plan_report
 
     with redirect_stdout(sys.stderr):  # A user's policy or predictor may print.
         report = build_plan_report(load_inputs(scenario), output)

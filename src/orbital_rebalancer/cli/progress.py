@@ -11,7 +11,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 
 from orbital_rebalancer.cli.output import print_message
-from orbital_rebalancer.experiments.run import Progress
+from orbital_rebalancer.runs.run import Progress
 
 PLAIN_LINE_INTERVAL_S = 1.0
 

@@ -28,7 +28,7 @@ from orbital_rebalancer.cli.output import (
 from orbital_rebalancer.cli.run_files import print_verdict
 
 if TYPE_CHECKING:
-    from orbital_rebalancer.experiments.inputs import Inputs
+    from orbital_rebalancer.runs.inputs import Inputs
 
 CheckOption = Annotated[
     bool, typer.Option("--check", help="Check the finished run, and exit 1 on a violation.")
@@ -52,9 +52,9 @@ def run_job(
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
     from orbital_rebalancer.cli.progress import display_progress
-    from orbital_rebalancer.experiments.estimate import prepare_run
-    from orbital_rebalancer.experiments.outputs import choose_run_directory
-    from orbital_rebalancer.experiments.run import run_scenario
+    from orbital_rebalancer.runs.outputs import choose_run_directory
+    from orbital_rebalancer.runs.resources import prepare_run
+    from orbital_rebalancer.runs.run import run_scenario
 
     with redirect_stdout(sys.stderr):  # A user's model or policy may print.
         inputs = prepare_run(scenario, output)
@@ -71,8 +71,8 @@ def resume_job(
 ) -> None:
     """Continue a stopped run from its last commit."""
     from orbital_rebalancer.cli.progress import display_progress
-    from orbital_rebalancer.experiments.run import resume_run
-    from orbital_rebalancer.experiments.status import require_run_directory
+    from orbital_rebalancer.runs.run import resume_run
+    from orbital_rebalancer.runs.status import require_run_directory
 
     scenario = resolve_scenario(require_run_directory(directory).scenario)
     with (
@@ -114,7 +114,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
     result = summary | {"directory": directory}
     report = None
     if check:
-        from orbital_rebalancer.experiments.check import build_check_report
+        from orbital_rebalancer.runs.check import build_check_report
 
         report = build_check_report(directory)
         result["violations"] = report["violations"]

@@ -23,7 +23,7 @@ DirectoryArgument = Annotated[
 
 def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> None:
     """Show a live, stopped or finished run, comparison or sweep."""
-    from orbital_rebalancer.experiments.status import read_status
+    from orbital_rebalancer.runs.status import read_status
 
     status = read_status(directory)
     if as_json:
@@ -37,7 +37,7 @@ def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> No
 
 def check_promises(directory: RunDirectoryArgument, as_json: JsonOption = False) -> None:
     """Verify P1 to P4 and the link schedule from the history and the satellites' stores."""
-    from orbital_rebalancer.experiments.check import build_check_report
+    from orbital_rebalancer.runs.check import build_check_report
 
     report = build_check_report(directory)
     if as_json:
@@ -72,7 +72,7 @@ def write_html_report(
     as_json: JsonOption = False,
 ) -> None:
     """Write one self-contained HTML file for a run, a comparison or a sweep."""
-    from orbital_rebalancer.experiments.report.writer import write_report
+    from orbital_rebalancer.report.writer import write_report
 
     path = write_report(directory, output, figures)
     if as_json:

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.cli.options import (
     JsonOption,
     PolicyOption,
@@ -18,7 +19,6 @@ from orbital_rebalancer.cli.options import (
     resolve_scenario,
 )
 from orbital_rebalancer.cli.output import print_json, print_message
-from orbital_rebalancer.scenario.errors import InputError
 
 
 def write_scenario(
@@ -38,7 +38,7 @@ def write_scenario(
     as_json: JsonOption = False,
 ) -> None:
     """Write a scenario with every key and its description."""
-    from orbital_rebalancer.experiments.outputs import prepare_output_file
+    from orbital_rebalancer.runs.outputs import prepare_output_file
     from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
     from orbital_rebalancer.scenario.reference import format_template
     from orbital_rebalancer.scenario.schema import Scenario
@@ -73,9 +73,9 @@ def validate_scenario(
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
     from orbital_rebalancer.cli.run import print_settings
-    from orbital_rebalancer.experiments.estimate import format_bytes
-    from orbital_rebalancer.experiments.inputs import load_inputs
-    from orbital_rebalancer.experiments.validate import validate_inputs
+    from orbital_rebalancer.runs.inputs import load_inputs
+    from orbital_rebalancer.runs.resources import format_bytes
+    from orbital_rebalancer.runs.validate import validate_inputs
 
     with redirect_stdout(sys.stderr):  # A user's model or policy may print.
         inputs = load_inputs(scenario)
@@ -116,7 +116,7 @@ def write_contact_plan(
 
     from orbital_rebalancer.constellation.export import export_contacts
     from orbital_rebalancer.constellation.world import build_world
-    from orbital_rebalancer.experiments.outputs import prepare_output_file
+    from orbital_rebalancer.runs.outputs import prepare_output_file
     from orbital_rebalancer.scenario.reference import format_value
 
     world = build_world(scenario)

@@ -11,14 +11,15 @@ from typing import Any
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.segments import find_interval_runs, merge_intervals
 from orbital_rebalancer.constellation.contacts import mirror_rows
 from orbital_rebalancer.constellation.formats.contact_list import ContactList, read_contacts_csv
 from orbital_rebalancer.constellation.formats.hdtn import read_hdtn
 from orbital_rebalancer.constellation.formats.ion import read_ion
 from orbital_rebalancer.constellation.notices import format_notice
-from orbital_rebalancer.constellation.segments import find_interval_runs, merge_intervals
-from orbital_rebalancer.records.arrays import CONTACT, IntArray, Table
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT
 from orbital_rebalancer.scenario.tables import fold_name
@@ -79,7 +80,7 @@ def _build_sort_key(name: str) -> tuple[str, str]:
     return re.sub(r"\d+", lambda digits: digits[0].zfill(20), name), name
 
 
-def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[str]) -> Table:
+def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[str]) -> RecordArray:
     """Return the CONTACT rows that carry data, and add a notice for the contacts that do not."""
     indices = {
         fold_name(name): index for index, name in enumerate(nodes.satellites + nodes.stations)
@@ -117,7 +118,7 @@ def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[s
     return mirror_rows(rows) if contacts.is_duplex else rows
 
 
-def resolve_overlaps(rows: Table) -> tuple[Table, Table]:
+def resolve_overlaps(rows: RecordArray) -> tuple[RecordArray, RecordArray]:
     """Return disjoint rows with each pair's highest rate, and the first row of each conflict."""
     rows = _merge_equal_rates(rows)
     rows = rows[np.lexsort((rows["start_s"], _get_pair_keys(rows)))]
@@ -134,12 +135,12 @@ def resolve_overlaps(rows: Table) -> tuple[Table, Table]:
     return np.concatenate((rows[firsts[~is_conflict]], resolved)), rows[firsts[is_conflict]]
 
 
-def _get_pair_keys(rows: Table) -> IntArray:
+def _get_pair_keys(rows: RecordArray) -> IntArray:
     keys: IntArray = rows["source"].astype(np.int64) << 32 | rows["target"]
     return keys
 
 
-def _merge_equal_rates(rows: Table) -> Table:
+def _merge_equal_rates(rows: RecordArray) -> RecordArray:
     pair_ranks = np.unique(_get_pair_keys(rows), return_inverse=True)[1]
     rate_ranks = np.unique(rows["rate_bps"], return_inverse=True)[1]
     return merge_intervals(pair_ranks * len(rows) + rate_ranks, rows)

@@ -6,7 +6,8 @@ from typing import Protocol
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import CONTACT, IntArray, Table
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
+from orbital_rebalancer.records.arrays import CONTACT
 
 _LOCK = threading.Lock()
 """The planner's thread and the coordinator's may extend a plan at once. Not an attribute, so that
@@ -16,7 +17,7 @@ plans can be copied and pickled."""
 class ContactSource(Protocol):
     """Generates a fixed sequence of CONTACT rows, ordered by end_s."""
 
-    def generate_rows(self, until_s: float) -> Table:
+    def generate_rows(self, until_s: float) -> RecordArray:
         """Return the next rows, up to at least the last one that starts at or before until_s."""
 
 
@@ -25,7 +26,7 @@ class ContactPlan:
 
     def __init__(
         self,
-        rows: Table | None = None,
+        rows: RecordArray | None = None,
         source: ContactSource | None = None,
         end_s: float = math.inf,
     ) -> None:
@@ -33,7 +34,7 @@ class ContactPlan:
         self.end_s = end_s
         """No contact is open after this time."""
         self._source = source
-        self._buffer: Table = np.empty(0, CONTACT)
+        self._buffer: RecordArray = np.empty(0, CONTACT)
         self._ends_s = np.empty(0)
         self._row_count = 0
         self._max_duration_s = 0.0
@@ -48,7 +49,7 @@ class ContactPlan:
         return self._source is not None
 
     @property
-    def rows(self) -> Table:
+    def rows(self) -> RecordArray:
         """All rows generated so far, read-only. Fetch it again after get_overlapping."""
         with _LOCK:
             rows = self._buffer[: self._row_count]
@@ -71,7 +72,7 @@ class ContactPlan:
             indices: IntArray = first + np.flatnonzero(self._buffer["start_s"][first:stop] < end_s)
         return indices
 
-    def _append_rows(self, rows: Table) -> None:
+    def _append_rows(self, rows: RecordArray) -> None:
         rows = rows[rows["start_s"] < self.end_s]
         if not len(rows):
             return
@@ -88,7 +89,7 @@ class ContactPlan:
         self._max_duration_s = max(self._max_duration_s, longest_s)
 
 
-def mirror_rows(rows: Table) -> Table:
+def mirror_rows(rows: RecordArray) -> RecordArray:
     """Return each CONTACT row followed by its opposite direction."""
     mirrored = rows.repeat(2)
     mirrored["source"][1::2] = rows["target"]

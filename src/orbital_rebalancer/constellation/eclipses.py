@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.geometry import (
     DAY_S,
     EQUATORIAL_RADIUS_KM,
@@ -9,7 +10,7 @@ from orbital_rebalancer.constellation.geometry import (
     compute_sun_directions,
 )
 from orbital_rebalancer.constellation.orbits import Orbits
-from orbital_rebalancer.records.arrays import SUNLIGHT, BoolArray, FloatArray, IntArray, Table
+from orbital_rebalancer.records.arrays import SUNLIGHT
 
 SAMPLE_STEP_S = 600.0
 _MAX_ROOT_ITERATION_COUNT = 30
@@ -17,7 +18,7 @@ _ROOT_TOLERANCE_S = 0.02
 _SAMPLES_PER_BATCH = 100_000
 
 
-def compute_sunlight(orbits: Orbits, end_s: float) -> tuple[Table, BoolArray]:
+def compute_sunlight(orbits: Orbits, end_s: float) -> tuple[RecordArray, BoolArray]:
     """Return the SUNLIGHT rows in [0, end_s], ordered by satellite and time.
 
     The second result marks the satellites with a position at every sample. The others have no rows.
@@ -58,7 +59,7 @@ def _sample_clearances(orbits: Orbits, satellites: IntArray, times_s: FloatArray
     return _compute_clearances(orbits, orbits.compute_positions(satellites, times_s), times_s)
 
 
-def _find_sunlit_intervals(orbits: Orbits, grid_s: FloatArray, values: FloatArray) -> Table:
+def _find_sunlit_intervals(orbits: Orbits, grid_s: FloatArray, values: FloatArray) -> RecordArray:
     times_s = np.tile(grid_s, (len(values), 1))
 
     # An eclipse shorter than the step can fall between two samples. Move the sample nearest to

@@ -12,6 +12,8 @@ from typing import Any
 import numpy as np
 from sgp4.api import WGS72, Satrec, SatrecArray
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.omm import read_omm_csv, read_omm_json
 from orbital_rebalancer.constellation.formats.tle import read_tle
@@ -23,8 +25,6 @@ from orbital_rebalancer.constellation.geometry import (
     convert_to_days,
 )
 from orbital_rebalancer.constellation.notices import format_notice
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT
 from orbital_rebalancer.scenario.tables import fold_name
 

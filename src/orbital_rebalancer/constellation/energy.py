@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.base.segments import accumulate_maximum, expand_ranges
 from orbital_rebalancer.constellation.income import HOUR_S, IncomeProfile
-from orbital_rebalancer.constellation.segments import accumulate_maximum, expand_ranges
-from orbital_rebalancer.records.arrays import LOAD, FloatArray, Table
+from orbital_rebalancer.records.arrays import LOAD
 
 # Events are sorted and summed in fixed point, so that the result does not depend on the order in
 # which a CPU-specific sort leaves simultaneous events.
@@ -40,7 +41,7 @@ class EnergyModel:
     transmit_w: FloatArray
     receive_w: FloatArray
     period_s: FloatArray
-    sunlight: Table
+    sunlight: RecordArray
     """Disjoint SUNLIGHT rows in [0, end_s], ordered by satellite and time."""
     end_s: float
     """The end of the known sunlight. Floors look no further; later times count as eclipse."""
@@ -81,7 +82,7 @@ class EnergyModel:
         start_totals_wh = income.get_totals_wh(income.find_knots(start_s), start_s)
         return income.get_totals_wh(income.find_knots(end_s), end_s) - start_totals_wh
 
-    def build_loads(self, hops: Table, training: Table) -> Table:
+    def build_loads(self, hops: RecordArray, training: RecordArray) -> RecordArray:
         """Return the LOAD rows of HOP and TRAINING rows. Ground stations have none."""
         tables = []
         for rows, column, powers_w in (
@@ -99,7 +100,7 @@ class EnergyModel:
         return np.concatenate(tables, dtype=LOAD)
 
     def integrate(
-        self, levels_wh: FloatArray, start_s: float, end_s: float, loads: Table
+        self, levels_wh: FloatArray, start_s: float, end_s: float, loads: RecordArray
     ) -> Trajectory:
         """Advance levels_wh from start_s to end_s under the parts of loads in that interval.
 

@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import get_contact_format
 from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
 from orbital_rebalancer.constellation.formats.hdtn import UNLIMITED_RATE_BPS, write_hdtn
 from orbital_rebalancer.constellation.formats.ion import write_ion
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.records.arrays import Table
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.tables import write_table
 
 EXPORT_FORMATS = ("csv", "ion", "hdtn")
@@ -50,7 +50,7 @@ def export_contacts(world: World, path: Path, format: str | None, until_s: float
         raise InputError(f"{path}: cannot write the file: {error.strerror}.") from error
 
 
-def _export_table(world: World, path: Path, rows: Table) -> ExportResult:
+def _export_table(world: World, path: Path, rows: RecordArray) -> ExportResult:
     names = world.node_names
     contacts = rows.tolist()
     present = set(contacts)
@@ -66,7 +66,7 @@ def _export_table(world: World, path: Path, rows: Table) -> ExportResult:
     return ExportResult(len(lines), tuple(names[station] for station in stations), ())
 
 
-def _export_numbered(world: World, path: Path, rows: Table, format: str) -> ExportResult:
+def _export_numbered(world: World, path: Path, rows: RecordArray, format: str) -> ExportResult:
     """Write integer node numbers, times and rates, rounded so that no capacity is added."""
     names = world.node_names
     is_numbered = all(name.isdecimal() and name == str(int(name)) for name in names)

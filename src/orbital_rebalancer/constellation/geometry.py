@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import FloatArray
+from orbital_rebalancer.base.arrays import FloatArray
 
 EQUATORIAL_RADIUS_KM = 6378.137  # WGS 84
 FLATTENING = 1 / 298.257223563  # WGS 84

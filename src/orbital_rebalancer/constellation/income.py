@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from orbital_rebalancer.constellation.segments import accumulate_maximum, build_keys
-from orbital_rebalancer.records.arrays import FloatArray, IntArray, Table
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.segments import accumulate_maximum, build_keys
 
 HOUR_S = 3600.0
 
@@ -15,7 +15,7 @@ class IncomeProfile:
     """
 
     def __init__(
-        self, sunlight: Table, sunlit_w: FloatArray, eclipse_w: FloatArray, end_s: float
+        self, sunlight: RecordArray, sunlit_w: FloatArray, eclipse_w: FloatArray, end_s: float
     ) -> None:
         self.satellites = np.arange(len(sunlit_w))
         knot_counts = 2 * np.bincount(sunlight["satellite"], minlength=len(sunlit_w)) + 2

@@ -5,11 +5,12 @@ from itertools import pairwise
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.contacts import mirror_rows
 from orbital_rebalancer.constellation.geometry import DAY_S, compute_station_frames
 from orbital_rebalancer.constellation.orbits import Orbits
 from orbital_rebalancer.constellation.visibility import Frame, LinkRule
-from orbital_rebalancer.records.arrays import CONTACT, FloatArray, IntArray, Table
+from orbital_rebalancer.records.arrays import CONTACT
 
 STEP_S = 10.0
 """Terminals are reassigned at multiples of this."""
@@ -42,7 +43,7 @@ class OpenLinks:
         self.row_starts_s: FloatArray = np.empty(0)
         """The start of each link's unfinished row. In the future during set-up."""
 
-    def advance(self, time_s: float, frame: Frame, next_frame: Frame) -> Table:
+    def advance(self, time_s: float, frame: Frame, next_frame: Frame) -> RecordArray:
         """Advance from time_s by STEP_S. Return the rows that end at time_s, in one direction."""
         rule = self._rule
         next_ranges_km = rule.measure_ranges(next_frame, self._firsts, self._seconds)
@@ -129,7 +130,7 @@ class LinkSimulator:
         self._time_s = -WARM_UP_S
         self._complete_before_s = 0.0
 
-    def generate_rows(self, until_s: float) -> Table:
+    def generate_rows(self, until_s: float) -> RecordArray:
         """Return the next rows, up to at least the last one that starts at or before until_s."""
         tables = [np.empty(0, CONTACT)]
         while self._complete_before_s <= until_s:

@@ -6,9 +6,9 @@ Importing scipy.spatial.KDTree costs more than a run's contact plan
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.constellation.geometry import compute_dot_products
-from orbital_rebalancer.constellation.segments import expand_ranges
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
 
 _AXIS_CELL_COUNT = 2**20
 _MIN_CELL_KM = 100.0

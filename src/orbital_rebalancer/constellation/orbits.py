@@ -5,8 +5,8 @@ from typing import Protocol
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.geometry import GRAVITATIONAL_PARAMETER_KM3_S2, MEAN_RADIUS_KM
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
 
 
 class Orbits(Protocol):

@@ -5,10 +5,11 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.segments import merge_intervals
 from orbital_rebalancer.constellation.notices import format_notice
-from orbital_rebalancer.constellation.segments import merge_intervals
-from orbital_rebalancer.records.arrays import SUNLIGHT, FloatArray, Table
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.records.arrays import SUNLIGHT
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_table
 
@@ -20,7 +21,7 @@ _ORDERED_KEYS = (
 )
 
 
-def read_sunlight(path: str, names: Sequence[str], notices: list[str]) -> Table:
+def read_sunlight(path: str, names: Sequence[str], notices: list[str]) -> RecordArray:
     """Return disjoint SUNLIGHT rows from time 0 on, ordered by satellite and time."""
     table = read_table(path, ("satellite", "start_s", "end_s"))
     rows = np.empty(len(table), SUNLIGHT)

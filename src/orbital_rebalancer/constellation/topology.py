@@ -7,6 +7,8 @@ from pathlib import Path
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import (
     build_contact_rows,
     classify_nodes,
@@ -26,8 +28,6 @@ from orbital_rebalancer.constellation.links import LinkSimulator
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.orbits import Orbits, build_walker_orbits
 from orbital_rebalancer.constellation.visibility import GroundRule, InterSatelliteRule
-from orbital_rebalancer.records.arrays import FloatArray, IntArray, Table
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import find_names
@@ -42,7 +42,7 @@ class Topology:
     satellite_names: tuple[str, ...]
     station_names: tuple[str, ...]
     orbits: Orbits | None
-    contact_rows: Table | None
+    contact_rows: RecordArray | None
 
 
 def get_start_time(scenario: Scenario) -> datetime:

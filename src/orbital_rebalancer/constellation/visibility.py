@@ -6,9 +6,9 @@ from typing import Protocol
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.geometry import MEAN_RADIUS_KM, compute_dot_products
 from orbital_rebalancer.constellation.neighbors import find_near_pairs
-from orbital_rebalancer.records.arrays import BoolArray, FloatArray, IntArray
 
 GRAZING_ALTITUDE_KM = 80.0
 """An inter-satellite link must clear the atmosphere by this altitude."""

@@ -6,6 +6,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import ArrayLike
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.constellation.eclipses import compute_sunlight
 from orbital_rebalancer.constellation.energy import EnergyModel
@@ -20,8 +22,7 @@ from orbital_rebalancer.constellation.topology import (
     get_station_coordinates,
     load_topology,
 )
-from orbital_rebalancer.records.arrays import LOAD, SUNLIGHT, FloatArray, IntArray, Table
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.records.arrays import LOAD, SUNLIGHT
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_SATELLITE_SECONDS = 2e10
@@ -111,7 +112,7 @@ def _get_periods(scenario: Scenario, topology: Topology) -> FloatArray:
 
 def _propagate_orbits(
     scenario: Scenario, topology: Topology, end_s: float, notices: list[str]
-) -> tuple[Topology, Table]:
+) -> tuple[Topology, RecordArray]:
     """Return the topology without the satellites that do not propagate, and its SUNLIGHT rows."""
     orbits = topology.orbits
     assert orbits is not None
@@ -136,7 +137,7 @@ def _propagate_orbits(
 
 
 def _build_energy_model(
-    parameters: dict[str, FloatArray], period_s: FloatArray, sunlight: Table, end_s: float
+    parameters: dict[str, FloatArray], period_s: FloatArray, sunlight: RecordArray, end_s: float
 ) -> EnergyModel:
     income_w = parameters.pop("allowance_wh_per_orbit") * HOUR_S / period_s
     powers_w = {key: values for key, values in parameters.items() if key.endswith("_w")}

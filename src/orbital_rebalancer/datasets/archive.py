@@ -5,18 +5,18 @@ from collections.abc import Iterator
 import numpy as np
 from xxhash import xxh3_128
 
-from orbital_rebalancer.constellation.segments import expand_ranges
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import ByteArray, IntArray
 from orbital_rebalancer.records.tiles import (
     compute_checksums,
     compute_class_offsets,
     compute_splitmix64,
     get_stored_checksums,
 )
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 
 FORMAT_VERSION = 2

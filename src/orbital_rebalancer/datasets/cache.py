@@ -7,14 +7,14 @@ links or in-memory copies, never paths into the cache, so eviction cannot affect
 import errno
 import os
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import platformdirs
 
-from orbital_rebalancer.records.file_lock import lock_file
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.file_lock import lock_file
 
 DIRECTORY_VARIABLE = "ORBITAL_REBALANCER_CACHE"
 LIMIT_VARIABLE = "ORBITAL_REBALANCER_CACHE_GB"
@@ -105,26 +105,3 @@ def _scan_entries() -> Iterator[tuple[int, Path, int, int]]:
             stats = [file.stat() for file in path.iterdir()]
             unlinked_bytes = sum(stat.st_size for stat in stats if stat.st_nlink == 1)
             yield path.stat().st_mtime_ns, path, sum(stat.st_size for stat in stats), unlinked_bytes
-
-
-def publish_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:
-    """Atomically replace path with a synced, read-only file. The caller syncs the directory."""
-    temporary_path = path.with_name(f"{path.name}.{os.getpid()}.tmp")
-    try:
-        with temporary_path.open("wb") as file:
-            file.writelines(chunks)
-            file.flush()
-            os.fchmod(file.fileno(), 0o444)
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-
-
-def sync_path(path: Path) -> None:
-    """Make a file's contents, or a directory's names, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -10,8 +10,11 @@ import numpy as np
 import psutil
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.datasets import synthetic
-from orbital_rebalancer.datasets.cache import lock_entry, publish_file, reserve_space
+from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 from orbital_rebalancer.datasets.images import (
     Pixels,
     crop_center_tiles,
@@ -23,8 +26,6 @@ from orbital_rebalancer.datasets.images import (
 from orbital_rebalancer.datasets.sources import list_directory, open_source
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import split_images
-from orbital_rebalancer.records.arrays import ByteArray, IntArray
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
 FORMAT_VERSION = 2

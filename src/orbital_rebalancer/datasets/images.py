@@ -12,10 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image, UnidentifiedImageError
 
+from orbital_rebalancer.base.arrays import ByteArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.workers import map_in_workers
-from orbital_rebalancer.records.arrays import ByteArray
-from orbital_rebalancer.scenario.errors import InputError
 
 MAX_IMAGE_PIXEL_COUNT = 8192 * 8192
 MAX_IMAGE_BYTES = 2**30

@@ -7,10 +7,10 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.sources import read_npz
-from orbital_rebalancer.records.arrays import FloatArray
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import DataSettings
 from orbital_rebalancer.scenario.tables import find_names, normalize_name

@@ -12,17 +12,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
+from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.archive import TileArchive as TileArchive
-from orbital_rebalancer.datasets.cache import (
-    check_free_space,
-    lock_entry,
-    publish_file,
-    reserve_space,
-    sync_path,
-)
+from orbital_rebalancer.datasets.cache import check_free_space, lock_entry, reserve_space
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.workers import map_in_workers
-from orbital_rebalancer.records.arrays import IntArray, Table
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
 _BYTES_PER_WORKER = 1 << 24
@@ -32,7 +27,7 @@ _COPY_BUFFER_BYTES = 1 << 22
 @dataclass(frozen=True)
 class ProvisioningResult:
     was_cached: bool
-    checksum_sums: Table
+    checksum_sums: RecordArray
     """uint64[len(satellites), class_count]: sums of the stored checksums modulo 2**64."""
     wall_s: float
 

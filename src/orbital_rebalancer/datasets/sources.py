@@ -11,6 +11,7 @@ from pathlib import Path, PurePosixPath
 
 import numpy as np
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.images import (
     ImageReader,
     Pixels,
@@ -19,7 +20,6 @@ from orbital_rebalancer.datasets.images import (
     decode_image,
     read_image,
 )
-from orbital_rebalancer.scenario.errors import InputError
 
 MAX_UNPACKED_ZIP_BYTES = 64 * 10**9
 MAX_UNPACKED_NPZ_BYTES = 8 * 10**9

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import ByteArray
+from orbital_rebalancer.base.arrays import ByteArray
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
 
 IMAGES_PER_CLASS = 1000
 

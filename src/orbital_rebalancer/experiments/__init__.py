@@ -1,1 +1,1 @@
-"""Run, compare, sweep and report."""
+"""Grids of runs, calibration, and the worker that executes their tasks."""

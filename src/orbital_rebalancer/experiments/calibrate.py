@@ -8,28 +8,28 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.datasets.workers import get_core_count, map_in_workers
-from orbital_rebalancer.experiments.inputs import Inputs, load_inputs
-from orbital_rebalancer.experiments.outputs import prepare_output_file, write_json
-from orbital_rebalancer.planning.prediction.calibration import Calibration
-from orbital_rebalancer.planning.prediction.defaults import ErrorModel, compute_default_constants
-from orbital_rebalancer.planning.prediction.fitting import (
+from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
+from orbital_rebalancer.prediction.calibration import Calibration
+from orbital_rebalancer.prediction.defaults import ErrorModel, compute_default_constants
+from orbital_rebalancer.prediction.fitting import (
     Observations,
     Regression,
     TrialRecord,
     evaluate_regressions,
     fit_coefficients,
 )
-from orbital_rebalancer.planning.prediction.progress import STREAK_LENGTH, compute_log_distance
-from orbital_rebalancer.planning.prediction.trials import (
+from orbital_rebalancer.prediction.progress import STREAK_LENGTH, compute_log_distance
+from orbital_rebalancer.prediction.trials import (
     Placement,
     count_rounds_to_target,
     generate_recalls,
     raise_to_floor,
     render_tile_pool,
 )
-from orbital_rebalancer.records.arrays import ByteArray, FloatArray, IntArray
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
+from orbital_rebalancer.runs.inputs import Inputs, load_inputs
+from orbital_rebalancer.runs.outputs import prepare_output_file, write_json
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.aggregation import DivergenceError
 from orbital_rebalancer.training.sampler import compute_expected_samples

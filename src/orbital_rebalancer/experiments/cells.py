@@ -4,18 +4,18 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.experiments.check import build_check_report
-from orbital_rebalancer.experiments.inputs import load_inputs
-from orbital_rebalancer.experiments.outputs import (
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.runs.check import build_check_report
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.outputs import (
     FORMAT_VERSION,
     RESULT_FILE,
     read_json,
     write_json,
 )
-from orbital_rebalancer.experiments.run import run_scenario
-from orbital_rebalancer.experiments.status import get_cell_lock_path
-from orbital_rebalancer.records.file_lock import lock_file
-from orbital_rebalancer.scenario.errors import InfeasibleError
+from orbital_rebalancer.runs.run import run_scenario
+from orbital_rebalancer.runs.status import get_cell_lock_path
 from orbital_rebalancer.scenario.schema import Scenario
 
 KEPT_SUFFIXES = (".csv", ".json", ".toml", ".safetensors")

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from statistics import fmean
 from typing import Any, NamedTuple
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import (
     Cell,
     CellResult,
@@ -11,8 +12,7 @@ from orbital_rebalancer.experiments.grid import (
     require_cell_count,
     run_grid,
 )
-from orbital_rebalancer.experiments.outputs import FORMAT_VERSION, write_json
-from orbital_rebalancer.experiments.results import (
+from orbital_rebalancer.experiments.grid_table import (
     RESULTS_FILE,
     Row,
     build_result_row,
@@ -25,7 +25,7 @@ from orbital_rebalancer.experiments.statistics import (
     compute_geometric_mean,
     find_time_to_accuracy,
 )
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.runs.outputs import FORMAT_VERSION, write_json
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_table

@@ -14,14 +14,18 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from orbital_rebalancer.datasets.workers import get_core_count
-from orbital_rebalancer.experiments.estimate import (
-    Resources,
-    measure_available_resources,
-    require_resources,
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.experiments.worker import (
+    POLL_INTERVAL_S,
+    TaskName,
+    Worker,
+    WorkerError,
+    execute_task,
 )
-from orbital_rebalancer.experiments.fingerprint import compute_fingerprint
-from orbital_rebalancer.experiments.outputs import (
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fingerprint import compute_fingerprint
+from orbital_rebalancer.runs.outputs import (
     DEFAULT_OUTPUT_ROOT,
     ERROR_FILE,
     FORMAT_VERSION,
@@ -31,15 +35,11 @@ from orbital_rebalancer.experiments.outputs import (
     require_empty_directory,
     write_json,
 )
-from orbital_rebalancer.experiments.worker import (
-    POLL_INTERVAL_S,
-    TaskName,
-    Worker,
-    WorkerError,
-    execute_task,
+from orbital_rebalancer.runs.resources import (
+    Resources,
+    measure_available_resources,
+    require_resources,
 )
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_CELL_COUNT = 100_000

@@ -5,9 +5,9 @@ import re
 from collections.abc import Iterable
 from datetime import timedelta
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.topology import get_start_time
 from orbital_rebalancer.experiments.grid import require_cell_count
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 

@@ -5,15 +5,15 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import Cell, GridOptions, require_cell_count, run_grid
-from orbital_rebalancer.experiments.results import (
+from orbital_rebalancer.experiments.grid_table import (
     RESULTS_FILE,
     build_result_row,
     count_statuses,
     write_rows,
 )
 from orbital_rebalancer.experiments.seeds import apply_seed, parse_seeds
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.loader import apply_overrides, get_variant, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 

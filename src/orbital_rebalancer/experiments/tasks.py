@@ -8,14 +8,14 @@ from typing import Any
 import msgspec
 
 from orbital_rebalancer.experiments.cells import execute_cell
-from orbital_rebalancer.experiments.check import build_check_report
-from orbital_rebalancer.experiments.estimate import prepare_run
-from orbital_rebalancer.experiments.inputs import load_inputs
-from orbital_rebalancer.experiments.outputs import format_json
-from orbital_rebalancer.experiments.plan import build_plan_report
-from orbital_rebalancer.experiments.run import resume_run, run_scenario
-from orbital_rebalancer.experiments.validate import validate_inputs
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
+from orbital_rebalancer.runs.check import build_check_report
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.outputs import format_json
+from orbital_rebalancer.runs.plan import build_plan_report
+from orbital_rebalancer.runs.resources import prepare_run
+from orbital_rebalancer.runs.run import resume_run, run_scenario
+from orbital_rebalancer.runs.validate import validate_inputs
 
 
 def serve_task(task_descriptor: int) -> None:

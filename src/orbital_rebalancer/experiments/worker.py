@@ -15,9 +15,9 @@ from typing import Any, Literal, Self
 
 import msgspec
 
-from orbital_rebalancer.experiments.environment import SINGLE_THREAD_ENVIRONMENT
-from orbital_rebalancer.runtime.child_process import start_child
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.child_process import start_child
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario

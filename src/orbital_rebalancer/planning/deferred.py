@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING
 
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.policies.registry import build_policy, get_initial_counts
-from orbital_rebalancer.planning.predictor import build_predictor
-from orbital_rebalancer.records.arrays import BoolArray, IntArray
-from orbital_rebalancer.records.schedule import Schedule, Snapshot
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 
 if TYPE_CHECKING:
@@ -36,8 +36,8 @@ class DeferredPlanner:
 
         return Planner(*self._arguments)
 
-    def schedule_epoch(self, snapshot: Snapshot) -> Schedule:
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         return self._planner.schedule_epoch(snapshot)
 
-    def schedule_collection(self, snapshot: Snapshot, targets: BoolArray) -> Schedule | None:
-        return self._planner.schedule_collection(snapshot, targets)
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
+        return self._planner.schedule_amendment(snapshot, targets)

@@ -6,15 +6,15 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from orbital_rebalancer.planning.predictor import Predictor
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.scenario.schema import Scenario
 
 PRIORITY_LEVELS = np.array([0, 12, 25, 37, 50, 62, 75, 87, 100, 150, 200, 400, 800, 2**40])
 """Held counts at which the priority of a mandatory request halves."""
 
-SCARCE_COUNT = 400
+MIN_SENDER_TILE_COUNT = 400
 """A mandatory demand takes a longer path rather than leave a sender with fewer tiles of a class."""
 
 
@@ -68,11 +68,11 @@ class Demand(msgspec.Struct, frozen=True, kw_only=True):
         segment_counts = np.diff(bounds)
         priorities = 0.5 ** np.arange(segment_counts.shape[-1])
         offers[requests > 0] = 0
-        plentiful_counts = np.clip(held_counts - SCARCE_COUNT, 0, offers)
+        surplus_counts = np.clip(held_counts - MIN_SENDER_TILE_COUNT, 0, offers)
         return cls(
             request_counts=segment_counts,
             request_gains_s=np.broadcast_to(priorities, segment_counts.shape),
-            offer_counts=np.stack([plentiful_counts, offers - plentiful_counts], -1),
+            offer_counts=np.stack([surplus_counts, offers - surplus_counts], -1),
             offer_losses_s=np.broadcast_to([0.0, 1.0], (*offers.shape, 2)),
             is_mandatory=True,
         )

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 
 import msgspec
 
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.datasets.workers import map_in_workers
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
-from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.scenario.schema import Scenario
 
 CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)

@@ -12,10 +12,10 @@ from orbital_rebalancer.planning.redistribution import FlowProblem, Redistributo
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import Draft
-from orbital_rebalancer.planning.scheduling.pricing import Outlook
+from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.scheduling.waiting import MIN_WAIT_S
 from orbital_rebalancer.planning.snapshots import apply_transfers
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import PlannerSettings
 
 SOLVE_INTERVAL_S = 75.0
@@ -46,7 +46,11 @@ class FlowPipeline:
         """The charge per solve, as far as it is known beforehand."""
 
     def solve_before_round(
-        self, snapshot: Snapshot, state: PlannerState, draft: Draft, outlook: Outlook
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        draft: Draft,
+        outlook: RemainingWorkEstimate,
     ) -> SolvedFlows | None:
         """Return flows that are worth delaying the drafted round for, if a solve is due."""
         round_s = draft.forest.deadline_s - snapshot.time_s
@@ -69,10 +73,10 @@ class FlowPipeline:
 
     def solve_beside_round(
         self,
-        snapshot: Snapshot,
+        snapshot: PlannerInput,
         state: PlannerState,
         draft: Draft,
-        outlook: Outlook,
+        outlook: RemainingWorkEstimate,
         packed: PackedTransfers,
     ) -> None:
         """Start the solve whose flows follow the adopted ones, if it is due."""
@@ -95,7 +99,7 @@ class FlowPipeline:
         state.pending_flows = self.solve(snapshot, state, problem)
 
     def solve(
-        self, snapshot: Snapshot, state: PlannerState, problem: FlowProblem
+        self, snapshot: PlannerInput, state: PlannerState, problem: FlowProblem
     ) -> SolvedFlows | None:
         """Solve unless the demand is empty, and back off while solves find little to move."""
         flows, tile_count = None, 0

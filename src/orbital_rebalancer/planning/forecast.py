@@ -5,6 +5,8 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.flow_pipeline import SOLVE_INTERVAL_S
@@ -16,11 +18,6 @@ from orbital_rebalancer.planning.forecast_flows import (
 )
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.prediction.progress import (
-    ProgressState,
-    estimate_remaining_progress,
-    record_progress,
-)
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import (
     Draft,
@@ -32,8 +29,12 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_model_capacity,
 )
 from orbital_rebalancer.planning.snapshots import apply_transfers
-from orbital_rebalancer.records.arrays import LOAD, IntArray, Table
-from orbital_rebalancer.scenario.errors import InfeasibleError
+from orbital_rebalancer.prediction.progress import (
+    ProgressState,
+    estimate_remaining_progress,
+    record_progress,
+)
+from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.scenario.schema import Scenario
 
 SATELLITE_STEP_COUNT = 6000
@@ -67,7 +68,7 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     energy_wh: float
     """Training, model traffic and transfers of all satellites, without the idle load."""
     transfer_energy_wh: float
-    moves: Table
+    moves: RecordArray
     """TRANSFER rows."""
     final_counts: IntArray
     limit: str

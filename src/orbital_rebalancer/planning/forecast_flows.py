@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.planning.redistribution import FlowProblem
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.records.arrays import TRANSFER, FloatArray, IntArray, Table
+from orbital_rebalancer.records.arrays import TRANSFER
 
 SERVED_SHARE = 0.05
 """A demand counts as served if what is left is below this share of the moved tiles."""
@@ -43,7 +44,7 @@ def count_busiest_link(plan: FlowPlan) -> int:
     return max(tile_counts.values())
 
 
-def list_moves(flows: Sequence[Flow], end_s: float) -> tuple[Table, int]:
+def list_moves(flows: Sequence[Flow], end_s: float) -> tuple[RecordArray, int]:
     """Return the TRANSFER rows that are complete at end_s, and their tiles summed over hops."""
     rows, tile_hop_count = [], 0
     for flow in flows:

@@ -8,22 +8,22 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.flow_pipeline import FlowPipeline
 from orbital_rebalancer.planning.planner_state import PlannerState, restore_state
-from orbital_rebalancer.planning.predictor import build_predictor
 from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
+from orbital_rebalancer.planning.scheduling.amendment import schedule_amendment
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
-from orbital_rebalancer.planning.scheduling.collection import schedule_collection
 from orbital_rebalancer.planning.scheduling.epoch import (
     Draft,
     TransferReservation,
     draft_control_epoch,
     draft_round,
 )
-from orbital_rebalancer.planning.scheduling.pricing import Outlook
+from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.waiting import (
     MIN_WAIT_S,
@@ -35,8 +35,9 @@ from orbital_rebalancer.planning.snapshots import (
     build_initial_snapshot,
     delay_snapshot,
 )
-from orbital_rebalancer.records.arrays import HOP, TRANSFER, BoolArray, IntArray
-from orbital_rebalancer.records.schedule import Schedule, Snapshot
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.records.arrays import HOP, TRANSFER
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
@@ -58,7 +59,7 @@ MAX_STALLED_ORBIT_COUNT = 1.5
 class PreparedEpoch(NamedTuple):
     """An epoch before its probes and transfers are placed."""
 
-    snapshot: Snapshot
+    snapshot: PlannerInput
     """The state when the ground starts to transmit, which is after any blocking solve."""
     draft: Draft
     plan: FlowPlan
@@ -79,11 +80,11 @@ class Planner:
         self.initial_counts = self.redistributor.initial_counts
         self.pipeline = FlowPipeline(scenario.planner, world, self.redistributor)
 
-    def build_initial_snapshot(self) -> Snapshot:
+    def build_initial_snapshot(self) -> PlannerInput:
         """Return the state before the first epoch."""
         return build_initial_snapshot(self._world, self.initial_counts)
 
-    def schedule_collection(self, snapshot: Snapshot, targets: BoolArray) -> Schedule | None:
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
         """Plan an amendment that fetches the updates of targets[N].
 
         Return None if no target is reachable in less time than repeating the round would take.
@@ -91,9 +92,9 @@ class Planner:
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
-        return schedule_collection(self._training, self._world, snapshot, targets, max_duration_s)
+        return schedule_amendment(self._training, self._world, snapshot, targets, max_duration_s)
 
-    def schedule_epoch(self, snapshot: Snapshot) -> Schedule:
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
         require_feasibility(self._world, snapshot)
         if snapshot.round_count == 0:
@@ -150,7 +151,7 @@ class Planner:
         )
 
     def draft_epoch(
-        self, snapshot: Snapshot, state: PlannerState, reservation: TransferReservation
+        self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
     ) -> Draft:
         """Draft a round, or else an epoch without one."""
         training, world = self._training, self._world
@@ -179,11 +180,13 @@ class Planner:
         wait_s = choose_wait(training, world, snapshot, snapshot.time_s - state.busy_until_s)
         return draft_control_epoch(world, self.budget, snapshot, wait_s)
 
-    def estimate_outlook(self, snapshot: Snapshot, state: PlannerState) -> Outlook:
+    def estimate_outlook(
+        self, snapshot: PlannerInput, state: PlannerState
+    ) -> RemainingWorkEstimate:
         max_remaining_s = max(self._training.horizon_s - snapshot.time_s, MIN_WAIT_S)
         return state.estimate_outlook(self.predictor, max_remaining_s)
 
-    def _prepare_round(self, snapshot: Snapshot, state: PlannerState) -> PreparedEpoch:
+    def _prepare_round(self, snapshot: PlannerInput, state: PlannerState) -> PreparedEpoch:
         """Draft the epoch, and draft it again if it is worth waiting for a solve."""
         prepared = self._draft_around_flows(snapshot, state)
         if len(prepared.draft.training) == 0:
@@ -198,7 +201,7 @@ class Planner:
         snapshot = delay_snapshot(snapshot, self._world, flows.ready_s - snapshot.time_s)
         return self._draft_around_flows(snapshot, state)
 
-    def _draft_around_flows(self, snapshot: Snapshot, state: PlannerState) -> PreparedEpoch:
+    def _draft_around_flows(self, snapshot: PlannerInput, state: PlannerState) -> PreparedEpoch:
         flows = state.adopted_flows
         plan = flows.decode_plan() if flows else FlowPlan()
         displaced_satellites = flows.displaced_satellites if flows else ()
@@ -206,7 +209,7 @@ class Planner:
         return PreparedEpoch(snapshot, self.draft_epoch(snapshot, state, reservation), plan)
 
     def _prepare_transfer_epoch(
-        self, snapshot: Snapshot, state: PlannerState
+        self, snapshot: PlannerInput, state: PlannerState
     ) -> PreparedEpoch | None:
         """Draft an epoch of a policy that moves first. Return None once nothing more can move."""
         world = self._world

@@ -2,17 +2,17 @@
 
 import msgspec
 
-from orbital_rebalancer.planning.prediction.progress import (
+from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.scheduling.epoch import Draft
+from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
+from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.progress import (
     ProgressState,
     estimate_remaining_progress,
     record_accuracy,
     record_progress,
 )
-from orbital_rebalancer.planning.predictor import Predictor
-from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.scheduling.epoch import Draft
-from orbital_rebalancer.planning.scheduling.pricing import Outlook
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.schedule import PlannerInput
 
 SMOOTHING = 0.4
 """Weight of the newest round in the moving averages."""
@@ -72,16 +72,22 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.mean_round_s += weight * (self.round_s - self.mean_round_s)
         self.mean_sample_total += weight * (sample_total - self.mean_sample_total)
 
-    def estimate_outlook(self, predictor: Predictor, max_remaining_s: float) -> Outlook:
+    def estimate_outlook(
+        self, predictor: Predictor, max_remaining_s: float
+    ) -> RemainingWorkEstimate:
         """Extrapolate the recent rounds. Before the first one, no energy is kept for training."""
         if not self.round_s:
-            return Outlook(1.0, max_remaining_s, 0.0)
+            return RemainingWorkEstimate(1.0, max_remaining_s, 0.0)
         share = estimate_remaining_progress(predictor, self.progress).median
         remaining_s = max(share * self.predicted_rounds, 1.0) * self.round_s
-        return Outlook(self.mean_round_s, min(remaining_s, max_remaining_s), self.mean_sample_total)
+        return RemainingWorkEstimate(
+            self.mean_round_s, min(remaining_s, max_remaining_s), self.mean_sample_total
+        )
 
 
-def restore_state(snapshot: Snapshot, predictor: Predictor, target_accuracy: float) -> PlannerState:
+def restore_state(
+    snapshot: PlannerInput, predictor: Predictor, target_accuracy: float
+) -> PlannerState:
     """Decode snapshot.planner_state and record the rounds and accuracies since it was written."""
     state = PlannerState()
     if snapshot.planner_state:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
@@ -15,19 +16,18 @@ from orbital_rebalancer.planning.policies.registry import (
     get_initial_counts,
     moves_before_training,
 )
-from orbital_rebalancer.planning.predictor import Predictor
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, sum_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import Draft, TransferReservation
 from orbital_rebalancer.planning.scheduling.pricing import (
-    Outlook,
+    RemainingWorkEstimate,
     price_transfer_energy,
 )
 from orbital_rebalancer.planning.valuation import choose_sample_totals, limit_to_training_reserve
-from orbital_rebalancer.records.arrays import BoolArray, FloatArray, IntArray
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 
 WINDOW_TILE_COUNT = 4
@@ -73,7 +73,12 @@ class Redistributor:
         self.moves_before_training = moves_before_training(self._policy)
 
     def build_problem(
-        self, snapshot: Snapshot, draft: Draft, outlook: Outlook, start_s: float, end_s: float
+        self,
+        snapshot: PlannerInput,
+        draft: Draft,
+        outlook: RemainingWorkEstimate,
+        start_s: float,
+        end_s: float,
     ) -> FlowProblem:
         """Ask the policy what should move in [start_s, end_s]."""
         energy = price_transfer_energy(self._world, self._budget, snapshot, outlook, end_s)
@@ -110,7 +115,7 @@ class Redistributor:
         return self._router.solve(problem.demand, problem.state, problem.start_s, problem.end_s)
 
     def pack(
-        self, plan: FlowPlan, snapshot: Snapshot, draft: Draft, outlook: Outlook
+        self, plan: FlowPlan, snapshot: PlannerInput, draft: Draft, outlook: RemainingWorkEstimate
     ) -> PackedTransfers:
         """Fit the plan into the draft. Restorations get the surplus energy and little more."""
         budget, deadline_s = self._budget, draft.forest.deadline_s
@@ -135,7 +140,7 @@ class Redistributor:
         return self._router.pack(plan, state)
 
     def reserve_resources(
-        self, plan: FlowPlan, displaced_satellites: Sequence[int], snapshot: Snapshot
+        self, plan: FlowPlan, displaced_satellites: Sequence[int], snapshot: PlannerInput
     ) -> TransferReservation:
         """Return what the next round must leave to the plan, or to a fleet that lost its tiles."""
         if plan.is_empty and not _has_lost_most_tiles(snapshot):
@@ -160,9 +165,9 @@ class Redistributor:
 
     def _build_state(
         self,
-        snapshot: Snapshot,
+        snapshot: PlannerInput,
         draft: Draft,
-        outlook: Outlook,
+        outlook: RemainingWorkEstimate,
         budgets_wh: FloatArray,
         prices_s_per_wh: FloatArray,
     ) -> RoutingState:
@@ -185,7 +190,7 @@ class Redistributor:
         )
 
 
-def _has_lost_most_tiles(snapshot: Snapshot) -> bool:
+def _has_lost_most_tiles(snapshot: PlannerInput) -> bool:
     """Return whether restorations are worth more than training on what is left."""
     return bool(snapshot.missing_counts.sum() > snapshot.held_counts.sum())
 

@@ -3,14 +3,15 @@
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.records.arrays import LOAD, IntArray, Table
-from orbital_rebalancer.records.schedule import Schedule, Snapshot
+from orbital_rebalancer.records.arrays import LOAD
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
 
-def build_initial_snapshot(world: World, held_counts: IntArray) -> Snapshot:
+def build_initial_snapshot(world: World, held_counts: IntArray) -> PlannerInput:
     """Return the state before the first epoch."""
-    return Snapshot(
+    return PlannerInput(
         epoch=1,
         time_s=0.0,
         round_count=0,
@@ -24,14 +25,14 @@ def build_initial_snapshot(world: World, held_counts: IntArray) -> Snapshot:
     )
 
 
-def delay_snapshot(snapshot: Snapshot, world: World, delay_s: float) -> Snapshot:
+def delay_snapshot(snapshot: PlannerInput, world: World, delay_s: float) -> PlannerInput:
     """Return the state after every satellite has idled for delay_s."""
     time_s = snapshot.time_s + delay_s
     idle = world.energy.integrate(snapshot.levels_wh, snapshot.time_s, time_s, np.zeros(0, LOAD))
     return msgspec.structs.replace(snapshot, time_s=time_s, levels_wh=idle.end_levels_wh)
 
 
-def apply_transfers(snapshot: Snapshot, transfers: Table) -> Snapshot:
+def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerInput:
     """Return the state with the counts changed by the TRANSFER rows."""
     held_counts, missing_counts = snapshot.held_counts.copy(), snapshot.missing_counts.copy()
     is_restoration = transfers["source"] >= len(held_counts)
@@ -44,7 +45,7 @@ def apply_transfers(snapshot: Snapshot, transfers: Table) -> Snapshot:
     return msgspec.structs.replace(snapshot, held_counts=held_counts, missing_counts=missing_counts)
 
 
-def advance_snapshot(snapshot: Snapshot, schedule: Schedule, world: World) -> Snapshot:
+def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -> PlannerInput:
     """Return the state after every action of schedule succeeded. accuracies is unchanged."""
     loads = world.energy.build_loads(schedule.hops, schedule.training)
     trajectory = world.energy.integrate(

@@ -3,18 +3,18 @@
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
-from orbital_rebalancer.planning.prediction.gains import predict_held_rounds
-from orbital_rebalancer.planning.predictor import Predictor
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.pricing import (
-    Outlook,
+    RemainingWorkEstimate,
     TransferEnergy,
 )
-from orbital_rebalancer.records.arrays import IntArray
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.prediction.gains import predict_held_rounds
+from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 SAMPLE_RATIOS = 2 ** np.arange(-1.5, 4.1, 0.5)
@@ -23,7 +23,7 @@ SAMPLE_RATIOS = 2 ** np.arange(-1.5, 4.1, 0.5)
 MIN_DISTINCT_TILE_COUNT = 4000
 """Tiles of a class that the fleet's quotas should add up to."""
 
-HARMLESS_REUSE_COUNT = 50
+MAX_TILE_REUSE_COUNT = 50
 """Rounds in which one tile may be sampled before more distinct tiles are worth moving."""
 
 TYPICAL_HOP_COUNT = 1.5
@@ -33,8 +33,8 @@ def choose_sample_totals(
     training: TrainingSettings,
     world: World,
     predictor: Predictor,
-    snapshot: Snapshot,
-    outlook: Outlook,
+    snapshot: PlannerInput,
+    outlook: RemainingWorkEstimate,
 ) -> IntArray:
     """Return the samples a round that the moves should be valued at.
 
@@ -64,7 +64,7 @@ def choose_sample_totals(
     # The predictor sees only counts, so it is content with quotas that hold the same few tiles
     # in every round. Real training is not (journal/value-of-moves.md).
     ratio = MIN_DISTINCT_TILE_COUNT * balanced_counts.shape[1] / max(totals.sum(), 1)
-    ratio = max(min(ratio, predict_rounds(best_total) / HARMLESS_REUSE_COUNT), 1)
+    ratio = max(min(ratio, predict_rounds(best_total) / MAX_TILE_REUSE_COUNT), 1)
     return np.asarray(np.ceil(totals * ratio), np.int64)
 
 

@@ -3,20 +3,21 @@
 from collections import defaultdict
 from functools import cached_property
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.protocol.effects import Effects, Notify
-from orbital_rebalancer.protocol.messages import Expiry, Silence, Tag
+from orbital_rebalancer.protocol.messages import DeliveryFailure, Tag, Timeout
 from orbital_rebalancer.protocol.plan_parts import Hop, list_hops
-from orbital_rebalancer.records.arrays import HopKind, Table
+from orbital_rebalancer.records.arrays import HopKind
 
 
 class Attempt:
-    """Turns each failure into an Expiry for exactly the nodes that wait on the failed one."""
+    """Turns each failure into a Timeout for exactly the nodes that wait on the failed one."""
 
-    def __init__(self, tag: Tag, hops: Table, satellite_count: int) -> None:
+    def __init__(self, tag: Tag, hops: RecordArray, satellite_count: int) -> None:
         self.tag = tag
         self._hops = hops
         self._satellite_count = satellite_count
-        is_root = (hops["kind"] == HopKind.UP) & (hops["target"] >= satellite_count)
+        is_root = (hops["kind"] == HopKind.REDUCE) & (hops["target"] >= satellite_count)
         self.awaited_roots: set[int] = set(hops["source"][is_root].tolist())
         self._down: set[int] = set()
         self.absent: set[int] = set()
@@ -36,8 +37,10 @@ class Attempt:
 
     @cached_property
     def _parents(self) -> dict[int, int]:
-        down_hops = self._hops[self._hops["kind"] == HopKind.DOWN]
-        return dict(zip(down_hops["target"].tolist(), down_hops["source"].tolist(), strict=True))
+        broadcast_hops = self._hops[self._hops["kind"] == HopKind.BROADCAST]
+        return dict(
+            zip(broadcast_hops["target"].tolist(), broadcast_hops["source"].tolist(), strict=True)
+        )
 
     def handle_down(self, satellites: frozenset[int], is_initial: bool) -> Effects[None]:
         """End all waits on satellites, which were down from the start if is_initial."""
@@ -47,7 +50,7 @@ class Attempt:
         for satellite in sorted(satellites):
             yield from self._expire_hops(self._hops_by_source[satellite])
 
-    def handle_silence(self, silence: Silence) -> Effects[None]:
+    def handle_delivery_failure(self, silence: DeliveryFailure) -> Effects[None]:
         """End the waits on a failed link, or on a satellite that missed or refused the plan."""
         ground = self._satellite_count
         hops = self._hops_by_source[min(silence.source, ground)]
@@ -65,7 +68,7 @@ class Attempt:
             elif (hop.source, hop.target) not in self._expired and hop.target not in self._down:
                 self._expired.add((hop.source, hop.target))
                 is_parent = self._parents[hop.target] == hop.source
-                yield Notify(Expiry(self.tag, hop.target, hop.source, is_parent))
+                yield Notify(Timeout(self.tag, hop.target, hop.source, is_parent))
 
     def find_failed_nodes(self) -> set[int]:
         """Return the satellites that stayed silent although their parent offered the plan."""

@@ -10,8 +10,9 @@ from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 
-from orbital_rebalancer.protocol.messages import Conflict, Expiry, Message, Silence, Tag
-from orbital_rebalancer.records.arrays import ByteArray, HopKind, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, Message, Tag, Timeout
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.store import Account
@@ -38,7 +39,7 @@ class Send(Effect, frozen=True):
 class Notify(Effect, frozen=True):
     """Deliver a deadline notification. It carries no data and uses no link."""
 
-    notification: Silence | Conflict | Expiry
+    notification: DeliveryFailure | Conflict | Timeout
 
 
 class Record(Effect, frozen=True):
@@ -113,7 +114,7 @@ class AttemptConditions(msgspec.Struct, frozen=True):
 
 
 class ReceiveEvent(Effect, frozen=True):
-    """Result: the next ReportMessage, Silence, Conflict or NodeDown."""
+    """Result: the next ReportMessage, DeliveryFailure, Conflict or NodeDown."""
 
 
 class RunInBackground(Effect, frozen=True):

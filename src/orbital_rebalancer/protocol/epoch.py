@@ -6,25 +6,16 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, Float32Array, FloatArray, RecordArray
+from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.attempt import Attempt
-from orbital_rebalancer.protocol.ledger import Ledger
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.partial_sum import PartialSum
-from orbital_rebalancer.protocol.ranges import clip_ranges, merge_ranges
 from orbital_rebalancer.protocol.streams import group_shipments
-from orbital_rebalancer.records.arrays import (
-    CONTRIBUTION,
-    LOAD,
-    OWNED_RANGE,
-    SHIPMENT,
-    BoolArray,
-    Float32Array,
-    FloatArray,
-    HopKind,
-    Table,
-)
+from orbital_rebalancer.records.arrays import CONTRIBUTION, LOAD, OWNED_RANGE, SHIPMENT, HopKind
 from orbital_rebalancer.records.log import Admission, Commit, ModelVersion, Plan
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.training.aggregation import apply_update, compute_update_checksum
 
 LINK_AVOIDANCE_S = 120.0
@@ -40,15 +31,15 @@ class Charge(NamedTuple):
     transfer_energy_wh: float
 
 
-def _sum_energy_wh(loads: Table) -> float:
+def _sum_energy_wh(loads: RecordArray) -> float:
     return float((loads["power_w"] * (loads["end_s"] - loads["start_s"])).sum() / 3600)
 
 
 class EpochOutcome:
     """The reports and failures of an epoch's plan and its amendments."""
 
-    def __init__(self, ledger: Ledger, energy: EnergyModel) -> None:
-        self._ledger = ledger
+    def __init__(self, committed: CommittedState, energy: EnergyModel) -> None:
+        self._committed = committed
         self._energy = energy
         self.plans: list[Plan] = []
         self.total = PartialSum()
@@ -66,13 +57,15 @@ class EpochOutcome:
         self._failed_nodes |= attempt.find_failed_nodes()
         for hop in attempt.find_failed_hops():
             ends = (min(hop.source, hop.target), max(hop.source, hop.target))
-            if not any(end < len(self._ledger.silent) and self._ledger.silent[end] for end in ends):
+            if not any(
+                end < len(self._committed.silent) and self._committed.silent[end] for end in ends
+            ):
                 self._failed_links.add(ends)
             if hop.kind != HopKind.TILES:
-                self._unreachable.add(hop.target if hop.kind == HopKind.DOWN else hop.source)
+                self._unreachable.add(hop.target if hop.kind == HopKind.BROADCAST else hop.source)
 
     def _build_mask(self, satellites: set[int] | list[int]) -> BoolArray:
-        mask = np.zeros(len(self._ledger.silent), bool)
+        mask = np.zeros(len(self._committed.silent), bool)
         mask[list(satellites)] = True
         return mask
 
@@ -80,7 +73,9 @@ class EpochOutcome:
         """Return which satellites' reports have arrived."""
         return self._build_mask(list(self.total.reports))
 
-    def has_quorum(self, min_participation: float, assumed: BoolArray | None = None) -> bool:
+    def has_min_participation(
+        self, min_participation: float, assumed: BoolArray | None = None
+    ) -> bool:
         """Whether the round may commit, if the assumed satellites contribute too."""
         schedule = self.plans[0].schedule
         sampled = np.zeros_like(schedule.sample_counts)
@@ -95,7 +90,7 @@ class EpochOutcome:
         is_covered = sampled.any(axis=0) >= schedule.sample_counts.any(axis=0)
         return bool(contributor_count >= max(required_count - 1e-9, 1) and is_covered.all())
 
-    def find_collection_targets(self, last_attempt: Attempt) -> BoolArray:
+    def find_amendment_targets(self, last_attempt: Attempt) -> BoolArray:
         """Return the unreported satellites that may still hold an update or a receipt."""
         schedule = self.plans[0].schedule
         targets = schedule.sample_counts.sum(axis=1) > 0
@@ -103,9 +98,9 @@ class EpochOutcome:
         excluded = self._failed_nodes | (last_attempt.absent if len(self.plans) == 1 else set())
         return np.asarray(targets & ~self.get_reported() & ~self._build_mask(excluded))
 
-    def build_amendment_snapshot(self) -> Snapshot:
+    def build_amendment_snapshot(self) -> PlannerInput:
         """Return the state at the last deadline, for planning an amendment."""
-        snapshot = self._ledger.build_snapshot()
+        snapshot = self._committed.build_snapshot()
         return msgspec.structs.replace(
             snapshot,
             time_s=self.deadline_s,
@@ -127,7 +122,7 @@ class EpochOutcome:
         transfer_loads, other_loads = [np.empty(0, LOAD)], [np.empty(0, LOAD)]
         for plan in self.plans:
             hops, training = plan.schedule.hops, plan.schedule.training
-            admissions = np.zeros(len(self._ledger.silent), np.int64)
+            admissions = np.zeros(len(self._committed.silent), np.int64)
             for attempt, satellite, admission in refusals:
                 if attempt == plan.attempt:
                     admissions[satellite] = admission
@@ -137,7 +132,9 @@ class EpochOutcome:
             is_trained = admissions[training["satellite"]] != Admission.RELAY_ONLY
             other_loads.append(energy.build_loads(hops[~is_tiles], training[is_trained]))
         loads = np.concatenate(transfer_loads + other_loads, dtype=LOAD)
-        trajectory = energy.integrate(self._ledger.levels_wh, self._ledger.time_s, end_s, loads)
+        trajectory = energy.integrate(
+            self._committed.levels_wh, self._committed.time_s, end_s, loads
+        )
         return Charge(
             trajectory.end_levels_wh,
             trajectory.min_levels_wh,
@@ -149,7 +146,7 @@ class EpochOutcome:
         self, server_momentum: float, evaluate: Callable[[Float32Array], FloatArray]
     ) -> ModelVersion:
         """Apply the sum of the contributions."""
-        ledger, update_sum = self._ledger, self.total.update_sum
+        committed, update_sum = self._committed, self.total.update_sum
         assert update_sum is not None, "a quorum has at least one contributor"
         rows = [
             (satellite, sum(report.sample_counts), report.checksum)
@@ -161,11 +158,11 @@ class EpochOutcome:
             raise AssertionError("the update is not the sum of the reported contributions")
         weight_sum = int(contributions["sample_count"].sum())
         parameters, momentum = apply_update(
-            ledger.parameters, ledger.momentum, update_sum, weight_sum, server_momentum
+            committed.parameters, committed.momentum, update_sum, weight_sum, server_momentum
         )
         recalls = evaluate(parameters)
         return ModelVersion(
-            version=ledger.model_version + 1,
+            version=committed.model_version + 1,
             parameters=parameters,
             momentum=momentum,
             update_sum=update_sum,
@@ -174,7 +171,7 @@ class EpochOutcome:
             accuracy=float(recalls.mean()),
         )
 
-    def _list_handoffs(self) -> Table:
+    def _list_handoffs(self) -> RecordArray:
         """Return the planned shipments, cut down to what their target's receipts cover."""
         plan = self.plans[0]
         targets = plan.schedule.transfers["target"].tolist()
@@ -194,19 +191,19 @@ class EpochOutcome:
 
     def build_commit(self, previous_hash: bytes, model: ModelVersion | None) -> Commit:
         """Return the epoch's commit."""
-        ledger, time_s = self._ledger, self.deadline_s + self.outage_s
+        committed, time_s = self._committed, self.deadline_s + self.outage_s
         reported = self.get_reported()
         lost = sorted(
             (report.satellite, *lost)
             for report in self.total.reports.values()
             for lost in report.lost
         )
-        failed_links = [link for link in ledger.failed_links if link[2] > time_s]
+        failed_links = [link for link in committed.failed_links if link[2] > time_s]
         failed_links += [(*ends, time_s + LINK_AVOIDANCE_S) for ends in sorted(self._failed_links)]
         missed = self._build_mask(self._failed_nodes | self._unreachable)
         return Commit(
             previous_hash=previous_hash,
-            epoch=ledger.epoch + 1,
+            epoch=committed.epoch + 1,
             time_s=time_s,
             outage_s=self.outage_s,
             model=model,
@@ -215,6 +212,6 @@ class EpochOutcome:
             **self.compute_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),
             reported=reported,
-            silent=(ledger.silent | missed) & ~reported,
+            silent=(committed.silent | missed) & ~reported,
             failed_links=tuple(failed_links),
         )

@@ -8,8 +8,11 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.attempt import Attempt
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import (
     AppendEntry,
     AttemptConditions,
@@ -21,21 +24,20 @@ from orbital_rebalancer.protocol.effects import (
     RunInBackground,
 )
 from orbital_rebalancer.protocol.epoch import EpochOutcome
-from orbital_rebalancer.protocol.ledger import Ledger
 from orbital_rebalancer.protocol.lookahead import EpochPlanner, Lookahead, prepare_epoch
 from orbital_rebalancer.protocol.messages import (
     HASH_PREFIX_BYTES,
     Conflict,
+    DeliveryFailure,
     NodeDown,
     PlanHeader,
     PlanParts,
     ReportMessage,
-    Silence,
     Tag,
 )
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops
 from orbital_rebalancer.protocol.streams import group_shipments, send_chunk, split_transfer
-from orbital_rebalancer.records.arrays import SHIPMENT, ByteArray, Float32Array, FloatArray, HopKind
+from orbital_rebalancer.records.arrays import SHIPMENT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Appended, Elected, Published
 from orbital_rebalancer.records.log import (
@@ -46,7 +48,6 @@ from orbital_rebalancer.records.log import (
     Plan,
     decode_log_record,
 )
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_AMENDMENT_COUNT = 2
@@ -79,7 +80,7 @@ class Leader:
     def __init__(self, config: LeaderConfig, term: int) -> None:
         self._config = config
         self._term = term
-        self.ledger = Ledger.from_genesis(config.genesis)
+        self.committed = CommittedState.from_genesis(config.genesis)
         self._entry_count = 0
         self._head_hash = b""
         self._base_hashes = [b""]
@@ -104,14 +105,14 @@ class Leader:
                 finish = Finish(
                     previous_hash=self._head_hash, status="infeasible", reason=str(error)
                 )
-                yield from self._append(finish, self.ledger.time_s)
+                yield from self._append(finish, self.committed.time_s)
         return self._finish
 
     def _apply_entry(self, record: LogRecord, payload: bytes) -> None:
         if isinstance(record, Genesis):
             if record.job_id != self._config.genesis.job_id:
                 raise InputError("the commit log belongs to another scenario or data set")
-            self.ledger = Ledger.from_genesis(record)
+            self.committed = CommittedState.from_genesis(record)
         elif record.previous_hash != self._head_hash:
             raise ConflictError(f"log entry {self._entry_count} breaks the hash chain")
         self._head_hash = hashlib.sha256(payload).digest()
@@ -123,7 +124,7 @@ class Leader:
         else:
             self._base_hashes.append(self._head_hash[:HASH_PREFIX_BYTES])
             if isinstance(record, Commit):
-                self.ledger = self.ledger.apply_commit(self._open_plans[0][0], record)
+                self.committed = self.committed.apply_commit(self._open_plans[0][0], record)
                 self._open_plans = []
 
     def _append(self, record: LogRecord, time_s: float) -> Effects[None]:
@@ -133,42 +134,42 @@ class Leader:
         self._apply_entry(record, payload)
 
     def _find_finish(self) -> Finish | None:
-        scenario, ledger = self._config.scenario, self.ledger
+        scenario, committed = self._config.scenario, self.committed
         horizon_s = scenario.training.horizon_s
-        if ledger.has_reached_target(scenario) and ledger.time_s <= horizon_s:
+        if committed.has_reached_target(scenario) and committed.time_s <= horizon_s:
             return Finish(previous_hash=self._head_hash, status="reached", reason="target reached")
-        if ledger.time_s < horizon_s:
+        if committed.time_s < horizon_s:
             return None
         reason = (
             f"target not reached within training.horizon_s = {horizon_s:g}: "
-            f"{ledger.model_version} rounds, "
-            f"best accuracy {max(ledger.accuracies, default=0):.3f}, "
-            f"{np.count_nonzero(ledger.silent)} silent satellites, "
-            f"{ledger.ownership.counts[1].sum()} missing tiles"
+            f"{committed.model_version} rounds, "
+            f"best accuracy {max(committed.accuracies, default=0):.3f}, "
+            f"{np.count_nonzero(committed.silent)} silent satellites, "
+            f"{committed.ownership.counts[1].sum()} missing tiles"
         )
         return Finish(previous_hash=self._head_hash, status="horizon", reason=reason)
 
     def _run_epoch(self) -> Effects[None]:
-        config, ledger, parts = self._config, self.ledger, None
+        config, committed, parts = self._config, self.committed, None
         if not self._open_plans:
             if finish := self._find_finish():
-                yield from self._append(finish, ledger.time_s)
+                yield from self._append(finish, committed.time_s)
                 return
             yield JoinBackground()
-            prepared = self._lookahead and self._lookahead.find_prepared(ledger)
-            prepared = prepared or prepare_epoch(config.planner, ledger, config.read_clock_s)
+            prepared = self._lookahead and self._lookahead.find_prepared(committed)
+            prepared = prepared or prepare_epoch(config.planner, committed, config.read_clock_s)
             plan = msgspec.structs.replace(prepared.plan, previous_hash=self._head_hash)
-            yield from self._append(plan, ledger.time_s)
+            yield from self._append(plan, committed.time_s)
             parts = prepared.parts
-        outcome, settings = EpochOutcome(ledger, config.energy), config.scenario.training
-        has_quorum = False
+        outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
+        has_min_participation = False
         while len(outcome.plans) < len(self._open_plans):
             attempt = yield from self._execute_plan(outcome, None if outcome.plans else parts)
-            has_quorum = outcome.has_quorum(settings.min_participation)
-            if not has_quorum and len(outcome.plans) == len(self._open_plans):
+            has_min_participation = outcome.has_min_participation(settings.min_participation)
+            if not has_min_participation and len(outcome.plans) == len(self._open_plans):
                 yield from self._amend_if_useful(outcome, attempt)
         model = None
-        if has_quorum:
+        if has_min_participation:
             model = outcome.build_model(settings.server_momentum, config.evaluate)
         commit = outcome.build_commit(self._head_hash, model)
         previous_s, self._commit_clock_s = self._commit_clock_s, config.read_clock_s()
@@ -180,18 +181,18 @@ class Leader:
         min_participation = self._config.scenario.training.min_participation
         if len(outcome.plans) > MAX_AMENDMENT_COUNT:
             return
-        targets = outcome.find_collection_targets(attempt)
-        if not outcome.has_quorum(min_participation, targets):
+        targets = outcome.find_amendment_targets(attempt)
+        if not outcome.has_min_participation(min_participation, targets):
             return
         yield JoinBackground()
         snapshot = outcome.build_amendment_snapshot()
-        schedule = self._config.planner.schedule_collection(snapshot, targets)
+        schedule = self._config.planner.schedule_amendment(snapshot, targets)
         if schedule is None:
             return
-        up_hops = schedule.hops[schedule.hops["kind"] == HopKind.UP]
+        reduce_hops = schedule.hops[schedule.hops["kind"] == HopKind.REDUCE]
         is_reached = np.zeros_like(targets)
-        is_reached[up_hops["source"][up_hops["has_model"]]] = True
-        if outcome.has_quorum(min_participation, targets & is_reached):
+        is_reached[reduce_hops["source"][reduce_hops["has_model"]]] = True
+        if outcome.has_min_participation(min_participation, targets & is_reached):
             amendment = Plan(
                 previous_hash=self._head_hash,
                 epoch=snapshot.epoch,
@@ -204,33 +205,33 @@ class Leader:
             yield from self._append(amendment, schedule.start_s)
 
     def _execute_plan(self, outcome: EpochOutcome, parts: PlanParts | None) -> Effects[Attempt]:
-        config, ledger = self._config, self.ledger
+        config, committed = self._config, self.committed
         plan, plan_id = self._open_plans[len(outcome.plans)]
         schedule, tag = plan.schedule, Tag(self._term, plan.epoch, plan.attempt)
         if parts is None:
             # A repeated execution may already have some reports that the logged one lacked.
             pending = msgspec.structs.replace(plan, targets=plan.targets & ~outcome.get_reported())
             levels_wh = outcome.compute_charge(schedule.start_s).levels_wh
-            parts = build_parts(pending, ledger.ownership, levels_wh)
+            parts = build_parts(pending, committed.ownership, levels_wh)
         outcome.plans.append(plan)
         conditions: AttemptConditions = yield BeginAttempt(tag, plan)
         outcome.outage_s = max(outcome.outage_s, conditions.outage_s)
-        yield Record(Published(*tag, ledger.model_version))
+        yield Record(Published(*tag, committed.model_version))
         header = PlanHeader(
             plan_id,
             self._base_hashes[plan.epoch],
             schedule.start_s,
             schedule.deadline_s,
-            ledger.model_version,
+            committed.model_version,
             config.slot,
         )
         yield from self._send_uplinks(tag, plan, header, parts)
-        attempt = Attempt(tag, schedule.hops, len(ledger.silent))
+        attempt = Attempt(tag, schedule.hops, len(committed.silent))
         attempt.lost |= conditions.lost_satellites
         yield from attempt.handle_down(conditions.down_satellites, is_initial=True)
         if plan.attempt == 0:
             down = conditions.down_satellites
-            self._lookahead = Lookahead(config.planner, config.energy, ledger, plan, down)
+            self._lookahead = Lookahead(config.planner, config.energy, committed, plan, down)
             yield from self._plan_ahead(attempt)
         while attempt.awaited_roots:
             event = yield ReceiveEvent()
@@ -249,11 +250,11 @@ class Leader:
     def _send_uplinks(
         self, tag: Tag, plan: Plan, header: PlanHeader, parts: PlanParts
     ) -> Effects[None]:
-        """Send the plan to the roots of the DOWN forest, and archive tiles to their owners."""
+        """Send the plan to the roots of the BROADCAST forest, and archive tiles to their owners."""
         config, hops = self._config, plan.schedule.hops
-        uplinks = list_hops(hops[hops["source"] >= len(self.ledger.silent)])
-        down_hops = (hop for hop in uplinks if hop.kind == HopKind.DOWN)
-        yield from forward_plan(tag, header, parts, self.ledger.parameters, down_hops, 0)
+        uplinks = list_hops(hops[hops["source"] >= len(self.committed.silent)])
+        broadcast_hops = (hop for hop in uplinks if hop.kind == HopKind.BROADCAST)
+        yield from forward_plan(tag, header, parts, self.committed.parameters, broadcast_hops, 0)
         tile_hops = [hop for hop in uplinks if hop.kind == HopKind.TILES]
         shipments = group_shipments(plan.shipments.tolist()) if tile_hops else {}
         tile_bits = 8 * config.scenario.data.tile_bytes
@@ -268,7 +269,7 @@ class Leader:
         self,
         outcome: EpochOutcome,
         attempt: Attempt,
-        event: ReportMessage | Silence | Conflict | NodeDown,
+        event: ReportMessage | DeliveryFailure | Conflict | NodeDown,
     ) -> Effects[None]:
         if isinstance(event, NodeDown):
             attempt.lost.update(event.satellites if event.is_host_lost else ())
@@ -277,8 +278,8 @@ class Leader:
             return
         elif isinstance(event, Conflict):
             raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
-        elif isinstance(event, Silence):
-            yield from attempt.handle_silence(event)
+        elif isinstance(event, DeliveryFailure):
+            yield from attempt.handle_delivery_failure(event)
         elif event.source in attempt.awaited_roots:
             attempt.awaited_roots.remove(event.source)
             for report in event.reports:

@@ -4,14 +4,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles
-from orbital_rebalancer.protocol.ranges import (
+from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
+from orbital_rebalancer.base.ranges import (
     clip_ranges,
     count_tiles,
     select_window,
     subtract_ranges,
 )
-from orbital_rebalancer.records.arrays import Float32Array, IntArray, Ranges
+from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.training.aggregation import compute_update_checksum, encode_update
 from orbital_rebalancer.training.trainer import Trainer

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array, IntArray, Ranges, Table
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray, Ranges, RecordArray
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission
 
@@ -45,12 +45,12 @@ class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     and shipments (one column of offsets each).
     """
 
-    nodes: Table
+    nodes: RecordArray
     sample_counts: IntArray
     offsets: IntArray
-    hops: Table
+    hops: RecordArray
     owned: IntArray
-    shipments: Table
+    shipments: RecordArray
 
 
 class PlanMessage(LinkMessage, frozen=True):
@@ -102,7 +102,7 @@ Message = PlanMessage | TileChunk | ReportMessage
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = build_decoder(Message)
 
 
-class Silence(msgspec.Struct, frozen=True, tag=True):
+class DeliveryFailure(msgspec.Struct, frozen=True, tag=True):
     """To the leader: source delivers nothing more to target under tag. None means to any node."""
 
     tag: Tag
@@ -110,7 +110,7 @@ class Silence(msgspec.Struct, frozen=True, tag=True):
     target: int | None
 
 
-class Expiry(msgspec.Struct, frozen=True, tag=True):
+class Timeout(msgspec.Struct, frozen=True, tag=True):
     """From the leader: for satellite, the deadline of everything awaited from peer has passed."""
 
     tag: Tag

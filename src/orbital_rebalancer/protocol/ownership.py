@@ -5,8 +5,9 @@ from functools import cached_property
 
 import numpy as np
 
-from orbital_rebalancer.constellation.segments import expand_ranges
-from orbital_rebalancer.records.arrays import SHIPMENT, BoolArray, IntArray, Ranges, Table
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.segments import expand_ranges
+from orbital_rebalancer.records.arrays import SHIPMENT
 from orbital_rebalancer.records.tiles import compute_class_offsets
 
 
@@ -42,7 +43,7 @@ class Ownership:
             np.zeros(len(owners), bool),
         )
 
-    def assign_ranges(self, rows: Table, owners: IntArray, is_missing: bool) -> "Ownership":
+    def assign_ranges(self, rows: RecordArray, owners: IntArray, is_missing: bool) -> "Ownership":
         """Return the map after the disjoint [first, stop) rows pass to owners."""
         if len(rows) == 0:
             return self
@@ -91,7 +92,7 @@ class Ownership:
         ranges = np.column_stack((self.bounds[:-1][order], self.bounds[1:][order]))
         return ranges, np.bincount(self.owners, minlength=self.satellite_count)
 
-    def select_shipments(self, transfers: Table) -> Table:
+    def select_shipments(self, transfers: RecordArray) -> RecordArray:
         """Return SHIPMENT rows, ordered by transfer, that give each transfer its tile ids.
 
         A satellite sends intact tiles of its own. The ground sends tiles that the target lost.

@@ -1,7 +1,7 @@
 """Merging reports and updates up the forest (P3)."""
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.protocol.messages import NodeReport
-from orbital_rebalancer.records.arrays import IntArray
 
 
 class PartialSum:

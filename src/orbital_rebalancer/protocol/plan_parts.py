@@ -1,4 +1,4 @@
-"""Splitting a plan so that each subtree of the DOWN forest receives only its own parts."""
+"""Splitting a plan so that each subtree of the BROADCAST forest receives only its own parts."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -6,18 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.constellation.segments import expand_ranges
+from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import PlanHeader, PlanMessage, PlanParts, Tag
 from orbital_rebalancer.protocol.ownership import Ownership
-from orbital_rebalancer.records.arrays import (
-    PLAN_NODE,
-    Float32Array,
-    FloatArray,
-    HopKind,
-    IntArray,
-    Table,
-)
+from orbital_rebalancer.records.arrays import PLAN_NODE, HopKind
 from orbital_rebalancer.records.log import Plan
 
 
@@ -35,15 +29,15 @@ class Hop(NamedTuple):
     bits: float
 
 
-def list_hops(hops: Table) -> list[Hop]:
+def list_hops(hops: RecordArray) -> list[Hop]:
     """Convert HOP rows."""
     return list(map(Hop._make, hops.tolist()))
 
 
-def _order_forest(down_hops: Table, satellite_count: int) -> tuple[list[int], list[int]]:
+def _order_forest(broadcast_hops: RecordArray, satellite_count: int) -> tuple[list[int], list[int]]:
     """Return the satellites in preorder, and their subtree sizes."""
-    parents = np.minimum(down_hops["source"], satellite_count).tolist()
-    parent_of = dict(zip(down_hops["target"].tolist(), parents, strict=True))
+    parents = np.minimum(broadcast_hops["source"], satellite_count).tolist()
+    parent_of = dict(zip(broadcast_hops["target"].tolist(), parents, strict=True))
     children = defaultdict(list)
     for child, parent in parent_of.items():
         children[parent].append(child)
@@ -51,25 +45,27 @@ def _order_forest(down_hops: Table, satellite_count: int) -> tuple[list[int], li
     while stack:
         order.append(stack.pop())
         stack += children[order[-1]]
-    if len(order) != len(down_hops):
-        raise ValueError("the DOWN hops do not form a forest rooted at ground stations")
+    if len(order) != len(broadcast_hops):
+        raise ValueError("the BROADCAST hops do not form a forest rooted at ground stations")
     sizes = [1] * (satellite_count + 1)
     for satellite in reversed(order):
         sizes[parent_of[satellite]] += sizes[satellite]
     return order, [sizes[satellite] for satellite in order]
 
 
-def _group_rows(rows: Table, positions: IntArray, group_count: int) -> tuple[Table, IntArray]:
+def _group_rows(
+    rows: RecordArray, positions: IntArray, group_count: int
+) -> tuple[RecordArray, IntArray]:
     """Order rows by position, without those at group_count, and count the rows per position."""
     counts = np.bincount(positions, minlength=group_count + 1)[:group_count]
     return rows.take(positions.argsort(kind="stable")[: counts.sum()]), counts
 
 
 def build_parts(plan: Plan, ownership: Ownership, levels_wh: FloatArray) -> PlanParts:
-    """Return the parts of every satellite in the DOWN forest."""
+    """Return the parts of every satellite in the BROADCAST forest."""
     schedule, satellite_count = plan.schedule, ownership.satellite_count
     hops = schedule.hops
-    order, subtree_sizes = _order_forest(hops[hops["kind"] == HopKind.DOWN], satellite_count)
+    order, subtree_sizes = _order_forest(hops[hops["kind"] == HopKind.BROADCAST], satellite_count)
     node_count = len(order)
     satellites = np.array(order, np.int64)
     positions = np.full(satellite_count + 1, node_count)
@@ -121,16 +117,16 @@ def forward_plan(
     header: PlanHeader,
     parts: PlanParts,
     parameters: Float32Array | None,
-    down_hops: Iterable[Hop],
+    broadcast_hops: Iterable[Hop],
     position: int,
 ) -> Iterator[Send]:
-    """Send each subtree, from position on, over the one of down_hops that leads to its root."""
-    hop_to = {hop.target: hop for hop in down_hops}
+    """Send each subtree, from position on, over the hop in broadcast_hops to its root."""
+    hop_to = {hop.target: hop for hop in broadcast_hops}
     while position < len(parts.nodes):
         child, subtree_size, *_ = parts.nodes[position].item()
         hop = hop_to[child]
         subtree = slice_parts(parts, position, position + subtree_size)
         model = parameters if hop.has_model else None
         message = PlanMessage(tag, hop.source, hop.end_s, header, subtree, model)
-        yield Send(child, message, HopKind.DOWN, hop.start_s, hop.bits)
+        yield Send(child, message, HopKind.BROADCAST, hop.start_s, hop.bits)
         position += subtree_size

@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import admit_actions
 from orbital_rebalancer.protocol.effects import (
@@ -23,25 +25,24 @@ from orbital_rebalancer.protocol.effects import (
 from orbital_rebalancer.protocol.local_round import Contribution, train_round
 from orbital_rebalancer.protocol.messages import (
     Conflict,
-    Expiry,
+    DeliveryFailure,
     Message,
     NodeReport,
     PlanMessage,
     ReportMessage,
-    Silence,
     Tag,
     TileChunk,
+    Timeout,
 )
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.protocol.plan_parts import Hop, forward_plan, list_hops, slice_parts
-from orbital_rebalancer.protocol.ranges import clip_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.streams import (
     decline_stream,
     group_shipments,
     send_chunk,
     split_transfer,
 )
-from orbital_rebalancer.records.arrays import HopKind, Ranges, Table
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account
@@ -88,7 +89,7 @@ class Execution:
     plan: PlanMessage
     previous_account: Account | None
     owned: Ranges
-    up_hop: Hop
+    reduce_hop: Hop
     is_collected: bool
     training: tuple[float, float] | None
     children: set[int]
@@ -108,7 +109,7 @@ class SatelliteMachine:
         """The coordinator behind the ground stations under tag."""
         self._execution: Execution | None = None
         self._result = EpochResult(0)
-        self._early_events: list[TileChunk | ReportMessage | Expiry] = []
+        self._early_events: list[TileChunk | ReportMessage | Timeout] = []
         """Events of the one newest tag whose plan has not arrived."""
 
     @property
@@ -116,7 +117,7 @@ class SatelliteMachine:
         """Whether to call train(), once the messages sent so far have left."""
         return self._execution is not None and self._execution.training is not None
 
-    def handle_event(self, event: Message | Expiry) -> Effects[None]:
+    def handle_event(self, event: Message | Timeout) -> Effects[None]:
         """Process a message or an expired deadline."""
         if isinstance(event, PlanMessage):
             yield from self._handle_plan(event)
@@ -132,7 +133,7 @@ class SatelliteMachine:
         if execution is None or execution.training is None:
             return
         plan, (start_s, end_s), execution.training = execution.plan, execution.training, None
-        assert plan.parameters is not None, "a training satellite's DOWN hop carries the model"
+        assert plan.parameters is not None, "a training satellite's BROADCAST hop carries the model"
         version = plan.header.model_version
         rng = np.random.default_rng([config.seed, config.satellite, version])
         quotas = plan.parts.sample_counts[0].tolist()
@@ -162,10 +163,10 @@ class SatelliteMachine:
             )
         yield from self._report_if_complete()
 
-    def _buffer_event(self, event: TileChunk | ReportMessage | Expiry) -> Effects[None]:
-        if isinstance(event, Expiry) and event.is_parent:
+    def _buffer_event(self, event: TileChunk | ReportMessage | Timeout) -> Effects[None]:
+        if isinstance(event, Timeout) and event.is_parent:
             self.tag, self._execution = event.tag, None
-            yield Notify(Silence(event.tag, self._config.satellite, None))
+            yield Notify(DeliveryFailure(event.tag, self._config.satellite, None))
         elif not self._early_events or event.tag > self._early_events[0].tag:
             self._early_events = [event]
         elif event.tag == self._early_events[0].tag:
@@ -196,7 +197,7 @@ class SatelliteMachine:
             self._result = EpochResult(plan.tag.epoch)
         execution = yield from self._start_execution(plan)
         if execution is None:
-            yield Notify(Silence(plan.tag, satellite, None))
+            yield Notify(DeliveryFailure(plan.tag, satellite, None))
             return
         self._execution = execution
         if self._early_events and self._early_events[0].tag <= plan.tag:
@@ -227,8 +228,8 @@ class SatelliteMachine:
         if admission != Admission.ALL:
             self._result.refusals[tag.attempt] = admission
 
-        down_hops = (hop for hop in outbound if hop.kind == HopKind.DOWN)
-        yield from forward_plan(tag, plan.header, plan.parts, plan.parameters, down_hops, 1)
+        broadcast_hops = (hop for hop in outbound if hop.kind == HopKind.BROADCAST)
+        yield from forward_plan(tag, plan.header, plan.parts, plan.parameters, broadcast_hops, 1)
         owned = merge_ranges(map(tuple, part.owned.tolist()))
         yield ReconcileStore(owned, tag.epoch - 1)
         tile_hops = {hop.transfer: hop for hop in outbound if hop.kind == HopKind.TILES}
@@ -247,14 +248,14 @@ class SatelliteMachine:
             plan=plan,
             previous_account=previous_account,
             owned=owned,
-            up_hop=next(hop for hop in outbound if hop.kind == HopKind.UP),
+            reduce_hop=next(hop for hop in outbound if hop.kind == HopKind.REDUCE),
             is_collected=is_collected,
             training=None if admission == Admission.RELAY_ONLY else training,
-            children={hop.source for hop in inbound if hop.kind == HopKind.UP},
+            children={hop.source for hop in inbound if hop.kind == HopKind.REDUCE},
             streams=streams,
         )
 
-    def _send_tiles(self, tile_hops: dict[int, Hop], shipments: Table) -> Effects[None]:
+    def _send_tiles(self, tile_hops: dict[int, Hop], shipments: RecordArray) -> Effects[None]:
         tile_bits = self._config.tile_bits
         chunks = sorted(
             chunk
@@ -273,11 +274,11 @@ class SatelliteMachine:
                 yield send_chunk(self.tag, hop, tile_bits, offset, first_id, records, is_last)
 
     def _apply_event(
-        self, execution: Execution, event: TileChunk | ReportMessage | Expiry
+        self, execution: Execution, event: TileChunk | ReportMessage | Timeout
     ) -> Effects[None]:
         if isinstance(event, TileChunk):
             yield from self._receive_chunk(execution, event)
-        elif isinstance(event, Expiry):
+        elif isinstance(event, Timeout):
             execution.children.discard(event.peer)
             for stream in list(execution.streams.values()):
                 if stream.hop.source == event.peer:
@@ -315,7 +316,7 @@ class SatelliteMachine:
         if execution is None or execution.children or execution.streams or execution.training:
             return
         self._execution = None
-        hop, total = execution.up_hop, execution.partial_sum
+        hop, total = execution.reduce_hop, execution.partial_sum
         if execution.is_collected:
             report = yield from self._build_report(execution)
             contribution = self._result.contribution
@@ -323,12 +324,12 @@ class SatelliteMachine:
         assert hop.has_model or total.update_sum is None, "a partial sum needs a model hop"
         reports = list(total.reports.values())
         message = ReportMessage(self.tag, hop.source, hop.end_s, reports, total.update_sum)
-        yield Send(hop.target, message, HopKind.UP, hop.start_s, hop.bits)
+        yield Send(hop.target, message, HopKind.REDUCE, hop.start_s, hop.bits)
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite
         if result.received:
-            yield SyncTiles(execution.up_hop.start_s)
+            yield SyncTiles(execution.reduce_hop.start_s)
         held = yield GetHeldRanges()
         receipts = [
             (transfer, *stored)

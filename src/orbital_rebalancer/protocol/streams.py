@@ -3,10 +3,11 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import Tag, TileChunk
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.records.arrays import ByteArray, HopKind, Ranges
+from orbital_rebalancer.records.arrays import HopKind
 
 CHUNK_TILE_COUNT = 64
 """An interrupted transfer keeps its complete chunks."""

@@ -1,21 +1,11 @@
-"""Array type aliases and the row types of the stored tables.
+"""The row types of the stored tables.
 
 Nodes are numbered with the satellites first and the ground stations after them.
 """
 
 from enum import IntEnum
-from typing import Any, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
-
-BoolArray: TypeAlias = NDArray[np.bool_]
-ByteArray: TypeAlias = NDArray[np.uint8]
-IntArray: TypeAlias = NDArray[np.int64]
-FloatArray: TypeAlias = NDArray[np.float64]
-Float32Array: TypeAlias = NDArray[np.float32]
-Table: TypeAlias = NDArray[Any]
-"""A one-dimensional structured array with one of the row types below."""
 
 CONTACT = np.dtype(
     [
@@ -38,15 +28,15 @@ LOAD = np.dtype([("satellite", "<i4"), ("start_s", "<f8"), ("end_s", "<f8"), ("p
 class HopKind(IntEnum):
     """What a hop carries."""
 
-    DOWN = 0  # the plan, with or without the model
-    UP = 1  # the report, with or without a partial sum
+    BROADCAST = 0  # the plan, with or without the model
+    REDUCE = 1  # the report, with or without a partial sum
     TILES = 2
 
 
 HOP = np.dtype(
     [
         ("kind", "u1"),
-        ("has_model", "?"),  # DOWN and UP: charged model_bytes if true, else CONTROL_BYTES
+        ("has_model", "?"),  # BROADCAST and REDUCE: charged model_bytes if true, else CONTROL_BYTES
         ("source", "<i4"),
         ("target", "<i4"),
         ("contact", "<i4"),  # row index in the contact plan
@@ -88,7 +78,4 @@ PLAN_NODE = np.dtype(
         ("training_end_s", "<f8"),
     ]
 )
-"""A satellite's row in a plan message. Rows are in preorder of the DOWN forest."""
-
-Ranges: TypeAlias = list[tuple[int, int]]
-"""Half-open tile id ranges."""
+"""A satellite's row in a plan message. Rows are in preorder of the BROADCAST forest."""

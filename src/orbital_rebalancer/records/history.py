@@ -11,7 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import HopKind, Ranges
+from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Admission
 
 

@@ -9,7 +9,13 @@ from typing import Literal
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import BoolArray, Float32Array, FloatArray, IntArray, Table
+from orbital_rebalancer.base.arrays import (
+    BoolArray,
+    Float32Array,
+    FloatArray,
+    IntArray,
+    RecordArray,
+)
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.schedule import Schedule
 
@@ -19,7 +25,7 @@ class Admission(IntEnum):
 
     ALL = 0
     NO_TRANSFERS = 1
-    RELAY_ONLY = 2  # only DOWN and UP hops
+    RELAY_ONLY = 2  # only BROADCAST and REDUCE hops
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
@@ -47,7 +53,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     epoch: int
     attempt: int
     schedule: Schedule
-    shipments: Table
+    shipments: RecordArray
     """SHIPMENT rows: the tile ids of each transfer, in sending order."""
     targets: BoolArray
     """Satellites whose own report is collected. The others only relay."""
@@ -61,7 +67,7 @@ class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
     parameters: Float32Array
     momentum: Float32Array
     update_sum: IntArray
-    contributions: Table
+    contributions: RecordArray
     """CONTRIBUTION rows."""
     recalls: FloatArray
     """Validation recall per class."""
@@ -78,9 +84,9 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The last attempt's deadline_s plus outage_s."""
     outage_s: float
     model: ModelVersion | None
-    handoffs: Table
+    handoffs: RecordArray
     """SHIPMENT rows with a receipt. The transfer's target now owns and holds these tiles."""
-    lost: Table
+    lost: RecordArray
     """OWNED_RANGE rows that their owner reported missing."""
     levels_wh: FloatArray
     """Battery levels at time_s. Every planned action that was not refused is charged."""

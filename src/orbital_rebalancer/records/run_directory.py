@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import FloatArray, Table
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 
 
 class WorldRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,7 +23,7 @@ class WorldRecord(msgspec.Struct, frozen=True, kw_only=True):
     receive_w: FloatArray
     tiles_per_s: FloatArray
     storage_bytes: FloatArray
-    sunlight: Table
+    sunlight: RecordArray
     """SUNLIGHT rows."""
 
 

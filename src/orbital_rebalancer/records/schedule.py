@@ -2,10 +2,10 @@
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import BoolArray, FloatArray, IntArray, Table
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 
 
-class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
+class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """The committed state from which an epoch is planned.
 
     Count arrays have the shape (satellite_count, class_count).
@@ -39,10 +39,10 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
 
     - Every hop lies inside its contact and inside [start_s, deadline_s], and lasts at least
       bits / rate_bps. Hops from one node to another never overlap.
-    - A satellite that acts has exactly one DOWN hop into it and one UP hop out of it. Each kind
-      forms a forest rooted at ground stations. The two forests may differ.
-    - A satellite's other actions start after its DOWN hop ends and end before its UP hop starts.
-      The exception is a DOWN hop out of it, which only has to start after its own DOWN hop ends.
+    - A satellite that acts has exactly one BROADCAST hop into it and one REDUCE hop out of it.
+      Each kind forms a forest rooted at ground stations. The two forests may differ.
+    - A satellite's other actions start after its BROADCAST hop ends and end before its REDUCE hop
+      starts. A BROADCAST hop out of it only has to start after the one into it ends.
     - Hops on the paths to and from a training satellite have has_model set.
     - A transfer's hops are consecutive rows in route order, and no route visits a node twice.
       A relay forwards tile by tile: its hop starts and ends at least one tile time after the
@@ -54,15 +54,15 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     start_s: float
     deadline_s: float
     """The commit time. Always later than start_s."""
-    hops: Table
+    hops: RecordArray
     """HOP rows."""
-    training: Table
+    training: RecordArray
     """TRAINING rows. Empty in a transfer-only or idle epoch."""
     sample_counts: IntArray
     """Tiles to sample per satellite and class. Zero for satellites that do not train."""
     eligible: BoolArray
     """The set against which min_participation and class coverage are measured."""
-    transfers: Table
+    transfers: RecordArray
     """TRANSFER rows."""
     paused_satellite_s: float = 0.0
     """Time in this epoch, summed over satellites, in which lack of energy prevents training."""

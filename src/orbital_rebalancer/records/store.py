@@ -10,7 +10,7 @@ import struct
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import Ranges
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.records.log import Admission
 
 JOURNAL_NAME = "journal-v1"

@@ -16,7 +16,7 @@ from functools import cache
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import BoolArray, ByteArray, IntArray, Table
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, RecordArray
 
 CHECKSUM_BYTES = 8
 _BLOCK_BYTES = 1 << 16  # bounds the intermediate array
@@ -27,7 +27,7 @@ def compute_class_offsets(initial_counts: IntArray) -> IntArray:
     return np.concatenate(([0], initial_counts.sum(axis=0).cumsum()))
 
 
-def compute_splitmix64(values: Table) -> Table:
+def compute_splitmix64(values: RecordArray) -> RecordArray:
     """Return the first SplitMix64 output for each uint64 seed in values."""
     state = values + np.uint64(0x9E3779B97F4A7C15)
     state = (state ^ (state >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
@@ -36,18 +36,18 @@ def compute_splitmix64(values: Table) -> Table:
 
 
 @cache
-def _get_keys(word_count: int) -> tuple[Table, Table]:
+def _get_keys(word_count: int) -> tuple[RecordArray, RecordArray]:
     """Return the id's key, and the keys of a record's words."""
     keys = compute_splitmix64(np.arange(word_count + 1, dtype=np.uint64)) | np.uint64(1)
     keys[-1] = 0  # excludes the checksum column; slicing it off would make the rows strided
     return keys[:1], keys[1:]
 
 
-def compute_checksums(records: ByteArray, tile_ids: IntArray) -> Table:
+def compute_checksums(records: ByteArray, tile_ids: IntArray) -> RecordArray:
     """Hash the pixels of each row of records, whose last axis is contiguous, with its tile id."""
     words = records.view("<u8")
     id_key, word_keys = _get_keys(words.shape[1])
-    checksums: Table = (tile_ids + 1).astype(np.uint64) * id_key
+    checksums: RecordArray = (tile_ids + 1).astype(np.uint64) * id_key
     block_row_count = max(1, _BLOCK_BYTES // records.shape[1])
     buffer = np.empty_like(words[:block_row_count])
     for start in range(0, len(records), block_row_count):
@@ -58,7 +58,7 @@ def compute_checksums(records: ByteArray, tile_ids: IntArray) -> Table:
     return checksums
 
 
-def get_stored_checksums(records: ByteArray) -> Table:
+def get_stored_checksums(records: ByteArray) -> RecordArray:
     """Return a writable view of the checksum column."""
     return records[:, -CHECKSUM_BYTES:].view("<u8")[:, 0]
 

@@ -1,1 +1,1 @@
-"""Transport, processes, launcher and fault injection."""
+"""Launcher, processes, election and fault injection."""

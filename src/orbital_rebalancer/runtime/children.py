@@ -13,10 +13,10 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NoReturn
 
-from orbital_rebalancer.datasets.workers import get_core_count
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
 from orbital_rebalancer.training.aggregation import DivergenceError
 
 Main = Callable[[socket.socket], None]

@@ -8,8 +8,10 @@ import socket
 import time
 from collections.abc import Callable
 
-from orbital_rebalancer.datasets.cache import publish_file
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.datasets.provisioning import provision_segments
+from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import HostStarted
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -18,10 +20,8 @@ from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.control import CHILD_DECODER, CHILD_MESSAGE_BYTES, Progress, StopRun
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.job import Job
 from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.topology import Deployment, Topology, build_topology
-from orbital_rebalancer.scenario.errors import InfeasibleError, InputError
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 DESCRIPTORS_PER_SATELLITE = 3

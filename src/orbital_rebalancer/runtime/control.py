@@ -8,8 +8,8 @@ from typing import Literal
 
 import msgspec
 
-from orbital_rebalancer.protocol.messages import Conflict, Expiry, NodeDown, Silence, Tag
-from orbital_rebalancer.records.arrays import Table
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Tag, Timeout
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.scenario.faults import Fault
 
@@ -32,7 +32,7 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     start_s: float
     deadline_s: float
     first_contact: int
-    contacts: Table
+    contacts: RecordArray
     """The contact plan's rows from first_contact on."""
     random_faults: dict[str, Fault]
     progress: Progress
@@ -96,8 +96,8 @@ class HistoryChunks(msgspec.Struct, frozen=True, tag=True):
     is_complete: bool
 
 
-LAUNCHER_DECODER = build_decoder(BeginEpoch | Subscribe | Expiry | StopRun | FetchHistory)
-HOST_DECODER = build_decoder(EpochReady | HostStatus | NodeDown | Silence | Conflict)
-CHILD_DECODER = build_decoder(Silence | Conflict | FaultFired | StopRun)
+LAUNCHER_DECODER = build_decoder(BeginEpoch | Subscribe | Timeout | StopRun | FetchHistory)
+HOST_DECODER = build_decoder(EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict)
+CHILD_DECODER = build_decoder(DeliveryFailure | Conflict | FaultFired | StopRun)
 CHILD_MESSAGE_BYTES = 2**14
 """Limit of a message on the socket between a launcher and its child."""

@@ -10,34 +10,34 @@ from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.execution.random_faults import draw_faults
+from orbital_rebalancer.execution.satellite_executor import execute_send
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     Conflict,
-    Expiry,
+    DeliveryFailure,
     NodeDown,
     ReportMessage,
-    Silence,
     Tag,
+    Timeout,
 )
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.children import describe_failure
-from orbital_rebalancer.runtime.connection import Connection, serve_connections
 from orbital_rebalancer.runtime.control import BeginEpoch, Progress, StopRun
 from orbital_rebalancer.runtime.election import Election
-from orbital_rebalancer.runtime.executor import execute_send
 from orbital_rebalancer.runtime.fault_gate import get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import TICK_S, HostLinks
-from orbital_rebalancer.runtime.links import OutboundLinks
-from orbital_rebalancer.runtime.random_faults import draw_faults
-from orbital_rebalancer.scenario.errors import InfeasibleError
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.storage.commit_log import FencedError, LogUnavailableError
+from orbital_rebalancer.transport.connection import Connection, serve_connections
+from orbital_rebalancer.transport.links import OutboundLinks
 
-LeaderEvent = ReportMessage | Silence | Conflict | NodeDown
+LeaderEvent = ReportMessage | DeliveryFailure | Conflict | NodeDown
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
@@ -150,8 +150,8 @@ class CoordinatorProcess:
             self._flush()
             os.kill(os.getpid(), signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
 
-    def send_notification(self, notification: Silence | Conflict | Expiry) -> None:
-        assert isinstance(notification, Expiry), "a leader sends only expiries"
+    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
+        assert isinstance(notification, Timeout), "a leader sends only expiries"
         link = self._hosts.links[self._host.topology.find_host(notification.satellite)]
         link.connection.send_frame(encode(notification))
 
@@ -175,7 +175,9 @@ class CoordinatorProcess:
 
     def _handle_link_failure(self, satellite: int) -> None:
         if satellite in self._used_links:
-            self._queue_event(Silence(self._tag, self._host.topology.satellite_count, satellite))
+            self._queue_event(
+                DeliveryFailure(self._tag, self._host.topology.satellite_count, satellite)
+            )
 
     def _verify_term(self) -> None:
         if (
@@ -185,7 +187,7 @@ class CoordinatorProcess:
 
     async def _begin_attempt(self, effect: effects.BeginAttempt) -> effects.AttemptConditions:
         assert self._leader is not None
-        job, hosts, ledger = self._host.job, self._hosts, self._leader.ledger
+        job, hosts, committed = self._host.job, self._hosts, self._leader.committed
         schedule, topology = effect.plan.schedule, self._host.topology
         # Without this wait, a leader that is cut off would spend the mission on empty epochs.
         if not await hosts.wait_until(hosts.has_half_of_hosts, self._stall_timeout_s):
@@ -198,12 +200,12 @@ class CoordinatorProcess:
         contacts = job.world.contacts.rows
         faults = draw_faults(job.scenario, effect.plan, topology.satellite_count)
         progress = Progress(
-            epoch=ledger.epoch,
-            mission_time_s=ledger.time_s,
-            round_count=ledger.model_version,
-            accuracy=ledger.accuracies[-1] if ledger.accuracies else None,
-            moved_tile_count=ledger.moved_tile_count,
-            silent_count=int(ledger.silent.sum()),
+            epoch=committed.epoch,
+            mission_time_s=committed.time_s,
+            round_count=committed.model_version,
+            accuracy=committed.accuracies[-1] if committed.accuracies else None,
+            moved_tile_count=committed.moved_tile_count,
+            silent_count=int(committed.silent.sum()),
         )
         links = {index: link for index, link in enumerate(hosts.links) if link.status is not None}
         interval = (schedule.start_s, schedule.deadline_s)

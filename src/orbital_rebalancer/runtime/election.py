@@ -3,10 +3,10 @@
 import asyncio
 import time
 
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.records.log import Finish, decode_log_record
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import TICK_S, HostLinks
-from orbital_rebalancer.scenario.errors import InfeasibleError
 from orbital_rebalancer.storage.commit_log import CommitLog, Leadership, LogUnavailableError
 
 RESTART_GRACE_FACTOR = 5
@@ -22,7 +22,7 @@ class Election:
         self._log = log
         self._hosts = hosts
         self._coordinator_id = coordinator_id
-        self._may_skip_watch = False
+        self._may_acquire_immediately = False
 
     async def wait_for_hosts(self, slot: int, is_first_start: bool) -> None:
         """Wait for the launchers: for all of them before epoch 1, and briefly after it."""
@@ -32,7 +32,7 @@ class Election:
             return len(hosts.list_statuses()) == self._topology.host_count
 
         if self._topology.host_count == 1 and is_first_start and slot == 0:
-            self._may_skip_watch = True  # plans epoch 1 while the launcher still forks
+            self._may_acquire_immediately = True  # plans epoch 1 while the launcher still forks
             return
         grace_s = settings.failure_timeout_s * (RESTART_GRACE_FACTOR if is_first_start else 1)
         started_s = time.monotonic()
@@ -81,8 +81,8 @@ class Election:
                 leadership = await asyncio.to_thread(self._log.get_leadership)
                 is_absent = self._is_leader_absent(leadership)
                 # Two sightings, because a new leader may be ahead of its launcher's heartbeat.
-                if self._may_skip_watch or (is_absent and leadership == suspected):
-                    self._may_skip_watch = False
+                if self._may_acquire_immediately or (is_absent and leadership == suspected):
+                    self._may_acquire_immediately = False
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
                         return term
                 suspected = leadership if is_absent else None

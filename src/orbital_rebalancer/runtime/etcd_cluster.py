@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import psutil
 
-from orbital_rebalancer.runtime.etcd_config import (
+from orbital_rebalancer.etcd.config import (
     DEFAULT_QUOTA_BYTES,
     MEMBER_COUNT,
     PORTS_PER_MEMBER,
@@ -22,9 +22,9 @@ from orbital_rebalancer.runtime.etcd_config import (
     parse_addresses,
     read_saved_endpoints,
 )
-from orbital_rebalancer.runtime.etcd_process import start_supervisor
-from orbital_rebalancer.runtime.etcd_restart import MemberStatus
-from orbital_rebalancer.runtime.etcd_status import fetch_status
+from orbital_rebalancer.etcd.process import start_supervisor
+from orbital_rebalancer.etcd.restart import MemberStatus
+from orbital_rebalancer.etcd.status import fetch_status
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 _POLL_INTERVAL_S = 0.05

@@ -94,7 +94,7 @@ class FaultSchedule:
             if fault.time_s >= start_s or get_end_s(fault) > start_s
         }
 
-    def find_held_satellites(self, is_paused: bool) -> set[int]:
+    def find_faulted_satellites(self, is_paused: bool) -> set[int]:
         """Return the satellites that a fault keeps paused, or else dead."""
         return {
             satellite

@@ -10,9 +10,9 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.connection import Connection
 from orbital_rebalancer.runtime.control import FetchHistory, HistoryChunks, StopRun
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.transport.connection import Connection
 
 FETCH_INTERVAL_S = 0.25
 MAX_CHUNK_BYTES = 2**22

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.datasets.cache import sync_path
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.history import Deleted, HistoryEvent
 
 _ENCODER = msgspec.json.Encoder()

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runtime.job import Job
 from orbital_rebalancer.runtime.topology import Deployment, Topology
 
 

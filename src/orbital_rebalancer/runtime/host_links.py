@@ -5,11 +5,11 @@ import signal
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from orbital_rebalancer.protocol.messages import Conflict, NodeDown, Silence
+from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.connection import Connection
 from orbital_rebalancer.runtime.control import HOST_DECODER, EpochReady, HostStatus, Subscribe
 from orbital_rebalancer.runtime.topology import Topology
+from orbital_rebalancer.transport.connection import Connection
 
 TICK_S = 0.1
 
@@ -36,7 +36,7 @@ class HostLinks:
         self,
         topology: Topology,
         failure_timeout_s: float,
-        on_event: Callable[[Silence | Conflict | NodeDown], None],
+        on_event: Callable[[DeliveryFailure | Conflict | NodeDown], None],
     ) -> None:
         self._topology = topology
         self._max_silent_tick_count = failure_timeout_s / TICK_S

@@ -8,12 +8,11 @@ import socket
 import time
 from collections.abc import Callable
 
-from orbital_rebalancer.protocol.messages import Expiry, NodeDown
+from orbital_rebalancer.protocol.messages import NodeDown, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import EpochStarted, HostStopped
 from orbital_rebalancer.runtime.children import describe_failure, fork_child
-from orbital_rebalancer.runtime.connection import Connection, serve_connections
 from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
     BeginEpoch,
@@ -30,6 +29,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_histor
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
+from orbital_rebalancer.transport.connection import Connection, serve_connections
 
 HEARTBEATS_PER_TIMEOUT = 8
 CPU_SAMPLES_PER_TIMEOUT = 10
@@ -57,7 +57,7 @@ class Launcher:
         self._contact_count = 0
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
-        self._supervisor.on_slow_step = self._send_status_if_due
+        self._supervisor.on_blocking_operation = self._send_status_if_due
         self._heartbeat_interval_s = self._settings.failure_timeout_s / HEARTBEATS_PER_TIMEOUT
         self._status_sent_s = time.monotonic()
         self._injector = None
@@ -199,7 +199,7 @@ class Launcher:
         elif isinstance(message, Subscribe):
             self._subscribers.add(connection)
             self._send_status()
-        elif isinstance(message, Expiry):
+        elif isinstance(message, Timeout):
             self._supervisor.send_expiry(message)
         elif isinstance(message, StopRun):
             self._request_stop(message)

@@ -8,36 +8,36 @@ import time
 
 import msgspec
 
-from orbital_rebalancer.datasets.cache import sync_path
+from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.effects import Effect, Send
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     Conflict,
-    Expiry,
+    DeliveryFailure,
     Message,
     PlanMessage,
-    Silence,
+    Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
-from orbital_rebalancer.runtime.connection import Connection, serve_connections
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, FaultFired
-from orbital_rebalancer.runtime.executor import SatelliteExecutor
 from orbital_rebalancer.runtime.fault_gate import FaultGate, get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.links import OutboundLinks
-from orbital_rebalancer.runtime.poller import EpollPoller
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
+from orbital_rebalancer.transport.connection import Connection, serve_connections
+from orbital_rebalancer.transport.links import OutboundLinks
+from orbital_rebalancer.transport.poller import EpollPoller
 
 CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
 
-_EXPIRY_DECODER = msgspec.msgpack.Decoder(Expiry)
+_EXPIRY_DECODER = msgspec.msgpack.Decoder(Timeout)
 
 
 class SatelliteProcess:
@@ -104,7 +104,7 @@ class SatelliteProcess:
                 self._executor.train()
                 self._flush()
 
-    def send_notification(self, notification: Silence | Conflict | Expiry) -> None:
+    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
         self._control.send(encode(notification))
 
     def admit_effect(self, effect: Effect) -> bool:
@@ -139,11 +139,11 @@ class SatelliteProcess:
             return False  # it waited in the socket while this satellite was down
         is_uplink = message.source >= self._host.topology.satellite_count
         if is_uplink and gate.is_link_cut(message.source, message.time_s):
-            self.send_notification(Silence(message.tag, message.source, self._satellite))
+            self.send_notification(DeliveryFailure(message.tag, message.source, self._satellite))
             return False
         return True
 
-    def _process_event(self, event: Message | Expiry) -> None:
+    def _process_event(self, event: Message | Timeout) -> None:
         self._executor.handle_event(event)
         self._flush()
 

@@ -9,7 +9,7 @@ from functools import partial
 
 import psutil
 
-from orbital_rebalancer.protocol.messages import Conflict, Expiry, NodeDown, Silence
+from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Timeout
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.children import Child, Main, fork_children
 from orbital_rebalancer.runtime.control import (
@@ -22,7 +22,7 @@ from orbital_rebalancer.runtime.coordinator_process import run_coordinator
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.satellite_process import run_satellite
 
-ChildEvent = Silence | Conflict | NodeDown | FaultFired | StopRun
+ChildEvent = DeliveryFailure | Conflict | NodeDown | FaultFired | StopRun
 
 _RESTARTED_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 
@@ -38,7 +38,7 @@ class Supervisor:
         self.children: dict[int, Child] = {}
         self._coordinator_ids: dict[int, str] = {}
         self.on_coordinator_change: Callable[[], None] = lambda: None
-        self.on_slow_step: Callable[[], None] = lambda: None
+        self.on_blocking_operation: Callable[[], None] = lambda: None
         """Called after each kill, fork and disk fault: a series of them blocks the event loop."""
         self._loop.add_signal_handler(signal.SIGCHLD, self.poll_children)
 
@@ -46,7 +46,7 @@ class Supervisor:
         """Fork the processes of endpoints. is_fresh means that the stores were just provisioned."""
         if not endpoints:
             return
-        self.on_slow_step()
+        self.on_blocking_operation()
         listeners = self._host.topology.listeners
         entries = [
             (self._build_main(item, is_fresh), [listener.socket for listener in listeners[item]])
@@ -55,7 +55,7 @@ class Supervisor:
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
             self.children[endpoint] = child
             self._loop.add_reader(child.control, self._read_control, endpoint, child)
-        self.on_slow_step()
+        self.on_blocking_operation()
 
     def _build_main(self, endpoint: int, is_fresh: bool) -> Main:
         if endpoint < self._satellite_count:
@@ -69,12 +69,12 @@ class Supervisor:
         if child := self.children.pop(endpoint, None):
             self._loop.remove_reader(child.control)
             child.kill()
-            self.on_slow_step()
+            self.on_blocking_operation()
 
     def kill_children(self) -> None:
         """End every process."""
         self._loop.remove_signal_handler(signal.SIGCHLD)
-        self.on_slow_step = lambda: None
+        self.on_blocking_operation = lambda: None
         for child in self.children.values():
             child.send_signal(signal.SIGKILL)
         for endpoint in list(self.children):
@@ -98,7 +98,7 @@ class Supervisor:
                 total_s += sum(psutil.Process(child.process_id).cpu_times()[:2])
         return total_s
 
-    def send_expiry(self, expiry: Expiry) -> None:
+    def send_expiry(self, expiry: Timeout) -> None:
         """Pass expiry on. A satellite that cannot take it counts as down."""
         if self.is_running(expiry.satellite):
             try:

@@ -7,18 +7,18 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from orbital_rebalancer.runtime.connection import (
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.storage.commit_log import CommitLog
+from orbital_rebalancer.storage.sqlite_log import SqliteLog
+from orbital_rebalancer.transport.connection import (
     MAX_PENDING_HANDSHAKE_COUNT,
     Address,
     Listener,
     Route,
     Security,
 )
-from orbital_rebalancer.scenario.errors import InputError
-from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import CommitLog
-from orbital_rebalancer.storage.credentials import Credentials, is_loopback
-from orbital_rebalancer.storage.sqlite_log import SqliteLog
+from orbital_rebalancer.transport.credentials import Credentials, is_loopback
 
 DEFAULT_PORT = 13000
 LOOPBACK_ADDRESS = ("127.0.0.1", 0)

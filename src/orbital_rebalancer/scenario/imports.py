@@ -6,7 +6,7 @@ import sys
 from collections.abc import Iterable
 from typing import Any
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 
 BUILTIN_POLICY_PREFIXES = ("fraction:", "floor:", "table:")
 

@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 import msgspec
 import tomli_w
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.imports import extend_import_path, is_import_path
 from orbital_rebalancer.scenario.keys import (
     flatten_tables,

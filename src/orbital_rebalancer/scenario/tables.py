@@ -14,7 +14,7 @@ from typing import NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.number_formats import find_decimal_mark, parse_number
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import (
     Key,

@@ -7,15 +7,15 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
-from orbital_rebalancer.records.arrays import BoolArray
-from orbital_rebalancer.records.schedule import Schedule, Snapshot
-from orbital_rebalancer.runtime.job import Job
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.trainer import build_trainer
 
@@ -93,16 +93,16 @@ class OverestimatingPlanner:
         self._planner = planner
         self._epochs = epochs
 
-    def _raise_levels(self, snapshot: Snapshot) -> Snapshot:
+    def _raise_levels(self, snapshot: PlannerInput) -> PlannerInput:
         if snapshot.epoch not in self._epochs:
             return snapshot
         return msgspec.structs.replace(snapshot, levels_wh=snapshot.levels_wh + OVERESTIMATE_WH)
 
-    def schedule_epoch(self, snapshot: Snapshot) -> Schedule:
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         return self._planner.schedule_epoch(self._raise_levels(snapshot))
 
-    def schedule_collection(self, snapshot: Snapshot, targets: BoolArray) -> Schedule | None:
-        return self._planner.schedule_collection(self._raise_levels(snapshot), targets)
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
+        return self._planner.schedule_amendment(self._raise_levels(snapshot), targets)
 
 
 @cache

@@ -5,19 +5,19 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor, execute_send
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     Conflict,
-    Expiry,
+    DeliveryFailure,
     NodeDown,
-    Silence,
     Tag,
+    Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent
-from orbital_rebalancer.runtime.executor import SatelliteExecutor, execute_send
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.storage.commit_log import FencedError
 from orbital_rebalancer.storage.tile_store import TileStore
@@ -104,8 +104,8 @@ class SimulatedSatellite(SimulatedNode):
         )
         self.is_alive, self.is_paused = True, False
 
-    def send_notification(self, notification: Silence | Conflict | Expiry) -> None:
-        assert not isinstance(notification, Expiry)
+    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
+        assert not isinstance(notification, Timeout)
         self.simulation.notify_coordinators(notification)
 
     def receive_frame(self, frame: bytes) -> None:
@@ -113,7 +113,7 @@ class SimulatedSatellite(SimulatedNode):
         if self._executor.machine.needs_training:
             self.post_call("training", lambda: self._executor.train())
 
-    def receive_expiry(self, expiry: Expiry) -> None:
+    def receive_expiry(self, expiry: Timeout) -> None:
         self._executor.handle_event(expiry)
 
     def handle_link_failure(self, endpoint: int) -> None:
@@ -158,7 +158,7 @@ class SimulatedCoordinator(SimulatedNode):
                 execute_send(self, effect.target, effect)
             case effects.Record():
                 self.record_event(effect.event)
-            case effects.Notify(notification=Expiry() as expiry):
+            case effects.Notify(notification=Timeout() as expiry):
                 self.send_notification(expiry)
             case effects.AppendEntry():
                 self.append_entry(effect)
@@ -182,13 +182,13 @@ class SimulatedCoordinator(SimulatedNode):
         except FencedError:
             raise SimulatedCrashError from None
 
-    def send_notification(self, notification: Silence | Conflict | Expiry) -> None:
-        assert isinstance(notification, Expiry)
+    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
+        assert isinstance(notification, Timeout)
         satellite = self.simulation.satellites[notification.satellite]
         satellite.post_call("expiry", partial(satellite.receive_expiry, notification))
 
     def receive_event(self, event: Any) -> None:
-        """Take a report, Silence, Conflict or NodeDown."""
+        """Take a report, DeliveryFailure, Conflict or NodeDown."""
         if self._is_waiting:
             self._is_waiting = False
             self._advance(event)
@@ -200,8 +200,8 @@ class SimulatedCoordinator(SimulatedNode):
 
     def handle_link_failure(self, endpoint: int) -> None:
         if endpoint in self._used_links:
-            self.receive_event(Silence(self.tag, len(self.simulation.satellites), endpoint))
+            self.receive_event(DeliveryFailure(self.tag, len(self.simulation.satellites), endpoint))
 
-    def post_notification(self, notification: Silence | Conflict | NodeDown) -> None:
+    def post_notification(self, notification: DeliveryFailure | Conflict | NodeDown) -> None:
         """Deliver notification later, as a launcher does."""
         self.post_call("launcher", partial(self.receive_event, notification))

@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.protocol.ledger import Ledger
-from orbital_rebalancer.records.arrays import BoolArray
+from orbital_rebalancer.protocol.committed_state import CommittedState
 
 RECOVERY_EPOCH_COUNT = 30
 """Fault-free epochs with a path from the ground in which a satellite must recover."""
@@ -25,32 +25,32 @@ def _find_reachable(world: World, start_s: float, end_s: float) -> BoolArray:
 
 
 class RecoveryMonitor:
-    """Watches the commits that follow ledger."""
+    """Watches the commits that follow committed."""
 
-    def __init__(self, world: World, ledger: Ledger) -> None:
+    def __init__(self, world: World, committed: CommittedState) -> None:
         self._world = world
-        self._ledger = ledger
+        self._committed = committed
         self._epoch_counts = np.zeros(world.satellite_count, np.int64)
         self._idle_epoch_count = 0
 
-    def has_recovered(self, ledger: Ledger) -> bool:
+    def has_recovered(self, committed: CommittedState) -> bool:
         """Whether a round has committed with no satellite silent and no tile missing.
 
         Raise AssertionError once that is overdue.
         """
-        previous = self._ledger
-        if ledger.epoch <= previous.epoch:
+        previous = self._committed
+        if committed.epoch <= previous.epoch:
             return False
-        self._ledger = ledger
-        missing_counts = ledger.ownership.counts[1].sum(axis=1)
-        is_pending = ledger.silent | (missing_counts > 0)
-        if not is_pending.any() and ledger.model_version > previous.model_version:
+        self._committed = committed
+        missing_counts = committed.ownership.counts[1].sum(axis=1)
+        is_pending = committed.silent | (missing_counts > 0)
+        if not is_pending.any() and committed.model_version > previous.model_version:
             return True
-        is_reachable = _find_reachable(self._world, previous.time_s, ledger.time_s)
+        is_reachable = _find_reachable(self._world, previous.time_s, committed.time_s)
         self._epoch_counts += is_pending & is_reachable
         self._idle_epoch_count += not is_pending.any()
         assert max(self._idle_epoch_count, *self._epoch_counts) < RECOVERY_EPOCH_COUNT, (
-            f"no recovery by epoch {ledger.epoch}: silent satellites "
-            f"{np.flatnonzero(ledger.silent).tolist()}, missing tiles {missing_counts.tolist()}"
+            f"no recovery by epoch {committed.epoch}: silent satellites "
+            f"{np.flatnonzero(committed.silent).tolist()}, missing tiles {missing_counts.tolist()}"
         )
         return False

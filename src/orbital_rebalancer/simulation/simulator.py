@@ -10,7 +10,7 @@ from typing import cast
 
 from orbital_rebalancer.protocol.effects import AttemptConditions
 from orbital_rebalancer.protocol.leader import LeaderConfig
-from orbital_rebalancer.protocol.messages import Conflict, NodeDown, Silence, Tag
+from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Tag
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     DiskDamaged,
@@ -115,15 +115,15 @@ class Simulation:
             node.start()
         monitor = None
         for step in range(MAX_STEP_COUNT):
-            ledger = self.coordinators[-1].leader.ledger
-            if ledger.epoch >= FAULT_EPOCH_COUNT or step >= FAULT_STEP_COUNT:
+            committed = self.coordinators[-1].leader.committed
+            if committed.epoch >= FAULT_EPOCH_COUNT or step >= FAULT_STEP_COUNT:
                 self._rates.clear()
-            if monitor is None and ledger.epoch > FAULT_EPOCH_COUNT:
-                monitor = RecoveryMonitor(self.job.world, ledger)
-            if monitor is not None and monitor.has_recovered(ledger):
+            if monitor is None and committed.epoch > FAULT_EPOCH_COUNT:
+                monitor = RecoveryMonitor(self.job.world, committed)
+            if monitor is not None and monitor.has_recovered(committed):
                 return
             self._inject_step_faults()
-            assert self.network.deliver_next(self._is_blocked), f"deadlock after {ledger.epoch=}"
+            assert self.network.deliver_next(self._is_blocked), f"deadlock after {committed.epoch=}"
         raise AssertionError(f"livelock: more than {MAX_STEP_COUNT} steps")
 
     def draw_fault(self, kind: str) -> bool:
@@ -167,7 +167,7 @@ class Simulation:
         sender = self._get_node(source)
         sender.post_call("failure", partial(sender.handle_link_failure, target))
 
-    def notify_coordinators(self, notification: Silence | Conflict | NodeDown) -> None:
+    def notify_coordinators(self, notification: DeliveryFailure | Conflict | NodeDown) -> None:
         """Send notification to every coordinator, deposed ones too."""
         for coordinator in self.coordinators:
             coordinator.post_notification(notification)

@@ -13,9 +13,9 @@ from urllib.parse import urlsplit
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
-from orbital_rebalancer.storage.credentials import SECRET_VARIABLE, Credentials, is_loopback
+from orbital_rebalancer.transport.credentials import SECRET_VARIABLE, Credentials, is_loopback
 
 # The generated classes have no type information.
 rpc: Any = rpc_pb2

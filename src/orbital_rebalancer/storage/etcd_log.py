@@ -29,8 +29,8 @@ from orbital_rebalancer.storage.commit_log import (
     TermRecord,
     validate_entry,
 )
-from orbital_rebalancer.storage.credentials import Credentials
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
+from orbital_rebalancer.transport.credentials import Credentials
 
 SINGLE_REQUEST_BYTES = 2**20  # etcd refuses requests above 1.5 MiB by default.
 CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks are small.

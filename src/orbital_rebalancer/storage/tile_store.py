@@ -7,15 +7,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.protocol.ranges import (
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.ranges import (
     count_tiles,
     list_tile_ids,
     merge_ranges,
     subtract_ranges,
 )
-from orbital_rebalancer.records.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.scratch import allocate_transient
 from orbital_rebalancer.records.history import Deleted, HistoryEvent, Recovered, Stored
-from orbital_rebalancer.records.scratch import allocate_transient
 from orbital_rebalancer.records.store import (
     JOURNAL_NAME,
     Account,

@@ -9,7 +9,7 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from orbital_rebalancer.records.arrays import Float32Array, IntArray
+from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.records.tiles import compute_splitmix64
 
 FIXED_POINT_SCALE = 2**24

@@ -8,8 +8,8 @@ import numpy as np
 import safetensors.numpy
 from safetensors import SafetensorError, safe_open
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.imports import extend_import_path
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.trainer import BUILT_IN_ENCODERS, build_model

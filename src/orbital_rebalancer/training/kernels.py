@@ -9,8 +9,8 @@ from functools import cache
 import numpy as np
 from threadpoolctl import threadpool_info
 
-from orbital_rebalancer.records.arrays import Float32Array
-from orbital_rebalancer.records.scratch import CACHE_LINE_BYTES, Scratch
+from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.base.scratch import CACHE_LINE_BYTES, Scratch
 
 BROADCAST_LENGTH = 8192
 """NumPy's buffer size. It copies a shorter broadcast operand, and a scalar may get no SIMD loop."""

@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array
-from orbital_rebalancer.records.scratch import Scratch
 from orbital_rebalancer.training.kernels import Relu
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.network import FEATURE_COUNT, LayerWidths

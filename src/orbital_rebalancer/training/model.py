@@ -6,7 +6,7 @@ from typing import Protocol, TypeAlias
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 
 Tensors: TypeAlias = dict[str, Float32Array]
 TensorShapes: TypeAlias = Mapping[str, tuple[int, ...]]

@@ -9,9 +9,9 @@ from typing import Protocol
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array, IntArray
-from orbital_rebalancer.records.scratch import Scratch
 from orbital_rebalancer.training.kernels import Relu, allocate_aligned
 from orbital_rebalancer.training.model import (
     Tensors,

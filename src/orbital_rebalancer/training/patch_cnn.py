@@ -6,9 +6,9 @@ then over the 4x4 blocks. Nearly all of a run's arithmetic is here (journal/sgd-
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array
-from orbital_rebalancer.records.scratch import Scratch
 from orbital_rebalancer.training.kernels import (
     Bias,
     Relu,

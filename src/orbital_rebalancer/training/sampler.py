@@ -6,7 +6,7 @@ tiles allow; "uniform" gives every held tile the same probability.
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 
 SAMPLERS = ("quota", "uniform")
 

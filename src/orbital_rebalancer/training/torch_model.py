@@ -6,9 +6,9 @@ from collections.abc import Callable
 import numpy as np
 import torch
 
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array, IntArray
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.imports import import_object
 from orbital_rebalancer.training.model import Tensors, split_tensors
 from orbital_rebalancer.training.torch_checks import (

@@ -5,9 +5,9 @@ from importlib.util import find_spec
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import ByteArray, Float32Array, FloatArray, IntArray
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.aggregation import get_checksum_keys
 from orbital_rebalancer.training.mlp import DenseEncoder

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import FloatArray
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.scenario.tables import fold_name, read_table
 
 CSV_COLUMNS = ("source", "target", "start_s", "end_s", "rate_bps")

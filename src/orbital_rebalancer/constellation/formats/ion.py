@@ -7,9 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.contact_list import ContactList
 from orbital_rebalancer.constellation.notices import format_notice
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.tables import read_text
 
 _ABSOLUTE_FORMAT = "%Y/%m/%d-%H:%M:%S"

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from orbital_rebalancer.scenario.errors import InputError
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.tables import read_text
 
 T = TypeVar("T")

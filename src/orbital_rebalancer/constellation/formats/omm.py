@@ -5,9 +5,9 @@ from typing import Any
 
 import msgspec
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.tables import normalize_name, read_table
 
 _FIELDS = msgspec.structs.fields(ElementSet)

@@ -9,9 +9,9 @@ import msgspec
 from sgp4.alpha5 import from_alpha5
 from sgp4.api import Satrec
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.geometry import J2000, J2000_JULIAN_DATE
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.tables import read_text
 
 # Satrec.twoline2rv validates nothing: a shifted column gives wrong or NaN elements.

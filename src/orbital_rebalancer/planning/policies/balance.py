@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
-from orbital_rebalancer.records.arrays import IntArray
 
 
 def compute_balanced_counts(counts: IntArray) -> IntArray:

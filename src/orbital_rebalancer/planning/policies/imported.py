@@ -6,8 +6,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.imports import import_object
 
 

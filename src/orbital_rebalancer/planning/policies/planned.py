@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
-from orbital_rebalancer.planning.policies.stationary import NonePolicy
-from orbital_rebalancer.planning.prediction.gains import compute_class_gains, predict_held_rounds
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
+from orbital_rebalancer.planning.policies.no_transfer import NonePolicy
+from orbital_rebalancer.prediction.gains import compute_class_gains, predict_held_rounds
 
 QUOTA_LEVELS = np.array([0, 1 / 8, 1 / 4, 1 / 2, 1, 1.75, 3])
 UNIFORM_LEVELS = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 1, 1.4, 2, 4])

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.demand import Policy
 from orbital_rebalancer.planning.policies.balance import (
     FractionPolicy,
@@ -11,10 +12,9 @@ from orbital_rebalancer.planning.policies.balance import (
 )
 from orbital_rebalancer.planning.policies.floor import FloorPolicy, NearestBalancedPolicy
 from orbital_rebalancer.planning.policies.imported import ImportedPolicy
+from orbital_rebalancer.planning.policies.no_transfer import FreePolicy, NonePolicy
 from orbital_rebalancer.planning.policies.planned import PlannedPolicy
-from orbital_rebalancer.planning.policies.stationary import FreePolicy, NonePolicy
 from orbital_rebalancer.planning.policies.table import TablePolicy
-from orbital_rebalancer.records.arrays import IntArray
 from orbital_rebalancer.scenario.schema import Scenario
 
 

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
-from orbital_rebalancer.records.arrays import IntArray, Table
-from orbital_rebalancer.scenario.errors import InputError
 from orbital_rebalancer.scenario.tables import read_table, write_table
 
 COLUMN_NAMES = ("source", "target", "class", "tile_count")
@@ -49,7 +49,7 @@ class TablePolicy:
 
 
 def write_move_table(
-    path: Path, transfers: Table, satellite_names: Sequence[str], class_names: Sequence[str]
+    path: Path, transfers: RecordArray, satellite_names: Sequence[str], class_names: Sequence[str]
 ) -> None:
     """Write one row per source, target and class of the TRANSFER rows, without restorations."""
     moves = transfers[transfers["source"] < len(satellite_names)]

@@ -4,9 +4,9 @@ from collections import defaultdict
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.routing.flow_plan import Route
 from orbital_rebalancer.planning.routing.network import Network
-from orbital_rebalancer.records.arrays import IntArray
 
 
 def decompose_flow(

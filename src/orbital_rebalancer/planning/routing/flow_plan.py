@@ -6,7 +6,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.records.arrays import IntArray
+from orbital_rebalancer.base.arrays import IntArray
 
 
 class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -3,12 +3,12 @@
 import numpy as np
 from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.routing.decomposition import decompose_flow
 from orbital_rebalancer.planning.routing.flow_plan import Route
-from orbital_rebalancer.planning.routing.market import Market, Segments
+from orbital_rebalancer.planning.routing.market import Segments, SupplyAndDemand
 from orbital_rebalancer.planning.routing.network import Network
 from orbital_rebalancer.planning.routing.relaxation import build_energy_matrix, estimate_flows
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
 
 COST_STEPS_PER_HOP = 32
 MAX_COST_STEPS = 2**20
@@ -18,7 +18,7 @@ MAX_FULL_LINK_COUNT = 10_000
 """With more link arcs, a class gets only those that its fractional flow uses."""
 
 
-def solve_flows(network: Network, market: Market) -> list[Route]:
+def solve_flows(network: Network, market: SupplyAndDemand) -> list[Route]:
     """Route each class over what earlier classes left and later classes do not need."""
     classes = np.unique(market.requests.classes)
     if not len(classes):

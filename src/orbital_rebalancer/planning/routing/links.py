@@ -4,9 +4,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import BoolArray, FloatArray, IntArray
 
 SECONDS_PER_HOUR = 3600.0
 MIN_LINK_PRICE = 0.02

@@ -5,11 +5,11 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse.csgraph import dijkstra
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.network import Network
 from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import BoolArray, FloatArray, IntArray
 
 MIN_DETOUR_HOP_COUNT = 2.0
 """Extra hops that any request of a mandatory demand may take."""
@@ -35,18 +35,20 @@ class Segments(NamedTuple):
         )
 
 
-class Market(NamedTuple):
+class SupplyAndDemand(NamedTuple):
     """Requests with their gains, and offers with their losses."""
 
     requests: Segments
     offers: Segments
 
 
-def build_market(demand: Demand, network: Network, state: RoutingState, urgency: float) -> Market:
+def build_market(
+    demand: Demand, network: Network, state: RoutingState, deferral_ratio: float
+) -> SupplyAndDemand:
     """Keep the requests that are reachable, cover their least cost and fit in storage.
 
     A request that is not served now can be served later over an idle network, so only the share
-    urgency of its net gain may be spent on detours and on more expensive offers.
+    deferral_ratio of its net gain may be spent on detours and on more expensive offers.
     """
     class_count = state.held_counts.shape[1]
     links = network.links
@@ -69,7 +71,7 @@ def build_market(demand: Demand, network: Network, state: RoutingState, urgency:
         counts = np.where(gains_s > least_costs_s, demand.request_counts, 0)
         later_offers = _raise_to_clearing_losses(offers, _list_segments(counts, gains_s))
         later_costs_s = _compute_least_costs(later_offers, network, class_count)
-        values_s = gains_s - (1 - urgency) * np.maximum(gains_s - later_costs_s, 0)
+        values_s = gains_s - (1 - deferral_ratio) * np.maximum(gains_s - later_costs_s, 0)
     counts = _limit_sum(counts, -gains_s, inbound_counts[:, None])
     row_shape = (len(counts), -1)
     counts = _limit_sum(
@@ -78,7 +80,7 @@ def build_market(demand: Demand, network: Network, state: RoutingState, urgency:
     requests = _list_segments(counts, values_s)
     best_values_s = np.full(class_count, -np.inf)
     np.maximum.at(best_values_s, requests.classes, requests.values_s)
-    return Market(requests, offers.select(offers.values_s < best_values_s[offers.classes]))
+    return SupplyAndDemand(requests, offers.select(offers.values_s < best_values_s[offers.classes]))
 
 
 def _raise_to_clearing_losses(offers: Segments, requests: Segments) -> Segments:

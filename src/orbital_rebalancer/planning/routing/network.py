@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.routing.links import Links, clip_to_windows, compute_hop_costs
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
 
 SLOT_SURCHARGE = 0.5
 """Relative increase of a hop's cost per slot, so that nothing is deferred without a reason."""

@@ -24,7 +24,7 @@ def pack_routes(
     later_contacts are usable after this epoch. A route whose next contact is one of them and is
     not open now hands its tiles off at the satellite where they wait.
     """
-    stock_counts = state.held_counts.tolist()
+    available_counts = state.held_counts.tolist()
     free_counts = state.free_tile_counts.tolist()
     remaining_routes = []
     for route in _sort_routes(routes, state):
@@ -37,10 +37,12 @@ def pack_routes(
         for _ in range(MAX_FRAGMENTS_PER_ROUTE if path else 0):
             receiver = path[-1].target
             max_count = min(
-                tile_count - sent_count, stock_counts[source][class_index], free_counts[receiver]
+                tile_count - sent_count,
+                available_counts[source][class_index],
+                free_counts[receiver],
             )
             count = reservations.reserve_transfer(path, class_index, max_count)
-            stock_counts[source][class_index] -= count
+            available_counts[source][class_index] -= count
             free_counts[receiver] -= count
             sent_count += count
             if not count or sent_count == tile_count:

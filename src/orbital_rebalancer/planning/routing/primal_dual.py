@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from orbital_rebalancer.records.arrays import Float32Array, FloatArray
+from orbital_rebalancer.base.arrays import Float32Array, FloatArray
 
 ITERATIONS_PER_RESTART = 25
 MIN_RESTART_COUNT, MAX_RESTART_COUNT = 3, 8

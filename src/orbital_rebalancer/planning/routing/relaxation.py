@@ -5,10 +5,10 @@ from typing import Any
 import numpy as np
 from scipy.sparse import block_array, csr_array, eye_array, kron, vstack
 
-from orbital_rebalancer.planning.routing.market import Market, Segments
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.planning.routing.market import Segments, SupplyAndDemand
 from orbital_rebalancer.planning.routing.network import Network
 from orbital_rebalancer.planning.routing.primal_dual import LinearProgram, approximate_solution
-from orbital_rebalancer.records.arrays import FloatArray, IntArray
 
 PRIMAL_WEIGHT = 0.5
 """Initial ratio of primal to dual step size, in median request counts per median request gain."""
@@ -25,7 +25,9 @@ def build_energy_matrix(network: Network) -> csr_array:
     return csr_array((energies_wh, indices), shape=(network.satellite_count, len(network.tails)))
 
 
-def build_linear_program(network: Network, market: Market, classes: IntArray) -> LinearProgram:
+def build_linear_program(
+    network: Network, market: SupplyAndDemand, classes: IntArray
+) -> LinearProgram:
     """Return the multi-commodity flow problem of the sorted classes.
 
     The variables are the arc flows class by class, then the requests, then the offers.
@@ -73,7 +75,7 @@ def build_linear_program(network: Network, market: Market, classes: IntArray) ->
     )
 
 
-def estimate_flows(network: Network, market: Market, classes: IntArray) -> FloatArray:
+def estimate_flows(network: Network, market: SupplyAndDemand, classes: IntArray) -> FloatArray:
     """Return approximately optimal fractional flows[class, arc] of the joint problem."""
     shape = (len(classes), len(network.tails))
     requests = market.requests

@@ -7,9 +7,10 @@ from typing import TypeAlias
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.planning.routing.links import Links, clip_to_windows, pad_ground
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import HOP, TRANSFER, HopKind, Table
+from orbital_rebalancer.records.arrays import HOP, TRANSFER, HopKind
 
 GUARD_S = 1e-9
 """Added to every duration and forwarding delay, so that the invariants survive rounding."""
@@ -89,7 +90,7 @@ class Reservations:
             tile_count = fitting_count
         return 0
 
-    def build_tables(self) -> tuple[Table, Table]:
+    def build_tables(self) -> tuple[RecordArray, RecordArray]:
         """Return the HOP and TRANSFER rows of the reserved transfers."""
         return np.array(self._hops, HOP), np.array(self._transfers, TRANSFER)
 

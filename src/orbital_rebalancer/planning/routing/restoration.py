@@ -4,10 +4,10 @@ from bisect import bisect_left
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.routing.paths import ShortestPaths
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import IntArray
 
 MAX_PASS_COUNT = 6
 """Each pass gives every satellite one more route."""

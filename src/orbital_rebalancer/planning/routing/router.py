@@ -6,12 +6,13 @@ import msgspec
 import numpy as np
 from scipy.sparse.csgraph import connected_components
 
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.flows import solve_flows
 from orbital_rebalancer.planning.routing.links import Links, compute_hop_costs, find_links
-from orbital_rebalancer.planning.routing.market import Market, build_market
+from orbital_rebalancer.planning.routing.market import SupplyAndDemand, build_market
 from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import Network, build_network
 from orbital_rebalancer.planning.routing.packing import pack_routes
@@ -19,7 +20,7 @@ from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.restoration import restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import HOP, TRANSFER, FloatArray, Table
+from orbital_rebalancer.records.arrays import HOP, TRANSFER
 
 SLOT_S = 75.0
 """Preferred slot length: about a third of a typical inter-satellite contact."""
@@ -37,8 +38,8 @@ DEFERRAL_INTERVAL_COUNT = 6.0
 class PackedTransfers(NamedTuple):
     """The TILES hops and transfers of one epoch, and the routes left for the next."""
 
-    hops: Table
-    transfers: Table
+    hops: RecordArray
+    transfers: RecordArray
     remaining: FlowPlan
 
 
@@ -106,14 +107,14 @@ class Router:
 
     def build_problem(
         self, demand: Demand, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
-    ) -> tuple[Network, Market]:
+    ) -> tuple[Network, SupplyAndDemand]:
         """Return the flow problem over the slots, of which those before end_s are executed."""
         start_s = float(slot_bounds_s[0])
         links = self._find_mesh_links(state, start_s, float(slot_bounds_s[-1]))
         network = build_network(links, state, slot_bounds_s, end_s)
         delay_s = DEFERRAL_INTERVAL_COUNT * (end_s - start_s)
-        urgency = delay_s / max(state.remaining_s, delay_s)
-        return network, build_market(demand, network, state, urgency)
+        deferral_ratio = delay_s / max(state.remaining_s, delay_s)
+        return network, build_market(demand, network, state, deferral_ratio)
 
     def _find_mesh_links(self, state: RoutingState, start_s: float, end_s: float) -> Links:
         links = find_links(self._world, self._tile_bits, state, start_s, end_s)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from orbital_rebalancer.records.arrays import FloatArray, IntArray, Table
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 
 
 class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
@@ -13,7 +13,7 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     window_start_s: FloatArray
     window_end_s: FloatArray
     """A satellite's TILES hops stay inside its window. An empty window excludes it."""
-    reserved_hops: Table
+    reserved_hops: RecordArray
     """HOP rows that TILES hops must not overlap."""
     held_counts: IntArray
     missing_counts: IntArray

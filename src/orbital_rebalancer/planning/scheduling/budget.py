@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.forest import Forest, Roles
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
-from orbital_rebalancer.records.arrays import FloatArray, IntArray, Table
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 SLACK_WH = 1e-6
@@ -28,7 +28,7 @@ MAX_RELAY_CAPACITY_SHARE = 0.25
 """Bound on the relay reserve, as a share of the battery's capacity above the floor."""
 
 
-def compute_radio_energy(world: World, hops: Table) -> FloatArray:
+def compute_radio_energy(world: World, hops: RecordArray) -> FloatArray:
     """Return the watt-hours that the HOP rows cost each satellite."""
     return sum_radio_energy(world, hops["source"], hops["target"], hops["end_s"] - hops["start_s"])
 
@@ -44,7 +44,11 @@ def sum_radio_energy(
 
 
 def compute_margins(
-    world: World, snapshot: Snapshot, deadline_s: float, hops: Table, training: Table
+    world: World,
+    snapshot: PlannerInput,
+    deadline_s: float,
+    hops: RecordArray,
+    training: RecordArray,
 ) -> FloatArray:
     """Return what each satellite could spend in addition, at any time. Negative is a deficit."""
     loads = world.energy.build_loads(hops, training)
@@ -52,7 +56,7 @@ def compute_margins(
     return trajectory.margins_wh - SLACK_WH
 
 
-def assign_roles(world: World, snapshot: Snapshot, links: Links, bits: float) -> Roles:
+def assign_roles(world: World, snapshot: PlannerInput, links: Links, bits: float) -> Roles:
     """Admit the satellites that can afford a leaf's two hops; relays must afford four.
 
     The estimate uses each satellite's fastest link, so a forest still needs compute_margins.
@@ -106,7 +110,7 @@ class EnergyBudget:
         return floors_wh, np.minimum(reserves_wh, limits_wh)
 
     def compute_spare_energy(
-        self, snapshot: Snapshot, time_s: float | FloatArray, spent_wh: float | FloatArray = 0.0
+        self, snapshot: PlannerInput, time_s: float | FloatArray, spent_wh: float | FloatArray = 0.0
     ) -> FloatArray:
         """Return what each satellite can spend by time_s besides spent_wh and its relay reserve."""
         energy = self._world.energy
@@ -120,7 +124,7 @@ class EnergyBudget:
         """Return the samples that spare_wh buys after each satellite's model traffic."""
         is_member = np.isfinite(forest.departures_s[: self._world.satellite_count])
         traffic_wh = np.where(is_member, 0.0, self.leaf_wh)
-        for links in forest.down_links, forest.up_links:
+        for links in forest.broadcast_links, forest.reduce_links:
             durations_s = links.compute_durations(self._model_bits)
             traffic_wh += sum_radio_energy(self._world, links.source, links.target, durations_s)
         training_wh = np.maximum(spare_wh - traffic_wh, 0)

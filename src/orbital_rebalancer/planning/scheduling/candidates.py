@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
-from orbital_rebalancer.records.arrays import BoolArray, FloatArray, IntArray
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 FAULT_SLACK_SHARE = 0.05
@@ -35,7 +35,7 @@ class Candidate(NamedTuple):
     eligible: BoolArray
     required_count: int
     """Trainers needed for min_participation, with the slack for faults."""
-    has_quorum: bool
+    has_min_participation: bool
 
 
 class CandidateBuilder:
@@ -45,7 +45,7 @@ class CandidateBuilder:
         self,
         training: TrainingSettings,
         world: World,
-        snapshot: Snapshot,
+        snapshot: PlannerInput,
         search: ForestSearch,
         budget: EnergyBudget,
     ) -> None:
@@ -107,10 +107,12 @@ class CandidateBuilder:
         eligible_count = int(eligible.sum())
         required_count = max(math.ceil(self._min_participation * eligible_count), 1)
         required_count += math.ceil(self._slack_share * (eligible_count - required_count))
-        has_quorum = bool(trains.sum() >= required_count) and self._covers(trains, eligible)
+        has_min_participation = bool(trains.sum() >= required_count) and self._covers(
+            trains, eligible
+        )
         sample_totals = np.where(trains, totals, 0).astype(np.int64)
         candidate = Candidate(
-            forest, sample_totals, affordable, eligible, required_count, has_quorum
+            forest, sample_totals, affordable, eligible, required_count, has_min_participation
         )
         self._cache[duration_s] = candidate
         return candidate

@@ -5,8 +5,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.predictor import Predictor
 from orbital_rebalancer.planning.scheduling.budget import (
     EnergyBudget,
     assign_roles,
@@ -15,9 +15,10 @@ from orbital_rebalancer.planning.scheduling.budget import (
 from orbital_rebalancer.planning.scheduling.candidates import CandidateBuilder
 from orbital_rebalancer.planning.scheduling.forest import CONTROL_BITS, Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
-from orbital_rebalancer.planning.scheduling.round_shape import RoundShape, RoundShaper
-from orbital_rebalancer.records.arrays import TRAINING, BoolArray, FloatArray, IntArray, Table
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.planning.scheduling.round_shape import DeadlineSearch, RoundShape
+from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.arrays import TRAINING
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 CONNECTED_SHARE = 0.95
@@ -40,8 +41,8 @@ class Draft(NamedTuple):
     """The forests and training of an epoch, which every satellite can afford."""
 
     forest: Forest
-    hops: Table
-    training: Table
+    hops: RecordArray
+    training: RecordArray
     sample_totals: IntArray
     eligible: BoolArray
     margins_wh: FloatArray
@@ -56,7 +57,7 @@ def draft_round(
     world: World,
     predictor: Predictor,
     budget: EnergyBudget,
-    snapshot: Snapshot,
+    snapshot: PlannerInput,
     previous_s: float,
     reservation: TransferReservation,
 ) -> Draft | None:
@@ -73,7 +74,7 @@ def draft_round(
     for _ in range(MAX_REROUTE_COUNT):
         search = ForestSearch(world, snapshot, roles, model_bits, model_bits, max_wait_s)
         builder = CandidateBuilder(training, world, unreserved, search, budget)
-        shaper = RoundShaper(training, predictor, snapshot, builder)
+        shaper = DeadlineSearch(training, predictor, snapshot, builder)
         shape = shaper.choose_shape(_is_connected(search, links, model_bits), previous_s)
         if shape is None:
             return None
@@ -88,23 +89,23 @@ def draft_round(
 
 
 def draft_control_epoch(
-    world: World, budget: EnergyBudget, snapshot: Snapshot, duration_s: float
+    world: World, budget: EnergyBudget, snapshot: PlannerInput, duration_s: float
 ) -> Draft:
     """Return an epoch without a round whose forests reach as many satellites as possible."""
     deadline_s = min(snapshot.time_s + duration_s, world.contacts.end_s)
     links = get_links(world, snapshot.time_s, deadline_s, snapshot.failed_links)
     roles = assign_roles(world, snapshot, links, CONTROL_BITS)
-    nobody = np.zeros(world.satellite_count, bool)
+    empty_mask = np.zeros(world.satellite_count, bool)
     no_training = np.zeros(0, TRAINING)
     is_paused = budget.compute_spare_energy(snapshot, deadline_s) < budget.leaf_wh
     paused_s = duration_s * float((is_paused & snapshot.held_counts.any(1)).sum())
     while True:
         search = ForestSearch(world, snapshot, roles, CONTROL_BITS, CONTROL_BITS, duration_s)
         forest = search.build_forest(deadline_s)
-        hops = forest.build_hops(nobody, nobody, CONTROL_BITS)
+        hops = forest.build_hops(empty_mask, empty_mask, CONTROL_BITS)
         margins_wh = compute_margins(world, snapshot, deadline_s, hops, no_training)
-        totals = nobody.astype(np.int64)
-        draft = Draft(forest, hops, no_training, totals, nobody, margins_wh, np.inf, paused_s)
+        totals = empty_mask.astype(np.int64)
+        draft = Draft(forest, hops, no_training, totals, empty_mask, margins_wh, np.inf, paused_s)
         overdrawn = _find_overdrawn(draft)
         if not overdrawn.any():
             return draft
@@ -126,7 +127,7 @@ def _is_connected(search: ForestSearch, links: Links, model_bits: float) -> bool
 
 def _build_draft(
     world: World,
-    snapshot: Snapshot,
+    snapshot: PlannerInput,
     shape: RoundShape,
     builder: CandidateBuilder,
     model_bits: float,

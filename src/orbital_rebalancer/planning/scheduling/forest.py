@@ -1,4 +1,4 @@
-"""The DOWN forest by earliest arrival and the UP forest by latest departure.
+"""The BROADCAST forest by earliest arrival and the REDUCE forest by latest departure.
 
 Together they give every satellite the longest possible interval between receiving its plan and
 sending its report, for a given deadline.
@@ -8,17 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.links import Links, get_links, search_arrivals
-from orbital_rebalancer.records.arrays import (
-    CONTROL_BYTES,
-    BoolArray,
-    FloatArray,
-    HopKind,
-    IntArray,
-    Table,
-)
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.arrays import CONTROL_BYTES, HopKind
+from orbital_rebalancer.records.schedule import PlannerInput
 
 CONTROL_BITS = 8.0 * CONTROL_BYTES
 
@@ -29,12 +23,12 @@ class Forest(NamedTuple):
     deadline_s: float
     members: IntArray
     arrivals_s: FloatArray
-    """End of the DOWN hop: the epoch's start at a station, inf outside the forest."""
+    """End of the BROADCAST hop: the epoch's start at a station, inf outside the forest."""
     departures_s: FloatArray
-    """Start of the UP hop: deadline_s at a station, -inf outside the forest."""
-    down_links: Links
+    """Start of the REDUCE hop: deadline_s at a station, -inf outside the forest."""
+    broadcast_links: Links
     """The link into each member."""
-    up_links: Links
+    reduce_links: Links
     """The link out of each member."""
 
     def mark_ancestors(self, marked: BoolArray, parents: IntArray) -> BoolArray:
@@ -52,29 +46,38 @@ class Forest(NamedTuple):
         """Keep the required[N] satellites and the relays that they depend on, transitively."""
         kept = required[self.members]
         while True:
-            closure = self.mark_ancestors(kept, self.down_links.source)
-            closure = self.mark_ancestors(closure, self.up_links.target)
+            closure = self.mark_ancestors(kept, self.broadcast_links.source)
+            closure = self.mark_ancestors(closure, self.reduce_links.target)
             if np.array_equal(closure, kept):
                 break
             kept = closure
         arrivals_s, departures_s = self.arrivals_s.copy(), self.departures_s.copy()
         arrivals_s[self.members[~kept]] = np.inf
         departures_s[self.members[~kept]] = -np.inf
-        down_links, up_links = self.down_links.select(kept), self.up_links.select(kept)
+        broadcast_links, reduce_links = (
+            self.broadcast_links.select(kept),
+            self.reduce_links.select(kept),
+        )
         members = self.members[kept]
-        return Forest(self.deadline_s, members, arrivals_s, departures_s, down_links, up_links)
+        return Forest(
+            self.deadline_s, members, arrivals_s, departures_s, broadcast_links, reduce_links
+        )
 
-    def build_hops(self, receivers: BoolArray, senders: BoolArray, model_bits: float) -> Table:
+    def build_hops(
+        self, receivers: BoolArray, senders: BoolArray, model_bits: float
+    ) -> RecordArray:
         """Return the hops. The model goes to receivers[N]; partial sums come from senders[N]."""
-        down, up = self.down_links, self.up_links
+        down, up = self.broadcast_links, self.reduce_links
         has_model = self.mark_ancestors(receivers[self.members], down.source)
         has_sum = self.mark_ancestors(senders[self.members], up.target)
         down_start_s = np.maximum(self.arrivals_s[down.source], down.start_s)
         down_bits = np.where(has_model, model_bits, CONTROL_BITS)
         up_bits = np.where(has_sum, model_bits, CONTROL_BITS)
-        down_hops = down.build_hops(HopKind.DOWN, down_start_s, down_bits, has_model)
-        up_hops = up.build_hops(HopKind.UP, self.departures_s[self.members], up_bits, has_sum)
-        return np.concatenate([down_hops, up_hops])
+        broadcast_hops = down.build_hops(HopKind.BROADCAST, down_start_s, down_bits, has_model)
+        reduce_hops = up.build_hops(
+            HopKind.REDUCE, self.departures_s[self.members], up_bits, has_sum
+        )
+        return np.concatenate([broadcast_hops, reduce_hops])
 
 
 class Roles(NamedTuple):
@@ -97,7 +100,7 @@ class ForestSearch:
     def __init__(
         self,
         world: World,
-        snapshot: Snapshot,
+        snapshot: PlannerInput,
         roles: Roles,
         down_bits: float,
         up_bits: float,
@@ -124,22 +127,22 @@ class ForestSearch:
             self._links = get_links(
                 self._world, self.start_s, self._links_end_s, self._failed_links
             )
-        arrivals_s, down_edges, down_links = self._down
+        arrivals_s, down_edges, broadcast_links = self._down
         while True:
-            departures_s, up_edges, up_links = self._search_up(arrivals_s, deadline_s)
+            departures_s, up_edges, reduce_links = self._search_up(arrivals_s, deadline_s)
             can_report = np.isfinite(departures_s)
             members = (can_report & ~self._is_station).nonzero()[0]
-            if can_report[down_links.source[down_edges[members]]].all():
+            if can_report[broadcast_links.source[down_edges[members]]].all():
                 break
             # A relay that cannot report may not act: route around it.
-            arrivals_s, down_edges, down_links = self._search_down(can_report & self._may_join)
+            arrivals_s, down_edges, broadcast_links = self._search_down(can_report & self._may_join)
         return Forest(
             deadline_s,
             members,
             np.where(can_report, arrivals_s, np.inf),
             departures_s,
-            down_links.select(down_edges[members]),
-            up_links.select(up_edges[members]),
+            broadcast_links.select(down_edges[members]),
+            reduce_links.select(up_edges[members]),
         )
 
     def _search_down(self, may_join: BoolArray) -> tuple[FloatArray, IntArray, Links]:

@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.records.arrays import HOP, BoolArray, FloatArray, HopKind, IntArray, Table
+from orbital_rebalancer.records.arrays import HOP, HopKind
 
 ROUNDING_MARGIN_S = 1e-7
 """Added to every hop so that end_s - start_s >= bits / rate_bps holds in floating point."""
@@ -29,7 +30,7 @@ class Links(NamedTuple):
 
     def build_hops(
         self, kind: HopKind, start_s: FloatArray, bits: float | FloatArray, has_model: BoolArray
-    ) -> Table:
+    ) -> RecordArray:
         """Return one HOP row per link."""
         hops = np.zeros(len(self.contact), HOP)
         hops["kind"], hops["has_model"], hops["transfer"], hops["bits"] = kind, has_model, -1, bits

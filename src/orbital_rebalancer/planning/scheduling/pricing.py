@@ -4,11 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
-from orbital_rebalancer.records.arrays import FloatArray
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.schedule import PlannerInput
 
 LOOKAHEAD_POINT_COUNT = 8
 
@@ -25,7 +25,7 @@ MIN_SURPLUS_SHARE = 0.05
 """A smaller surplus, relative to the remaining training energy, counts as none."""
 
 
-class Outlook(NamedTuple):
+class RemainingWorkEstimate(NamedTuple):
     """The expected rest of the run at the current placement."""
 
     round_s: float
@@ -48,7 +48,11 @@ class TransferEnergy(NamedTuple):
 
 
 def price_transfer_energy(
-    world: World, budget: EnergyBudget, snapshot: Snapshot, outlook: Outlook, end_s: float
+    world: World,
+    budget: EnergyBudget,
+    snapshot: PlannerInput,
+    outlook: RemainingWorkEstimate,
+    end_s: float,
 ) -> TransferEnergy:
     """Price the energy that transfers could spend between snapshot.time_s and end_s."""
     energy, start_s = world.energy, snapshot.time_s

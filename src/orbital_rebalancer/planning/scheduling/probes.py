@@ -2,17 +2,18 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.forest import CONTROL_BITS, Forest
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.records.arrays import HOP, FloatArray, HopKind, IntArray, Table
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.records.schedule import PlannerInput
 
 
 def build_probe_hops(
-    world: World, snapshot: Snapshot, forest: Forest, spare_wh: FloatArray
-) -> Table:
+    world: World, snapshot: PlannerInput, forest: Forest, spare_wh: FloatArray
+) -> RecordArray:
     """Attach each silent satellite to the forest without moving the deadline.
 
     The parent rotates with the epoch, because the previous one may be across a partition. Failed
@@ -47,13 +48,15 @@ def build_probe_hops(
     up = up.select(up_rows)
 
     no_model = np.zeros(len(down_rows), bool)
-    down_hops = down.build_hops(HopKind.DOWN, down_start_s[down_rows], CONTROL_BITS, no_model)
-    up_hops = up.build_hops(HopKind.UP, up_start_s[up_rows], CONTROL_BITS, no_model)
-    costs_wh = compute_radio_energy(world, np.concatenate([down_hops, up_hops]))
+    broadcast_hops = down.build_hops(
+        HopKind.BROADCAST, down_start_s[down_rows], CONTROL_BITS, no_model
+    )
+    reduce_hops = up.build_hops(HopKind.REDUCE, up_start_s[up_rows], CONTROL_BITS, no_model)
+    costs_wh = compute_radio_energy(world, np.concatenate([broadcast_hops, reduce_hops]))
     can_afford = np.ones(len(is_silent), bool)
     can_afford[: world.satellite_count] = costs_wh <= spare_wh
     kept = can_afford[down.source] & can_afford[down.target] & can_afford[up.target]
-    return np.concatenate([down_hops[kept], up_hops[kept]])
+    return np.concatenate([broadcast_hops[kept], reduce_hops[kept]])
 
 
 def _rotate_choices(owners: IntArray, rows: IntArray, epoch: int) -> IntArray:

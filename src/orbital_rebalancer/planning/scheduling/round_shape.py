@@ -5,15 +5,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.planning.predictor import Predictor
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.planning.scheduling.bisection import (
     STRAGGLER_EXTENSION,
     extend_for_stragglers,
     find_shortest_duration,
 )
 from orbital_rebalancer.planning.scheduling.candidates import Candidate, CandidateBuilder
-from orbital_rebalancer.records.arrays import FloatArray
-from orbital_rebalancer.records.schedule import Snapshot
+from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
@@ -37,14 +37,14 @@ class RoundShape(NamedTuple):
         return self.duration_s * self.predicted_rounds
 
 
-class RoundShaper:
+class DeadlineSearch:
     """The search over the deadlines of one epoch."""
 
     def __init__(
         self,
         training: TrainingSettings,
         predictor: Predictor,
-        snapshot: Snapshot,
+        snapshot: PlannerInput,
         builder: CandidateBuilder,
     ) -> None:
         self._training, self._predictor = training, predictor
@@ -66,7 +66,7 @@ class RoundShaper:
         is_auto = self._training.samples_per_round == "auto"
         if is_connected and is_auto and previous_s > 0:
             shape = self._evaluate(min(previous_s, self._highest_s))
-            if shape.candidate.has_quorum:
+            if shape.candidate.has_min_participation:
                 return self._climb(shape)
         if not is_connected:
             builder.exclude_late_returns()
@@ -85,11 +85,11 @@ class RoundShaper:
         if not 0 < extension_s <= shape.duration_s:
             return shape
         widened = self._evaluate(shape.duration_s + extension_s)
-        return widened if widened.candidate.has_quorum else shape
+        return widened if widened.candidate.has_min_participation else shape
 
     def _evaluate_duration(self, duration_s: float) -> RoundShape:
         candidate = self._builder.build_candidate(duration_s)
-        if not candidate.has_quorum:
+        if not candidate.has_min_participation:
             return RoundShape(duration_s, candidate, np.inf)
         samples = compute_expected_samples(
             self._snapshot.held_counts, candidate.sample_totals, self._training.sampler
@@ -113,7 +113,9 @@ class RoundShaper:
         self._evaluate.cache_clear()
         lowest_s = float(builder.batch_totals[builder.reachable].min()) / builder.median_tiles_per_s
         shortest_s = find_shortest_duration(
-            lambda trial_s: builder.build_candidate(trial_s).has_quorum, lowest_s, self._highest_s
+            lambda trial_s: builder.build_candidate(trial_s).has_min_participation,
+            lowest_s,
+            self._highest_s,
         )
         return None if shortest_s is None else self._scan_upwards(shortest_s)
 
@@ -134,22 +136,26 @@ class RoundShaper:
         """
         builder = self._builder
         self._evaluate.cache_clear()
-        owed_totals = np.floor(builder.max_totals * builder.speed_shares)
+        required_sample_counts = np.floor(builder.max_totals * builder.speed_shares)
 
         def count_complete(duration_s: float) -> int:
             candidate = builder.build_candidate(duration_s)
-            totals = np.clip(candidate.affordable_totals, 1, np.maximum(owed_totals, 1))
-            return int((candidate.sample_totals >= totals).sum()) if candidate.has_quorum else 0
+            totals = np.clip(candidate.affordable_totals, 1, np.maximum(required_sample_counts, 1))
+            return (
+                int((candidate.sample_totals >= totals).sum())
+                if candidate.has_min_participation
+                else 0
+            )
 
         def is_sufficient(duration_s: float) -> bool:
             return count_complete(duration_s) >= builder.build_candidate(duration_s).required_count
 
         def is_energy_bound(duration_s: float) -> bool:
             affordable = builder.build_candidate(duration_s).affordable_totals
-            return bool(np.mean((affordable < owed_totals)[builder.reachable]) > 0.5)
+            return bool(np.mean((affordable < required_sample_counts)[builder.reachable]) > 0.5)
 
         if guess_s:
-            trial_s = self._extrapolate_duration(guess_s, owed_totals)
+            trial_s = self._extrapolate_duration(guess_s, required_sample_counts)
             if is_sufficient(trial_s) and not is_energy_bound(trial_s):
                 return self._evaluate(trial_s)
         lowest_s = float(np.median(builder.max_totals[builder.reachable]))
@@ -162,10 +168,10 @@ class RoundShaper:
             return self._scan_upwards(duration_s)
         return self._evaluate(extend_for_stragglers(count_complete, duration_s))
 
-    def _extrapolate_duration(self, guess_s: float, owed_totals: FloatArray) -> float:
-        """Return the duration that owed_totals need if the paths of guess_s stay open."""
+    def _extrapolate_duration(self, guess_s: float, required_sample_counts: FloatArray) -> float:
+        """Return the duration of required_sample_counts if the paths of guess_s stay open."""
         candidate = self._builder.build_candidate(guess_s)
-        shortfalls_s = self._builder.compute_shortfalls(candidate.forest, owed_totals)
+        shortfalls_s = self._builder.compute_shortfalls(candidate.forest, required_sample_counts)
         needed_s = np.sort(guess_s + shortfalls_s[candidate.sample_totals > 0])
         if len(needed_s) < candidate.required_count:
             return guess_s

@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.links import get_links
-from orbital_rebalancer.records.schedule import Snapshot
-from orbital_rebalancer.scenario.errors import InfeasibleError
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 
 MIN_WAIT_S = 1.0
@@ -16,7 +16,7 @@ BACKOFF_SHARE = 0.25
 UPLINK_LOOKAHEAD_S = 1800.0
 
 
-def require_feasibility(world: World, snapshot: Snapshot) -> None:
+def require_feasibility(world: World, snapshot: PlannerInput) -> None:
     """Raise InfeasibleError if no round can commit from snapshot.time_s on."""
     if not (snapshot.held_counts.any() or snapshot.missing_counts.any()):
         raise InfeasibleError("no satellite owns a tile")
@@ -58,7 +58,7 @@ def require_model_capacity(scenario: Scenario, world: World) -> None:
 
 
 def choose_wait(
-    training: TrainingSettings, world: World, snapshot: Snapshot, idle_s: float
+    training: TrainingSettings, world: World, snapshot: PlannerInput, idle_s: float
 ) -> float:
     """Return the duration of an idle epoch that follows idle_s seconds without progress."""
     start_s = snapshot.time_s

@@ -1,0 +1,1 @@
+"""Errors, array types, ranges, files, memory and processes."""

@@ -1,0 +1,57 @@
+"""Memory that returns to the kernel after use, so that an idle satellite does not hold it.
+
+Huge pages make that cheap: 2 MiB come back with one fault (journal/satellite-memory.md).
+"""
+
+import contextlib
+import math
+import mmap
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+
+CACHE_LINE_BYTES = 64
+HUGE_PAGE_BYTES = 2**21
+_MIN_MAPPED_BYTES = 2**17
+
+
+def _map_huge_pages(byte_count: int) -> tuple[mmap.mmap, ByteArray]:
+    """Return a private mapping, and byte_count zeros in it that start on a huge page."""
+    page_count = math.ceil(byte_count / HUGE_PAGE_BYTES) + 1
+    mapping = mmap.mmap(-1, page_count * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # a kernel without transparent huge pages
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    memory = np.frombuffer(mapping, np.uint8)
+    offset = -memory.__array_interface__["data"][0] % HUGE_PAGE_BYTES
+    return mapping, memory[offset : offset + byte_count]
+
+
+def allocate_transient(byte_count: int) -> ByteArray:
+    """Return uninitialized bytes. A large array is unmapped with its last reference."""
+    if byte_count < _MIN_MAPPED_BYTES:
+        return np.empty(byte_count, np.uint8)
+    return _map_huge_pages(byte_count)[1]
+
+
+class Scratch:
+    """Arrays with fixed addresses, whose contents are needed only until release."""
+
+    def __init__(self) -> None:
+        self._mappings: list[mmap.mmap] = []
+        self._unused: ByteArray = np.empty(0, np.uint8)
+
+    def allocate(self, *shape: int) -> Float32Array:
+        """Return zeros that start on a cache line, so that no result depends on the allocator."""
+        byte_count = 4 * math.prod(shape)
+        padded_count = byte_count + -byte_count % CACHE_LINE_BYTES
+        if padded_count > len(self._unused):
+            mapping, self._unused = _map_huge_pages(max(padded_count, HUGE_PAGE_BYTES))
+            self._mappings.append(mapping)
+        memory, self._unused = self._unused[:byte_count], self._unused[padded_count:]
+        return memory.view(np.float32).reshape(shape)
+
+    def release(self) -> None:
+        """Free the memory. Every array reads as zeros afterwards."""
+        for mapping in self._mappings:
+            mapping.madvise(mmap.MADV_DONTNEED)

@@ -1,0 +1,189 @@
+"""The addresses, directory and etcd command line of one member of a three-member cluster."""
+
+import re
+import shutil
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.transport.credentials import (
+    SECRET_VARIABLE,
+    Credentials,
+    derive_credentials,
+    is_loopback,
+)
+
+MEMBER_COUNT = 3
+PORTS_PER_MEMBER = 3
+DEFAULT_PORT = 12379  # Debian's etcd service occupies 2379 and 2380.
+DEFAULT_QUOTA_BYTES = 8 * 2**30
+_ENDPOINTS_FILE_NAME = "endpoints-v1.json"
+
+
+class MemberAddress(NamedTuple):
+    """A member listens on three consecutive ports."""
+
+    host: str
+    client_port: int
+
+    @property
+    def peer_port(self) -> int:
+        return self.client_port + 1
+
+    @property
+    def status_port(self) -> int:
+        return self.client_port + 2
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.client_port}"
+
+
+@dataclass(frozen=True)
+class ClusterConfig:
+    directory: Path
+    addresses: tuple[MemberAddress, ...]
+    credentials: Credentials | None
+    executable: str
+    quota_bytes: int
+
+    @property
+    def endpoints(self) -> list[str]:
+        """The client URL of each member."""
+        return [self._format_url(host, port) for host, port in self.addresses]
+
+    @property
+    def peer_urls(self) -> list[str]:
+        return [self._format_url(address.host, address.peer_port) for address in self.addresses]
+
+    def get_member_directory(self, index: int) -> Path:
+        return self.directory / f"member{index}"
+
+    def get_listen_host(self, index: int) -> str:
+        # A host's own name may resolve to loopback or to a translated address, so it is not used.
+        if not all(is_loopback(address.host) for address in self.addresses):
+            return "0.0.0.0"
+        return socket.gethostbyname(self.addresses[index].host)
+
+    def verify_ports_free(self, index: int) -> None:
+        host, first_port = self.get_listen_host(index), self.addresses[index].client_port
+        for port in range(first_port, first_port + PORTS_PER_MEMBER):
+            try:
+                socket.create_server((host, port)).close()
+            except OSError as error:
+                raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+
+    def build_command(self, index: int, bootstrap_token: str | None) -> list[str]:
+        """Return the command line of member `index`; `bootstrap_token` starts a new cluster."""
+        address, listen_host = self.addresses[index], self.get_listen_host(index)
+        flags: dict[str, object] = {
+            "name": f"member{index}",
+            "data-dir": self.get_member_directory(index) / "data",
+            "listen-client-urls": self._format_url(listen_host, address.client_port),
+            "listen-peer-urls": self._format_url(listen_host, address.peer_port),
+            "advertise-client-urls": self.endpoints[index],
+            "initial-advertise-peer-urls": self.peer_urls[index],
+            "initial-cluster": ",".join(f"member{i}={url}" for i, url in enumerate(self.peer_urls)),
+            "initial-cluster-state": "existing" if bootstrap_token is None else "new",
+            "initial-cluster-token": bootstrap_token or "unused",
+            "quota-backend-bytes": self.quota_bytes,
+            "snapshot-count": 100,
+            "auto-compaction-mode": "revision",
+            "auto-compaction-retention": 1000,
+            "pre-vote": "true",
+            # The check delays an addition by 5 s after any reconnection. It protects the quorum,
+            # which removing a stopped member and adding a learner cannot break.
+            "strict-reconfig-check": "false",
+            "enable-grpc-gateway": "false",
+            "logger": "zap",
+            "log-level": "warn",
+        }
+        if self.credentials is not None:
+            for side in ("", "peer-"):
+                flags[f"{side}cert-file"] = self.credentials.certificate_path
+                flags[f"{side}key-file"] = self.credentials.key_path
+                flags[f"{side}trusted-ca-file"] = self.credentials.ca_path
+                flags[f"{side}client-cert-auth"] = "true"
+            # The certificate is still verified; only its match with the source address is not.
+            flags["experimental-peer-skip-client-san-verification"] = "true"
+        return [self.executable, *(f"--{name}={value}" for name, value in flags.items())]
+
+    def _format_url(self, host: str, port: int) -> str:
+        return f"{'http' if self.credentials is None else 'https'}://{host}:{port}"
+
+
+def parse_addresses(text: str) -> tuple[MemberAddress, ...]:
+    """Parse `HOST[:PORT],HOST[:PORT],HOST[:PORT]`."""
+    addresses = []
+    for item in text.split(","):
+        match = re.fullmatch(r"\s*([A-Za-z0-9][A-Za-z0-9._-]*)(?::([0-9]{1,5}))?\s*", item)
+        if match is None:
+            raise InputError(f"member {item!r}: expected a host name or IPv4 address, then [:PORT]")
+        addresses.append(MemberAddress(match[1].lower(), int(match[2] or DEFAULT_PORT)))
+    return tuple(addresses)
+
+
+def build_loopback_addresses(first_port: int) -> tuple[MemberAddress, ...]:
+    ports = (first_port + PORTS_PER_MEMBER * index for index in range(MEMBER_COUNT))
+    return tuple(MemberAddress("127.0.0.1", port) for port in ports)
+
+
+def read_saved_endpoints(directory: Path) -> list[str] | None:
+    """Return the endpoints of the cluster that has used `directory`, if they are readable."""
+    try:
+        return msgspec.json.decode((directory / _ENDPOINTS_FILE_NAME).read_bytes(), type=list[str])
+    except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
+        return None
+
+
+def configure_cluster(
+    directory: Path,
+    addresses: Sequence[MemberAddress],
+    secret: str | None = None,
+    quota_bytes: int = DEFAULT_QUOTA_BYTES,
+) -> ClusterConfig:
+    """Validate the arguments and prepare `directory`. A secret turns on mutual TLS."""
+    _validate_addresses(addresses, has_secret=secret is not None)
+    executable = shutil.which("etcd")
+    if executable is None:
+        raise InputError("etcd is not on PATH; on Debian or Ubuntu, install etcd-server")
+    directory = directory.resolve()
+    hosts = [address.host for address in addresses]
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"{directory}: {error.strerror}") from error
+    credentials = None if secret is None else derive_credentials(secret, directory / "tls", hosts)
+    config = ClusterConfig(directory, tuple(addresses), credentials, executable, quota_bytes)
+    # etcd stores its peers' URLs, so with other ones it would start and never reach a quorum.
+    saved_endpoints = read_saved_endpoints(directory)
+    if saved_endpoints != config.endpoints:
+        if saved_endpoints is not None and any(directory.glob("member*/data")):
+            raise InputError(
+                f"{directory} holds a cluster at {', '.join(saved_endpoints)}, "
+                f"not at {', '.join(config.endpoints)}"
+            )
+        (directory / _ENDPOINTS_FILE_NAME).write_bytes(msgspec.json.encode(config.endpoints))
+    return config
+
+
+def _validate_addresses(addresses: Sequence[MemberAddress], *, has_secret: bool) -> None:
+    if len(addresses) != MEMBER_COUNT:
+        raise InputError(f"expected {MEMBER_COUNT} member addresses, got {len(addresses)}")
+    sockets: set[tuple[str, int]] = set()
+    for address in addresses:
+        if address.client_port < 1 or address.status_port > 65535:
+            raise InputError(f"member {address}: the port must be between 1 and 65533")
+        if not has_secret and not is_loopback(address.host):
+            raise InputError(
+                f"member {address} is not on loopback, so a secret is required: "
+                f"set ${SECRET_VARIABLE} or pass --secret-file"
+            )
+        own = {(address.host, address.client_port + offset) for offset in range(PORTS_PER_MEMBER)}
+        if own & sockets:
+            raise InputError(f"member {address}: its {PORTS_PER_MEMBER} ports overlap another's")
+        sockets |= own

@@ -1,0 +1,1 @@
+"""The job and the effect executors that the cluster and the simulator share."""

@@ -1,0 +1,124 @@
+"""Everything that the processes of a run share, and the configuration of each."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.archive import TileArchive
+from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.protocol.leader import LeaderConfig
+from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.ownership import compute_initial_ranges
+from orbital_rebalancer.protocol.plan_parts import Hop
+from orbital_rebalancer.protocol.satellite import SatelliteConfig
+from orbital_rebalancer.records.arrays import CONTACT
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.log import Genesis
+from orbital_rebalancer.records.run_directory import WorldRecord
+from orbital_rebalancer.records.tiles import compute_class_offsets
+from orbital_rebalancer.scenario.faults import Fault
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.trainer import Trainer
+
+_TIME_TOLERANCE_S = 1e-6
+
+
+@dataclass(frozen=True)
+class Job:
+    """A loaded scenario. The launcher builds it once, before it forks."""
+
+    job_id: str
+    scenario: Scenario
+    world: World
+    dataset: Dataset
+    initial_counts: IntArray
+    trainer: Trainer
+    planner: EpochPlanner
+    faults: list[Fault]
+    _energy_models: dict[int, EnergyModel] = field(default_factory=dict, init=False)
+
+    @cached_property
+    def archive(self) -> TileArchive:
+        return TileArchive(self.dataset, self.initial_counts, self.scenario, self.world)
+
+    @cached_property
+    def initial_ranges(self) -> list[Ranges]:
+        return compute_initial_ranges(self.initial_counts)
+
+    @cached_property
+    def class_offsets(self) -> list[int]:
+        return list(map(int, compute_class_offsets(self.initial_counts)))
+
+    @property
+    def has_faults(self) -> bool:
+        return bool(self.faults or self.scenario.faults.random_per_epoch)
+
+    def get_energy_model(self, satellite: int) -> EnergyModel:
+        """Return the model of satellite alone, which is built once."""
+        if satellite not in self._energy_models:
+            self._energy_models[satellite] = self.world.energy.select(satellite)
+        return self._energy_models[satellite]
+
+    def build_world_record(self) -> WorldRecord:
+        """Return the physical values that a checker needs."""
+        values = {**vars(self.world.energy), **vars(self.world), "format_version": FORMAT_VERSION}
+        return WorldRecord(**{name: values[name] for name in WorldRecord.__struct_fields__})
+
+    def build_satellite_config(
+        self, satellite: int, read_contact: Callable[[int], bytes]
+    ) -> SatelliteConfig:
+        """read_contact returns the CONTACT row with an index, or b"" if there is none."""
+
+        def is_link_open(hop: Hop) -> bool:
+            row = read_contact(hop.contact)
+            if len(row) != CONTACT.itemsize:
+                return False
+            source, target, start_s, end_s, rate_bps = np.frombuffer(row, CONTACT).item()
+            return bool(
+                (source, target) == (hop.source, hop.target)
+                and start_s - _TIME_TOLERANCE_S <= hop.start_s
+                and hop.end_s <= end_s + _TIME_TOLERANCE_S
+                and hop.bits / rate_bps <= hop.end_s - hop.start_s + _TIME_TOLERANCE_S
+            )
+
+        return SatelliteConfig(
+            satellite=satellite,
+            seed=self.scenario.seed,
+            class_offsets=self.class_offsets,
+            tile_bits=8 * self.scenario.data.tile_bytes,
+            energy=self.get_energy_model(satellite),
+            trainer=self.trainer,
+            is_link_open=is_link_open,
+        )
+
+    def build_leader_config(self, slot: int) -> LeaderConfig:
+        """Return the configuration of the coordinator in slot."""
+        genesis = Genesis(
+            format_version=FORMAT_VERSION,
+            job_id=self.job_id,
+            node_names=self.world.node_names,
+            class_names=self.dataset.spec.class_names,
+            initial_counts=self.initial_counts,
+            record_byte_count=self.dataset.spec.record_byte_count,
+            parameters=self.trainer.initialize(self.scenario.seed),
+            levels_wh=self.world.energy.initial_wh,
+        )
+        validation = self.dataset.validation
+        return LeaderConfig(
+            scenario=self.scenario,
+            genesis=genesis,
+            slot=slot,
+            energy=self.world.energy,
+            planner=self.planner,
+            evaluate=lambda model: self.trainer.evaluate(
+                model, validation.tiles, validation.labels
+            ),
+            read_archive=self.archive.render_records,
+            read_clock_s=time.perf_counter,
+        )

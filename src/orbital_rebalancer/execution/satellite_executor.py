@@ -1,0 +1,123 @@
+"""Executes a satellite's effects. The real process and the simulator both use it."""
+
+from typing import Any, Protocol
+
+from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.messages import (
+    Conflict,
+    DeliveryFailure,
+    Message,
+    Tag,
+    TileChunk,
+    Timeout,
+)
+from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.history import HistoryEvent, Sent
+from orbital_rebalancer.storage.tile_store import TileStore
+
+
+class Environment(Protocol):
+    """A node's surroundings. Endpoints are the satellites, and then the coordinator slots."""
+
+    def send_frame(self, endpoint: int, frame: bytes) -> None:
+        """Queue frame, after the events recorded so far. A failure is reported later."""
+
+    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
+        """Deliver a deadline notification."""
+
+    def record_event(self, event: HistoryEvent) -> None:
+        """Append to the history."""
+
+    def admit_effect(self, effect: effects.Effect) -> bool:
+        """Inject the faults that are due. False means that the link of a Send is cut."""
+
+
+def execute_send(environment: Environment, endpoint: int, send: effects.Send) -> None:
+    """Encode, record and queue a message."""
+    message, frame = send.message, encode(send.message)
+    if send.bits:
+        transfer = message.transfer if isinstance(message, TileChunk) else -1
+        interval = (send.start_s, message.time_s)
+        link = (message.source, send.target)
+        environment.record_event(
+            Sent(*link, *message.tag, send.kind, transfer, *interval, send.bits, len(frame))
+        )
+    environment.send_frame(endpoint, frame)
+
+
+class SatelliteExecutor:
+    """Connects a SatelliteMachine to its store and environment."""
+
+    def __init__(
+        self,
+        machine: SatelliteMachine,
+        store: TileStore,
+        environment: Environment,
+        satellite: int,
+        satellite_count: int,
+    ) -> None:
+        self.machine = machine
+        self._store = store
+        self._environment = environment
+        self._satellite = satellite
+        self._satellite_count = satellite_count
+        self._last_tags: dict[int, Tag] = {}
+        """Per endpoint, the tag of the last message to it."""
+
+    def handle_event(self, event: Message | Timeout) -> None:
+        """Process a message or an expired deadline."""
+        self._run_handler(self.machine.handle_event(event))
+
+    def train(self) -> None:
+        """Run the machine's pending training step."""
+        self._run_handler(self.machine.train())
+
+    def handle_link_failure(self, endpoint: int) -> None:
+        """Report that messages to endpoint may have been lost."""
+        if self._last_tags.pop(endpoint, None) == self.machine.tag:
+            silence = DeliveryFailure(self.machine.tag, self._satellite, endpoint)
+            self._environment.send_notification(silence)
+
+    def _run_handler(self, handler: effects.Effects[None]) -> None:
+        result = None
+        while True:
+            try:
+                effect = handler.send(result)
+            except StopIteration:
+                return
+            result = self.execute_effect(effect)
+
+    def execute_effect(self, effect: effects.Effect) -> Any:
+        """Carry out one effect and return its result."""
+        environment, store = self._environment, self._store
+        is_admitted = environment.admit_effect(effect)
+        match effect:
+            case effects.Send():
+                endpoint = effect.target
+                if endpoint >= self._satellite_count:
+                    endpoint = self._satellite_count + self.machine.coordinator_slot
+                self._last_tags[endpoint] = effect.message.tag
+                if is_admitted:
+                    execute_send(environment, endpoint, effect)
+                else:
+                    self.handle_link_failure(endpoint)
+            case effects.Record():
+                environment.record_event(effect.event)
+            case effects.ReadTiles():
+                return store.read_tiles(effect.ranges)
+            case effects.GetHeldRanges():
+                return store.held
+            case effects.SaveAccount():
+                return store.save_account(effect.account)
+            case effects.ReconcileStore():
+                store.reconcile(effect.owned, effect.base_epoch)
+            case effects.StageTiles():
+                return store.stage_tiles(effect.epoch, effect.first_id, effect.records)
+            case effects.SyncTiles():
+                store.sync_tiles()
+            case effects.Notify():
+                environment.send_notification(effect.notification)
+            case _:
+                raise TypeError(f"a satellite cannot execute {type(effect).__name__}")
+        return None

@@ -1,0 +1,64 @@
+"""The predictor interface: rounds to the target accuracy as a function of the sampled classes."""
+
+import inspect
+import math
+import reprlib
+from numbers import Real
+from typing import Any, Protocol, runtime_checkable
+
+from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.prediction.builtin import build_builtin_predictor
+from orbital_rebalancer.scenario.imports import import_object
+from orbital_rebalancer.scenario.schema import Scenario
+
+
+@runtime_checkable
+class Predictor(Protocol):
+    """A convergence model. It must be deterministic and must not modify its argument."""
+
+    def predict_rounds(self, sample_counts: FloatArray) -> float:
+        """Return the rounds to target from scratch if every round sampled sample_counts[N, C].
+
+        A zero row is a satellite that does not take part. The result is finite and positive.
+        """
+
+
+def build_predictor(scenario: Scenario, class_count: int) -> Predictor:
+    """Build the built-in predictor, or call the factory that planner.predictor names."""
+    name = scenario.planner.predictor
+    if name == "builtin":
+        return build_builtin_predictor(scenario, class_count)
+    factory = import_object(name, "planner.predictor")
+    predictor = factory(scenario, class_count) if _accepts_two_arguments(factory) else None
+    if not isinstance(predictor, Predictor):
+        raise InputError(
+            f"planner.predictor: {name} must be a callable that takes (scenario, class_count) "
+            "and returns an object with a predict_rounds(sample_counts) method"
+        )
+    return _CheckedPredictor(predictor, name)
+
+
+def _accepts_two_arguments(factory: Any) -> bool:
+    try:
+        inspect.signature(factory).bind(None, None)
+    except (TypeError, ValueError):
+        return False
+    return True
+
+
+class _CheckedPredictor:
+    """Refuses the results of a custom predictor that the planner cannot use."""
+
+    def __init__(self, predictor: Predictor, name: str) -> None:
+        self._predictor = predictor
+        self._name = name
+
+    def predict_rounds(self, sample_counts: FloatArray) -> float:
+        rounds = self._predictor.predict_rounds(sample_counts)
+        if not (isinstance(rounds, Real) and 0 < float(rounds) < math.inf):
+            raise InputError(
+                f"planner.predictor: {self._name} returned {reprlib.repr(rounds)} from "
+                "predict_rounds; expected a finite, positive number"
+            )
+        return float(rounds)

@@ -1,0 +1,101 @@
+"""The committed state: what replaying the log gives."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, Float32Array, FloatArray
+from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.records.log import Commit, Genesis, Plan
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.schema import Scenario
+
+TARGET_STREAK = 3
+"""Consecutive model versions that must meet the target."""
+
+
+@dataclass(frozen=True, eq=False)
+class CommittedState:
+    """The state after the commit of epoch."""
+
+    epoch: int
+    time_s: float
+    ownership: Ownership
+    levels_wh: FloatArray
+    silent: BoolArray
+    failed_links: tuple[tuple[int, int, float], ...]
+    parameters: Float32Array
+    momentum: Float32Array
+    accuracies: tuple[float, ...] = ()
+    min_recalls: tuple[float, ...] = ()
+    moved_tile_count: int = 0
+    planner_state: bytes = b""
+
+    @staticmethod
+    def from_genesis(genesis: Genesis) -> "CommittedState":
+        """Return the state at mission time 0."""
+        return CommittedState(
+            epoch=0,
+            time_s=0.0,
+            ownership=Ownership.from_counts(genesis.initial_counts),
+            levels_wh=genesis.levels_wh,
+            silent=np.zeros(len(genesis.levels_wh), bool),
+            failed_links=(),
+            parameters=genesis.parameters,
+            momentum=np.zeros_like(genesis.parameters),
+        )
+
+    @property
+    def model_version(self) -> int:
+        return len(self.accuracies)
+
+    def apply_commit(self, plan: Plan, commit: Commit) -> "CommittedState":
+        """Return the state after commit, which ends the epoch that plan began."""
+        transfers = plan.schedule.transfers[commit.handoffs["transfer"]]
+        ownership = self.ownership.assign_ranges(commit.lost, commit.lost["satellite"], True)
+        sizes = commit.handoffs["stop"] - commit.handoffs["first"]
+        moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
+        committed = replace(
+            self,
+            epoch=commit.epoch,
+            time_s=commit.time_s,
+            ownership=ownership.assign_ranges(commit.handoffs, transfers["target"], False),
+            levels_wh=commit.levels_wh,
+            silent=commit.silent,
+            failed_links=commit.failed_links,
+            moved_tile_count=self.moved_tile_count + moved_tile_count,
+            planner_state=plan.schedule.planner_state,
+        )
+        if commit.model is None:
+            return committed
+        return replace(
+            committed,
+            parameters=commit.model.parameters,
+            momentum=commit.model.momentum,
+            accuracies=(*self.accuracies, commit.model.accuracy),
+            min_recalls=(*self.min_recalls, float(commit.model.recalls.min())),
+        )
+
+    def has_reached_target(self, scenario: Scenario) -> bool:
+        """Whether the newest TARGET_STREAK versions all meet the scenario's targets."""
+        settings = scenario.training
+        return (
+            self.model_version >= TARGET_STREAK
+            and min(self.accuracies[-TARGET_STREAK:]) >= settings.target_accuracy
+            and min(self.min_recalls[-TARGET_STREAK:]) >= (settings.target_class_recall or 0.0)
+        )
+
+    def build_snapshot(self) -> PlannerInput:
+        """Return the planner's view of this state."""
+        return PlannerInput(
+            epoch=self.epoch + 1,
+            time_s=self.time_s,
+            round_count=self.model_version,
+            held_counts=self.ownership.counts[0],
+            missing_counts=self.ownership.counts[1],
+            levels_wh=self.levels_wh,
+            silent=self.silent,
+            failed_links=tuple(link[:2] for link in self.failed_links),
+            accuracies=self.accuracies[:-1],
+            planner_state=self.planner_state,
+        )

@@ -1,0 +1,67 @@
+"""The parts of a run's report that need its input files: orbits and predicted baselines."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.checker.run_files import read_contacts, read_world
+from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.run_data import read_genesis
+from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+
+BASELINE_POLICIES = ("none", "full")
+
+
+class TimeToTarget(NamedTuple):
+    """A measured or predicted mission time. Unless reaches_target, it is a lower bound."""
+
+    policy: str
+    source: str
+    """Either "measured" or "predicted"."""
+    mission_time_s: float
+    low_s: float | None
+    high_s: float | None
+    reaches_target: bool
+
+
+def rebuild_world(directory: RunDirectory) -> World:
+    """Return the run's world. Raise InputError if its input files are absent or have changed."""
+    world = build_world(load_scenario(directory.scenario))
+    rows = world.contacts.rows  # a whole table, or no rows if contacts are computed on demand
+    if not (
+        world.node_names == read_genesis(directory).node_names
+        and _are_close(world.energy.sunlight, read_world(directory).sunlight)
+        and _are_close(rows, read_contacts(directory)[: len(rows)])
+    ):
+        raise InputError("the constellation's input files have changed since the run.")
+    return world
+
+
+def _are_close(first: RecordArray, second: RecordArray) -> bool:
+    return len(first) == len(second) and all(
+        np.allclose(first[name], second[name], rtol=1e-6, atol=0.1)
+        for name in first.dtype.names or ()
+    )
+
+
+def predict_baseline(directory: RunDirectory, policy: str) -> TimeToTarget:
+    """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
+    from orbital_rebalancer.planning.forecast import forecast_run  # only its workers need SciPy
+
+    scenario, genesis = load_scenario(directory.scenario), read_genesis(directory)
+    if scenario.planner.predictor != "builtin":
+        raise InputError("planner.predictor is an import path, and a report imports no user code.")
+    if scenario.planner.policy == "free":
+        raise InputError("a run of the policy free does not record the skewed label counts.")
+    forecast = forecast_run(
+        apply_overrides(scenario, {"planner.policy": policy}),
+        rebuild_world(directory),
+        genesis.initial_counts,
+        genesis.class_names,
+    )
+    return TimeToTarget(
+        policy, "predicted", forecast.mission_time_s, *forecast.interval_s, forecast.reaches_target
+    )

@@ -1,0 +1,80 @@
+"""The runs of a comparison or sweep, which may be unfinished."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.experiments.grid import Cell, read_cell_result
+from orbital_rebalancer.experiments.grid_table import Row, build_result_row
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.outputs import ERROR_FILE, read_json
+from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.tables import read_table
+
+PLOTTED_STATUSES = ("reached", "missed")
+"""A run that fails the check is listed and not plotted."""
+
+
+class GridRun(NamedTuple):
+    """One cell. The curve is empty, and target_accuracy None, unless the run is plotted."""
+
+    labels: dict[str, Any]
+    row: Row
+    times_s: FloatArray
+    accuracies: FloatArray
+    target_accuracy: float | None
+    predicted_s: float | None
+    """None if the run has no forecast that reaches the target."""
+
+
+def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[GridRun]:
+    """Read the manifest's cells."""
+    runs = []
+    for cell in cells:
+        labels = {
+            name: tuple(value) if isinstance(value, list) else value
+            for name, value in cell["labels"].items()
+        }
+        result = read_cell_result(Cell(labels, Scenario()), directory / "runs" / cell["run_id"])
+        if result.status == "pending" and (result.directory / ERROR_FILE).exists():
+            result = replace(result, status="failed")
+        row = build_result_row(result)
+        times_s = accuracies = np.empty(0)
+        target_accuracy = predicted_s = None
+        if result.status in PLOTTED_STATUSES:
+            files = RunDirectory(result.directory)
+            target_accuracy = load_scenario(files.scenario).training.target_accuracy
+            if files.forecast.exists() and read_json(files.forecast)["reaches_target"]:
+                predicted_s = result.summary["predicted_mission_time_s"]
+            if result.summary["round_count"]:
+                columns = ["mission_time_s", "validation_accuracy"]
+                rounds = read_table(result.directory / "rounds.csv", columns)
+                times_s, accuracies = (rounds.get_numbers(column) for column in columns)
+        labels = {name: row[name] for name in labels}
+        runs.append(GridRun(labels, row, times_s, accuracies, target_accuracy, predicted_s))
+    return runs
+
+
+def list_axes(runs: Sequence[GridRun]) -> list[str]:
+    """Return the labels, other than the seed, that take more than one value."""
+    names = (name for name in runs[0].labels if name != "seed")
+    return [name for name in names if len({run.labels[name] for run in runs}) > 1]
+
+
+def group_runs(runs: Iterable[GridRun], axes: Sequence[str]) -> dict[str, list[GridRun]]:
+    """Group runs by their values on axes. A group's key is its display name."""
+    groups = defaultdict(list)
+    for run in runs:
+        name = ", ".join(format_axis_value(run.labels[axis]) for axis in axes)
+        groups[name or "all runs"].append(run)
+    return dict(groups)
+
+
+def format_axis_value(value: object) -> str:
+    return f"{value:,.12g}" if isinstance(value, float) else str(value)

@@ -1,0 +1,73 @@
+"""Statistics of a run that both a figure and a table show."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
+
+
+class LinkUsage(NamedTuple):
+    """One element per link direction that was open during the run, the busiest first."""
+
+    sources: IntArray
+    targets: IntArray
+    is_ground: BoolArray
+    open_s: FloatArray
+    tiles_s: FloatArray
+    models_s: FloatArray
+    utilization: FloatArray
+
+
+def compute_link_usage(run: RunData) -> LinkUsage:
+    """Sum the open and the scheduled time of each ordered node pair."""
+    contacts, node_count = run.contacts, len(run.node_names)
+    open_s = np.clip(contacts["end_s"], 0, run.end_s) - np.clip(contacts["start_s"], 0, run.end_s)
+    is_open = open_s > 0
+    keys = contacts["source"].astype(np.int64) * node_count + contacts["target"]
+    pairs, indices = np.unique(keys[is_open], return_inverse=True)
+    open_s, tiles_s, models_s = (
+        np.bincount(indices, values[is_open]) for values in (open_s, *run.contact_busy_s)
+    )
+    sources, targets = np.divmod(pairs, node_count)
+    is_ground = np.maximum(sources, targets) >= run.satellite_count
+    utilization = (tiles_s + models_s) / open_s
+    order = np.argsort(-utilization, kind="stable")
+    columns = sources, targets, is_ground, open_s, tiles_s, models_s, utilization
+    return LinkUsage._make(column[order] for column in columns)
+
+
+def compute_epoch_utilization(run: RunData) -> FloatArray:
+    """Return scheduled over open link time as [epoch, category of EpochData.busy_s]."""
+    contacts = run.contacts
+    is_ground = np.maximum(contacts["source"], contacts["target"]) >= run.satellite_count
+    space_s = np.diff(_accumulate_open_time(contacts[~is_ground], run.times_s))
+    ground_s = np.diff(_accumulate_open_time(contacts[is_ground], run.times_s))
+    busy_s = np.array([epoch.busy_s for epoch in run.epochs]).reshape(-1, 3)
+    open_s: FloatArray = np.maximum(np.stack([space_s, space_s, ground_s], axis=1), 1e-9)
+    return np.asarray(busy_s / open_s)
+
+
+def compute_round_phases(run: RunData) -> FloatArray:
+    """Return seconds as [round, phase]. Epochs after the last round form one more row."""
+    phases_s = np.array([epoch.phases_s for epoch in run.epochs]).reshape(-1, len(PHASE_NAMES))
+    starts_round = [True, *(epoch.accuracy is not None for epoch in run.epochs)][:-1]
+    return np.add.reduceat(phases_s, np.flatnonzero(starts_round))
+
+
+def compute_lowest_levels(run: RunData) -> FloatArray:
+    """Return each satellite's lowest battery level in the run, in watt-hours."""
+    levels_wh = [run.world.initial_wh, *(epoch.min_levels_wh for epoch in run.epochs)]
+    lowest_wh: FloatArray = np.min(levels_wh, axis=0)
+    return lowest_wh
+
+
+def _accumulate_open_time(contacts: RecordArray, times_s: FloatArray) -> FloatArray:
+    """Return the open seconds before each of times_s, summed over contacts."""
+    totals_s = np.zeros(len(times_s))
+    for column, sign in (("start_s", 1), ("end_s", -1)):
+        edges_s = np.sort(contacts[column])
+        counts = np.searchsorted(edges_s, times_s)
+        totals_s += sign * (counts * times_s - np.append(0.0, edges_s.cumsum())[counts])
+    return totals_s

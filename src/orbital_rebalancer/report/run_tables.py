@@ -1,0 +1,96 @@
+"""The tables of one run. docs/report.md lists their columns."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from orbital_rebalancer.report.content import ReportTable, build_table
+from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
+from orbital_rebalancer.report.run_statistics import (
+    compute_link_usage,
+    compute_lowest_levels,
+    compute_round_phases,
+)
+
+
+def build_accuracy_table(run: RunData) -> ReportTable:
+    rounds = [epoch for epoch in run.epochs if epoch.accuracy is not None]
+    return build_table(
+        "accuracy",
+        ("round", "mission_time_s", "validation_accuracy", "min_class_recall", "moved_tile_count"),
+        (
+            (number, epoch.end_s, epoch.accuracy, epoch.min_class_recall, epoch.moved_tile_count)
+            for number, epoch in enumerate(rounds, 1)
+        ),
+    )
+
+
+def build_label_table(run: RunData) -> ReportTable:
+    counts = np.stack([run.initial_counts, run.final_counts], axis=-1).tolist()
+    return build_table(
+        "label-mix",
+        ("satellite", "class_name", "initial_tile_count", "final_tile_count"),
+        (
+            (satellite, class_name, *pair)
+            for satellite, pairs in zip(run.node_names, counts, strict=False)
+            for class_name, pair in zip(run.class_names, pairs, strict=True)
+        ),
+    )
+
+
+def build_link_table(run: RunData) -> ReportTable:
+    rows = zip(*(column.tolist() for column in compute_link_usage(run)), strict=True)
+    return build_table(
+        "link-utilization",
+        ("source", "target", "is_ground", "open_s", "tiles_s", "models_s", "utilization"),
+        ((run.node_names[source], run.node_names[target], *rest) for source, target, *rest in rows),
+    )
+
+
+def build_battery_table(run: RunData) -> ReportTable:
+    """Return one row per satellite, the smallest margin first."""
+    world, lowest_wh = run.world, compute_lowest_levels(run)
+    final_wh = run.epochs[-1].levels_wh if run.epochs else world.initial_wh
+    margins_wh = lowest_wh - world.reserve_wh
+    values = np.stack([world.initial_wh, final_wh, lowest_wh, world.reserve_wh, margins_wh], axis=1)
+    return build_table(
+        "battery",
+        ("satellite", "initial_wh", "final_wh", "lowest_wh", "reserve_wh", "margin_wh"),
+        ((run.node_names[i], *values[i].tolist()) for i in margins_wh.argsort(kind="stable")),
+    )
+
+
+def build_phase_table(run: RunData) -> ReportTable:
+    """The row for the epochs after the last round, if there are any, has no round number."""
+    return build_table(
+        "round-time",
+        ("round", *(f"{name}_s" for name in PHASE_NAMES)),
+        (
+            (number if number <= run.summary["round_count"] else None, *phases_s)
+            for number, phases_s in enumerate(compute_round_phases(run).tolist(), 1)
+        ),
+    )
+
+
+def build_fault_table(run: RunData) -> ReportTable:
+    """The columns are those of a scenario's fault schedule."""
+    rows = []
+    for fault in run.faults:
+        names = [run.node_names[target] for target in fault.targets]
+        names += ["coordinator"] * fault.includes_coordinator
+        is_all = fault.includes_coordinator and len(fault.targets) == run.satellite_count
+        target = "all" if is_all else ";".join(names)
+        rows.append((fault.time_s, fault.kind, target, fault.duration_s))
+    return build_table("faults", ("time_s", "kind", "target", "duration_s"), rows)
+
+
+def build_value_table(table_name: str, values: Mapping[str, object]) -> ReportTable:
+    """Return one row per value of a JSON object. Nested values get dotted names."""
+    rows: list[tuple[str, object]] = []
+    for name, value in values.items():
+        if isinstance(value, dict | list):
+            items = value.items() if isinstance(value, dict) else enumerate(value)
+            rows += [(f"{name}.{key}", item) for key, item in items]
+        else:
+            rows.append((name, value))
+    return build_table(table_name, ("name", "value"), rows)

@@ -1,0 +1,58 @@
+"""Everything that a scenario refers to, loaded and checked before any process starts."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.constellation.notices import format_notice
+from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
+from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.scenario.faults import Fault, read_faults
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.validation import validate_files
+
+
+@dataclass(frozen=True)
+class Inputs:
+    """A scenario with its constellation, images, label counts and scheduled faults."""
+
+    scenario: Scenario
+    world: World
+    dataset: Dataset
+    label_counts: IntArray
+    faults: list[Fault]
+
+    @property
+    def class_names(self) -> tuple[str, ...]:
+        return tuple(self.dataset.spec.class_names)
+
+    @property
+    def satellite_names(self) -> tuple[str, ...]:
+        return tuple(self.world.node_names[: self.world.satellite_count])
+
+    @property
+    def notices(self) -> tuple[str, ...]:
+        """What the readers skipped, and the classes without tiles, by name."""
+        is_held = self.label_counts.any(axis=0)
+        absent_class_notices = format_notice(
+            f"No satellite holds these classes, so expect an accuracy of at most "
+            f"{is_held.mean():.3g} against training.target_accuracy = "
+            f"{self.scenario.training.target_accuracy:g}",
+            [self.class_names[index] for index in np.flatnonzero(~is_held)],
+        )
+        return (*self.world.notices, *self.dataset.notices, *absent_class_notices)
+
+
+def load_inputs(scenario: Scenario) -> Inputs:
+    """Read every input file of scenario. Raise InputError for the first bad one."""
+    validate_files(scenario)
+    world = build_world(scenario)
+    schedule_path = scenario.faults.schedule
+    faults = (
+        read_faults(schedule_path, world.node_names, world.satellite_count) if schedule_path else []
+    )
+    dataset = load_dataset(scenario)
+    label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
+    return Inputs(scenario, world, dataset, label_counts, faults)

@@ -1,0 +1,33 @@
+"""A complete check of a scenario that starts no process."""
+
+from pathlib import Path
+from typing import Any
+
+from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.resources import (
+    describe_shortfall,
+    estimate_resources,
+    measure_available_resources,
+)
+
+
+def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
+    """Load the model, policy and predictor, and return the run's size and resource estimate."""
+    Planner(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names)
+    required = estimate_resources(inputs)
+    available = measure_available_resources(output_directory)
+    return {
+        "valid": True,
+        "satellite_count": inputs.world.satellite_count,
+        "ground_station_count": len(inputs.world.node_names) - inputs.world.satellite_count,
+        "tile_count": int(inputs.label_counts.sum()),
+        "class_names": inputs.class_names,
+        "fault_count": len(inputs.faults),
+        "estimated_memory_bytes": required.memory_bytes,
+        "estimated_disk_bytes": required.disk_bytes,
+        "available_memory_bytes": available.memory_bytes,
+        "available_disk_bytes": available.disk_bytes,
+        "shortfall": describe_shortfall(required, available),
+        "notices": inputs.notices,
+    }

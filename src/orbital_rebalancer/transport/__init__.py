@@ -1,0 +1,1 @@
+"""Connections, polling and credentials."""

@@ -1,0 +1,283 @@
+"""Length-prefixed frames over TCP or mutual TLS, with a handshake and size limits."""
+
+import contextlib
+import errno
+import hmac
+import socket
+import ssl
+import struct
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+from orbital_rebalancer.transport.poller import Poller
+
+Address = tuple[str, int]
+
+MAX_FRAME_BYTES = 2**29
+MAX_QUEUE_BYTES = 2**30
+"""A connection whose peer leaves more than this unread fails."""
+MAX_PENDING_HANDSHAKE_COUNT = 128
+"""Beyond this, the oldest accepted connection that has not sent its token is closed."""
+
+KEEPALIVE_INTERVAL_S = 2
+
+_LENGTH = struct.Struct("<I")
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+@dataclass(frozen=True)
+class Security:
+    """How peers prove that they belong to the run. Every connection starts with token."""
+
+    token: bytes
+    server_context: ssl.SSLContext | None = None
+    client_context: ssl.SSLContext | None = None
+    link_timeout_s: float | None = None
+    """Time after which unacknowledged data fails a connection. None within a host."""
+
+
+class Route(NamedTuple):
+    """How to reach a listener."""
+
+    address: Address
+    security: Security
+
+
+class Listener(NamedTuple):
+    """A listening socket, and what its peers must prove."""
+
+    socket: socket.socket
+    security: Security
+
+
+class Connection:
+    """One non-blocking connection. Frames sent before it is established wait in order.
+
+    on_frame and on_close run only in the poller's callbacks and in abort.
+    """
+
+    def __init__(
+        self,
+        poller: Poller,
+        endpoint: Address | socket.socket,
+        security: Security,
+        on_frame: Callable[["Connection", bytearray], None],
+        on_close: Callable[["Connection"], None],
+    ) -> None:
+        """endpoint is the address to connect to, or an accepted socket."""
+        self._poller = poller
+        self._on_frame = on_frame
+        self._on_close = on_close
+        self._outgoing: deque[memoryview] = deque()
+        self._outgoing_byte_count = 0
+        self._flushed_count = 0
+        """How many of _outgoing may be written."""
+        self._is_established = False
+        self.is_connecting = True
+        self.is_closed = False
+        if isinstance(endpoint, tuple):
+            self._address: Address | None = endpoint
+            self._socket = _create_client_socket(security.link_timeout_s)
+            self._context, self.expected_token = security.client_context, b""
+            self._queue_bytes(security.token)
+        else:
+            self._address, self._socket = None, endpoint
+            self._context, self.expected_token = security.server_context, security.token
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._descriptor = self._socket.fileno()
+        self._expect_bytes(len(self.expected_token) or _LENGTH.size, is_frame=False)
+        self._establish()
+
+    def _establish(self) -> None:
+        """Continue the TCP and TLS handshakes."""
+        self._remove_callbacks()
+        try:
+            if self._address is not None:
+                # On loopback, the second call already finds the connection established.
+                error = self._socket.connect_ex(self._address)
+                if error == errno.EINPROGRESS:
+                    error = self._socket.connect_ex(self._address)
+                if error not in (0, errno.EISCONN):
+                    raise OSError(error, "cannot connect")  # BlockingIOError for EALREADY
+                self._address = None
+            if self._context is not None:
+                self._start_tls(self._context)
+            if isinstance(self._socket, ssl.SSLSocket):
+                self._socket.do_handshake()
+        except ssl.SSLWantReadError:
+            self._poller.add_reader(self._descriptor, self._establish)
+        except _WOULD_BLOCK:
+            self._poller.add_writer(self._descriptor, self._establish)
+        except OSError:
+            self._abort_later()
+        else:
+            self.is_connecting, self._is_established = False, True
+            self._poller.add_reader(self._descriptor, self._read_frames)
+            self._write_frames()
+
+    def _start_tls(self, context: ssl.SSLContext) -> None:
+        # wrap_socket closes the socket that it is given if it fails, so it gets a duplicate.
+        with self._socket.dup() as duplicate:
+            wrapped = context.wrap_socket(
+                duplicate, server_side=bool(self.expected_token), do_handshake_on_connect=False
+            )
+        self._socket.close()
+        self._socket, self._descriptor, self._context = wrapped, wrapped.fileno(), None
+
+    def _expect_bytes(self, byte_count: int, is_frame: bool) -> None:
+        self._incoming, self._incoming_count, self._is_frame = bytearray(byte_count), 0, is_frame
+
+    def _read_frames(self) -> None:
+        while self._is_established:
+            if self._incoming_count == len(self._incoming):
+                self._consume_incoming()
+                continue
+            try:
+                count = self._socket.recv_into(memoryview(self._incoming)[self._incoming_count :])
+            except _WOULD_BLOCK:
+                return
+            except OSError:
+                count = 0
+            self._incoming_count += count
+            if count == 0:
+                self.abort()
+
+    def _consume_incoming(self) -> None:
+        """Handle a complete token, length or frame."""
+        data, is_frame = self._incoming, self._is_frame
+        self._expect_bytes(_LENGTH.size, is_frame=False)
+        if self.expected_token:
+            if hmac.compare_digest(data, self.expected_token):
+                self.expected_token = b""
+            else:
+                self.abort()
+        elif not is_frame:
+            (length,) = _LENGTH.unpack(data)
+            if length + _LENGTH.size > MAX_FRAME_BYTES:
+                self.abort()
+            else:
+                self._expect_bytes(length, is_frame=True)
+        elif not self.is_closed:
+            try:
+                self._on_frame(self, data)
+            except msgspec.DecodeError:
+                self.abort()
+
+    def _queue_bytes(self, data: bytes) -> None:
+        self._outgoing.append(memoryview(data))
+        self._outgoing_byte_count += len(data)
+
+    def queue_frame(self, frame: bytes) -> None:
+        """Queue frame until the next flush."""
+        if len(frame) + _LENGTH.size > MAX_FRAME_BYTES:
+            raise ValueError(f"a message has {len(frame)} bytes; the limit is {MAX_FRAME_BYTES}")
+        if not self.is_closed:
+            self._queue_bytes(_LENGTH.pack(len(frame)) + frame)
+
+    def send_frame(self, frame: bytes) -> None:
+        """Queue frame and flush."""
+        self.queue_frame(frame)
+        self.flush()
+
+    def flush(self) -> None:
+        """Write the queued frames, now or when the socket takes them."""
+        self._flushed_count = len(self._outgoing)
+        if self._is_established:
+            self._write_frames()
+        if self._outgoing_byte_count > MAX_QUEUE_BYTES:
+            self._abort_later()
+
+    def _write_frames(self) -> None:
+        try:
+            while self._flushed_count:
+                count = self._socket.send(self._outgoing[0])
+                self._outgoing_byte_count -= count
+                if count < len(self._outgoing[0]):
+                    self._outgoing[0] = self._outgoing[0][count:]
+                else:
+                    self._outgoing.popleft()
+                    self._flushed_count -= 1
+        except _WOULD_BLOCK:
+            self._poller.add_writer(self._descriptor, self._write_frames)
+        except OSError:
+            self._abort_later()
+        else:
+            self._poller.remove_writer(self._descriptor)
+            if self.is_closed:
+                self.abort()
+
+    def close(self) -> None:
+        """Close after the flushed frames, or at once if connecting, without calling on_close."""
+        self.is_closed = True
+        if not (self._is_established and self._flushed_count):
+            self.abort()
+
+    def _remove_callbacks(self) -> None:
+        self._poller.remove_reader(self._descriptor)
+        self._poller.remove_writer(self._descriptor)
+
+    def _stop_io(self) -> None:
+        self._remove_callbacks()
+        self._outgoing.clear()
+        self._outgoing_byte_count = self._flushed_count = 0
+        self.is_connecting = self._is_established = False
+
+    def _abort_later(self) -> None:
+        """Abort in the poller's next turn, for which a socket that is shut down is ready."""
+        self._stop_io()
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self._poller.add_writer(self._descriptor, self.abort)
+
+    def abort(self) -> None:
+        """Close at once, and call on_close unless close or abort was called before."""
+        if self._socket.fileno() >= 0:
+            self._stop_io()
+            self._socket.close()
+        if not self.is_closed:
+            self.is_closed = True
+            self._on_close(self)
+
+
+def _create_client_socket(link_timeout_s: float | None) -> socket.socket:
+    client = socket.socket(socket.AF_INET, socket.SOCK_STREAM)
+    if link_timeout_s is not None:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * link_timeout_s))
+        # Probes end a connection, or its handshake, whose peer has lost power.
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            client.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_S)
+    return client
+
+
+def serve_connections(
+    poller: Poller,
+    listener: Listener,
+    on_frame: Callable[[Connection, bytearray], None],
+    on_close: Callable[[Connection], None] = lambda connection: None,
+) -> None:
+    """Accept connections, and pass on the frames of those that prove their membership.
+
+    poller.remove_reader on the listener's descriptor ends the accepting.
+    """
+    pending: list[Connection] = []
+
+    def accept_connection() -> None:
+        try:
+            accepted, _ = listener.socket.accept()
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE):
+                raise
+            return  # the peer has gone
+        pending[:] = [item for item in pending if item.expected_token and not item.is_closed]
+        if len(pending) >= MAX_PENDING_HANDSHAKE_COUNT:
+            pending.pop(0).abort()
+        pending.append(Connection(poller, accepted, listener.security, on_frame, on_close))
+
+    listener.socket.setblocking(False)
+    poller.add_reader(listener.socket.fileno(), accept_connection)

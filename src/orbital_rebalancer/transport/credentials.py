@@ -1,0 +1,90 @@
+"""Mutual TLS from one shared secret: every host derives the same certificate authority."""
+
+import hashlib
+import ipaddress
+import os
+import ssl
+import tempfile
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from orbital_rebalancer.base.errors import InputError
+
+SECRET_VARIABLE = "ORBITAL_REBALANCER_SECRET"
+MIN_SECRET_LENGTH = 16
+SERVER_NAME = "orbital-rebalancer"
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """PEM files. `server_name` is in every server's certificate; None means its host name."""
+
+    ca_path: Path
+    certificate_path: Path
+    key_path: Path
+    server_name: str | None = None
+
+    def server_context(self) -> ssl.SSLContext:
+        """Return a context that accepts only clients with a certificate of this authority."""
+        context = self._build_context(ssl.PROTOCOL_TLS_SERVER)
+        context.num_tickets = 0
+        return context
+
+    def client_context(self) -> ssl.SSLContext:
+        """Return a context that accepts any server with a certificate of this authority."""
+        return self._build_context(ssl.PROTOCOL_TLS_CLIENT)
+
+    def _build_context(self, protocol: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # Whoever holds the secret can issue any name, so a host name check would add nothing.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(self.ca_path)
+        context.load_cert_chain(self.certificate_path, self.key_path)
+        return context
+
+
+def read_secret(secret_file: Path | None = None) -> str | None:
+    """Return the secret in `secret_file`, or else in the environment, or else None."""
+    if secret_file is None:
+        return os.environ.get(SECRET_VARIABLE, "").strip() or None
+    try:
+        return secret_file.read_text(encoding="utf-8-sig").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise InputError(f"{secret_file}: cannot read the secret: {error}") from error
+
+
+def is_loopback(host: str) -> bool:
+    """Return whether `host` is `localhost` or a loopback address. No name is resolved."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def derive_credentials(secret: str, directory: Path, host_names: Iterable[str] = ()) -> Credentials:
+    """Write the PEM files for `secret` to `directory`, readable by their owner only.
+
+    `host_names` matter only to clients that check them, such as etcd's peers. Concurrent calls
+    with one secret may share a directory.
+    """
+    # Imported here so that processes without TLS do not load the cryptography package.
+    from orbital_rebalancer.transport.certificates import build_pem_files
+
+    if len(secret) < MIN_SECRET_LENGTH:
+        raise InputError(
+            f"the secret has {len(secret)} characters; at least {MIN_SECRET_LENGTH} are required "
+            "(generate one with `openssl rand -hex 32`)"
+        )
+    names = sorted({SERVER_NAME, "localhost", "127.0.0.1", *host_names})
+    names_digest = hashlib.sha256("\n".join(names).encode()).hexdigest()[:12]
+    directory = directory.resolve()
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    paths = (directory / "ca.pem", directory / f"host-{names_digest}.pem", directory / "key.pem")
+    for path, content in zip(paths, build_pem_files(secret, names), strict=True):
+        with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:  # Mode 0600.
+            file.write(content)
+        os.replace(file.name, path)
+    return Credentials(*paths, server_name=SERVER_NAME)

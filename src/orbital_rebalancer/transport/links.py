@@ -1,0 +1,63 @@
+"""A node's outbound connections. Each carries messages in one direction."""
+
+from collections.abc import Callable, Sequence
+
+from orbital_rebalancer.transport.connection import Connection, Route
+from orbital_rebalancer.transport.poller import Poller
+
+MAX_IDLE_LINK_COUNT = 16
+
+
+class OutboundLinks:
+    """Connects on first use, and calls on_failure(endpoint) when a connection breaks."""
+
+    def __init__(
+        self,
+        poller: Poller,
+        routes: Sequence[Route],
+        on_failure: Callable[[int], None],
+    ) -> None:
+        self._poller = poller
+        self._routes = routes
+        self._on_failure = on_failure
+        self._connections: dict[int, Connection] = {}
+        """In order of last use."""
+        self._unflushed: dict[int, Connection] = {}
+
+    def is_connecting(self) -> bool:
+        """Whether a connection is in its handshake."""
+        return any(connection.is_connecting for connection in self._connections.values())
+
+    def queue_frame(self, endpoint: int, frame: bytes) -> None:
+        """Queue frame for endpoint until the next flush."""
+        connection = self._connections.pop(endpoint, None)
+        if connection is None:
+            connection = Connection(
+                self._poller,
+                *self._routes[endpoint],
+                lambda *_: None,
+                lambda _: self._handle_close(endpoint),
+            )
+        self._connections[endpoint] = self._unflushed[endpoint] = connection
+        connection.queue_frame(frame)
+
+    def flush(self) -> None:
+        """Write the queued frames."""
+        connections, self._unflushed = self._unflushed, {}
+        for connection in connections.values():
+            connection.flush()
+
+    def cut_link(self, endpoint: int) -> None:
+        """Close the socket to endpoint after what was sent before the cut."""
+        if connection := self._connections.get(endpoint):
+            connection.flush()
+            self._connections.pop(endpoint, connection).close()
+
+    def close_idle(self) -> None:
+        """Close the least recently used connections. Call this between attempts."""
+        while len(self._connections) > MAX_IDLE_LINK_COUNT:
+            self._connections.pop(next(iter(self._connections))).close()
+
+    def _handle_close(self, endpoint: int) -> None:
+        del self._connections[endpoint]
+        self._on_failure(endpoint)

@@ -1,0 +1,30 @@
+from types import SimpleNamespace
+
+import pytest
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.runs import resources as estimate
+from orbital_rebalancer.scenario.loader import load_scenario
+
+
+def test_too_little_disk_is_refused(tmp_path, monkeypatch):
+    available = estimate.Resources(memory_bytes=2**40, disk_bytes=2**20)
+    monkeypatch.setattr(estimate, "measure_available_resources", lambda directory: available)
+    with pytest.raises(InputError, match=r"too little disk space: .* 1 MiB is available"):
+        estimate.prepare_run(load_scenario(), tmp_path)
+
+
+def test_container_memory_limit_is_respected(tmp_path, monkeypatch):
+    (tmp_path / "memory.max").write_text(f"{30 * 2**20}\n")
+    (tmp_path / "memory.stat").write_text(f"anon {10 * 2**20}\nfile 5\n")
+    monkeypatch.setattr(estimate, "CGROUP_DIRECTORY", tmp_path)
+    with pytest.raises(InputError, match=r"too little memory: .* 20 MiB is available"):
+        estimate.prepare_run(load_scenario(), tmp_path / "run")
+
+
+def test_cached_tiles_count_as_available_disk(tmp_path, monkeypatch):
+    monkeypatch.setenv("ORBITAL_REBALANCER_CACHE", str(tmp_path))
+    monkeypatch.setattr(estimate.shutil, "disk_usage", lambda path: SimpleNamespace(free=5))
+    (tmp_path / "entries" / "key").mkdir(parents=True)
+    (tmp_path / "entries" / "key" / "0.tiles").write_bytes(bytes(100))
+    assert estimate.measure_available_resources(tmp_path / "a" / "b").disk_bytes == 105
