@@ -58,7 +58,7 @@ class Replay:
         check_batch = partial(self._check_satellites, stores)
         with start_tasks(check_batch, batches, max_worker_count) as results:
             check_leadership(log, terms, history, findings)
-            rates, quorum = self._world.tiles_per_s, self._scenario.training.min_participation
+            rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, quorum, findings)
             check_links(self._scenario, log, history, self._traffic, contacts, findings)
             self._check_routes()

@@ -157,7 +157,7 @@ class Planner:
         training, world = self._training, self._world
         # Silent satellites rejoin one hop per epoch. While many do, a short epoch of probes
         # costs less than a round without them.
-        tolerated_count = (1 - training.min_participation) * world.satellite_count
+        tolerated_count = (1 - training.min_contributor_share) * world.satellite_count
         if tolerated_count < snapshot.silent.sum() < state.silent_count:
             return draft_control_epoch(world, self.budget, snapshot, MIN_WAIT_S)
         draft = draft_round(

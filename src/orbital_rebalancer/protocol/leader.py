@@ -165,7 +165,7 @@ class Leader:
         has_min_participation = False
         while len(outcome.plans) < len(self._open_plans):
             attempt = yield from self._execute_plan(outcome, None if outcome.plans else parts)
-            has_min_participation = outcome.has_min_participation(settings.min_participation)
+            has_min_participation = outcome.has_min_participation(settings.min_contributor_share)
             if not has_min_participation and len(outcome.plans) == len(self._open_plans):
                 yield from self._amend_if_useful(outcome, attempt)
         model = None
@@ -178,7 +178,7 @@ class Leader:
 
     def _amend_if_useful(self, outcome: EpochOutcome, attempt: Attempt) -> Effects[None]:
         """Log an amendment if updates that a failed relay cut off can complete the quorum."""
-        min_participation = self._config.scenario.training.min_participation
+        min_participation = self._config.scenario.training.min_contributor_share
         if len(outcome.plans) > MAX_AMENDMENT_COUNT:
             return
         targets = outcome.find_amendment_targets(attempt)

@@ -9,6 +9,8 @@ from typing import Annotated, Any, Literal, TypeAlias
 from msgspec import Meta, Struct, field
 
 MAX_SATELLITE_COUNT = 100_000
+AUTO_CONTRIBUTOR_SHARE = 0.25
+"""With min_participation = "auto", a round commits with this share of the chosen participants."""
 
 Positive: TypeAlias = Annotated[float, Meta(gt=0, le=1e18)]
 NonNegative: TypeAlias = Annotated[float, Meta(ge=0, le=1e18)]
@@ -84,6 +86,10 @@ class LinkSettings(Section, frozen=True):
         int, Meta(ge=0, le=64), describe_key("Simultaneous inter-satellite links per satellite.")
     ] = 4
     setup_s: Annotated[NonNegative, describe_key("Pointing time before data flows.")] = 30.0
+    max_contact_s: Annotated[
+        Positive | None,
+        describe_key("Data time after which a link closes and needs `setup_s` again."),
+    ] = None
     min_rate_bps: Annotated[Positive, describe_key("Rate at `max_range_km`.")] = 1.0e9
     max_rate_bps: Annotated[Positive, describe_key("Rate at zero range; linear between.")] = 2.5e9
 
@@ -92,6 +98,15 @@ class GroundSettings(Section, frozen=True):
     """Ground stations. They are interconnected, and never own, relay or train on tiles."""
 
     rate_bps: Annotated[Positive, describe_key("Rate of one ground link.")] = 1.0e9
+    uplink_rate_bps: Annotated[
+        Positive | None, describe_key("Rate from the ground to a satellite. If unset: `rate_bps`.")
+    ] = None
+    round_overhead_s: Annotated[
+        NonNegative, describe_key("Backhaul, evaluation and the durable commit, in every round.")
+    ] = 0.3
+    flops: Annotated[
+        Positive, describe_key("Operations per second at which the server optimizer runs.")
+    ] = 1e13
     terminal_count: Annotated[
         int, Meta(ge=1, le=1024), describe_key("Simultaneous links per station.")
     ] = 2
@@ -186,6 +201,16 @@ class TrainingSettings(Section, frozen=True):
         str, describe_key('"patch_cnn", "mlp" or a PyTorch "package.module:factory".')
     ] = "patch_cnn"
     model_bytes: Annotated[Positive, describe_key("Nominal model size, charged to links.")] = 100e6
+    initial_model: Annotated[
+        str | None, describe_file("A safetensors file or a run directory to start from.")
+    ] = None
+    algorithm: Annotated[
+        str, describe_key('"auto", the name of an algorithm, or "package.module:name".')
+    ] = "auto"
+    update_bits: Annotated[
+        Annotated[int, Meta(ge=2, le=64)] | Literal["auto"],
+        describe_key("Bits per value of a satellite's update."),
+    ] = "auto"
     tiles_per_s: Annotated[Positive, describe_key("Nominal training rate of a satellite.")] = 50.0
     samples_per_round: Annotated[
         Count | Literal["auto"],
@@ -206,7 +231,11 @@ class TrainingSettings(Section, frozen=True):
         float, Meta(ge=0, lt=1), describe_key("Momentum applied to the mean update.")
     ] = 0.7
     min_participation: Annotated[
-        PositiveShare, describe_key("Share of the eligible satellites that a round needs.")
+        PositiveShare | Literal["auto"],
+        describe_key(
+            'Share of the eligible satellites that a round needs. With "auto" the planner '
+            "chooses the participants."
+        ),
     ] = 0.8
     max_contact_wait_s: Annotated[
         Positive, describe_key("Longest model delivery, each way, for a satellite to be eligible.")
@@ -221,6 +250,15 @@ class TrainingSettings(Section, frozen=True):
     horizon_s: Annotated[
         float, Meta(gt=0, le=1e8), describe_key("Mission time at which the run stops regardless.")
     ] = 86400.0
+    energy_budget_wh: Annotated[
+        Positive | None, describe_key("The most that the job may spend, over all satellites.")
+    ] = None
+
+    @property
+    def min_contributor_share(self) -> float:
+        """The share of a schedule's eligible satellites whose updates a commit needs."""
+        share = self.min_participation
+        return AUTO_CONTRIBUTOR_SHARE if share == "auto" else share
 
 
 class PlannerSettings(Section, frozen=True):

@@ -68,7 +68,7 @@ class CandidateBuilder:
         self._can_return = self.reachable
         has_faults = snapshot.silent.any() or snapshot.failed_links
         self._slack_share = SILENT_FAULT_SLACK_SHARE if has_faults else FAULT_SLACK_SHARE
-        self._min_participation = training.min_participation
+        self._min_participation = training.min_contributor_share
         self._stored_wh = budget.compute_spare_energy(snapshot, snapshot.time_s)
         self._holds_class = snapshot.held_counts > 0
 
