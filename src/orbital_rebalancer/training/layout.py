@@ -1,0 +1,91 @@
+"""The structure of a model's flat vector, which lets one optimizer serve every model."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import Float32Array
+
+
+@dataclass(frozen=True)
+class Segment:
+    """A named range of the flat vector."""
+
+    name: str
+    offset: int
+    size: int
+
+    def read(self, vector: Float32Array) -> Float32Array:
+        """Return a view of the range."""
+        return vector[self.offset : self.offset + self.size]
+
+    def write(self, vector: Float32Array, values: Float32Array) -> None:
+        """Store values in the range."""
+        self.read(vector)[:] = values
+
+    @property
+    def shape(self) -> tuple[int]:
+        return (self.size,)
+
+
+@dataclass(frozen=True)
+class Matrix:
+    """A trainable linear map or convolution, as W[inputs, outputs] with the bias as a last row."""
+
+    name: str
+    input_count: int
+    """Without the bias. For a convolution: input channels times kernel positions."""
+    output_count: int
+    weight_offset: int
+    bias_offset: int | None
+    is_transposed: bool = False
+    """Whether the flat vector stores the weight as [outputs, inputs], as PyTorch does."""
+    rows_per_tile: int = 1
+    """Applications per tile, such as output positions. 0 if no LayerObserver sees this layer."""
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.input_count + (self.bias_offset is not None), self.output_count
+
+    def read(self, vector: Float32Array) -> Float32Array:
+        """Return W. It may be a view of vector, so do not modify it."""
+        weight = self._get_weight(vector)
+        if self.bias_offset is None:
+            return weight
+        stop = self.bias_offset + self.output_count
+        if not self.is_transposed and self.bias_offset == self.weight_offset + weight.size:
+            return vector[self.weight_offset : stop].reshape(self.shape)
+        return np.vstack([weight, vector[self.bias_offset : stop]])
+
+    def write(self, vector: Float32Array, values: Float32Array) -> None:
+        """Store W in vector."""
+        self._get_weight(vector)[:] = values[: self.input_count]
+        if self.bias_offset is not None:
+            vector[self.bias_offset : self.bias_offset + self.output_count] = values[-1]
+
+    def _get_weight(self, vector: Float32Array) -> Float32Array:
+        flat = vector[self.weight_offset :][: self.input_count * self.output_count]
+        if self.is_transposed:
+            return flat.reshape(self.output_count, self.input_count).T
+        return flat.reshape(self.input_count, self.output_count)
+
+
+@dataclass(frozen=True)
+class ParameterLayout:
+    """Elements of the flat vector that are in no matrix, vector or buffer are frozen."""
+
+    size: int
+    """Length of the flat vector."""
+    class_count: int
+    sample_flops: float
+    """Operations of one tile's forward and backward pass. A multiply-add counts as 2."""
+    matrices: tuple[Matrix, ...]
+    """In the order of the forward pass."""
+    vectors: tuple[Segment, ...] = ()
+    """The other trainable parameters, such as normalization scales."""
+    buffers: tuple[Segment, ...] = ()
+    """State that the forward pass updates. It is averaged, without an optimizer."""
+
+    @property
+    def trainable(self) -> tuple[Matrix | Segment, ...]:
+        return self.matrices + self.vectors
