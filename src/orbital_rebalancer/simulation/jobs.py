@@ -2,6 +2,7 @@
 
 from collections.abc import Container
 from functools import cache
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -16,6 +17,7 @@ from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.records.tiles import get_stored_checksums
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.trainer import build_trainer
 
@@ -108,10 +110,27 @@ class OverestimatingPlanner:
 @cache
 def build_small_job(index: int) -> Job:
     """Return a job of 6 or 9 satellites with relays. Its target is out of reach."""
-    scenario = load_scenario(overrides={"seed": index} | _COMMON | JOB_OVERRIDES[index])
+    return build_custom_job({"seed": index} | JOB_OVERRIDES[index])
+
+
+def build_custom_job(overrides: dict[str, Any]) -> Job:
+    """Return the job of 6 satellites, with overrides by dotted scenario key."""
+    scenario = load_scenario(overrides=_COMMON | overrides)
     world, dataset = build_world(scenario), load_dataset(scenario)
     class_names = dataset.spec.class_names
     counts = build_label_counts(scenario, class_names, world)
     planner = Planner(scenario, world, counts, class_names)
     trainer = build_trainer(scenario, dataset.spec)
-    return Job(f"simulation-{index}", scenario, world, dataset, counts, trainer, planner, [])
+    job_id = f"simulation-{scenario.seed}"
+    return Job(job_id, scenario, world, dataset, counts, trainer, planner, [])
+
+
+def render_initial_segments(job: Job) -> tuple[list[bytes], list[int]]:
+    """Return each satellite's initial segment, and each class's sum of checksums."""
+    render_records = job.archive.render_records
+    segments = [
+        b"".join(render_records(*tile_range).tobytes() for tile_range in ranges)
+        for ranges in job.initial_ranges
+    ]
+    classes = (render_records(*tile_range) for tile_range in pairwise(job.class_offsets))
+    return segments, [int(get_stored_checksums(records).sum()) for records in classes]

@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Hashable
 from dataclasses import replace
 from functools import cache, partial
-from itertools import pairwise
 from random import Random
 from typing import cast
 
@@ -20,8 +19,12 @@ from orbital_rebalancer.records.history import (
     HostStopped,
 )
 from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.records.tiles import get_stored_checksums
-from orbital_rebalancer.simulation.jobs import JOB_COUNT, OverestimatingPlanner, build_small_job
+from orbital_rebalancer.simulation.jobs import (
+    JOB_COUNT,
+    OverestimatingPlanner,
+    build_small_job,
+    render_initial_segments,
+)
 from orbital_rebalancer.simulation.network import Network
 from orbital_rebalancer.simulation.nodes import (
     SimulatedCoordinator,
@@ -62,15 +65,7 @@ MAX_OUTAGE_S = 30.0
 
 @cache
 def _provision_tiles(job_index: int) -> tuple[list[bytes], list[int]]:
-    """Return each satellite's initial segment, and each class's sum of checksums."""
-    job = build_small_job(job_index)
-    render_records = job.archive.render_records
-    segments = [
-        b"".join(render_records(*item).tobytes() for item in ranges)
-        for ranges in job.initial_ranges
-    ]
-    classes = (render_records(*item) for item in pairwise(job.class_offsets))
-    return segments, [int(get_stored_checksums(records).sum()) for records in classes]
+    return render_initial_segments(build_small_job(job_index))
 
 
 class Simulation:
