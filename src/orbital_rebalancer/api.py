@@ -21,6 +21,7 @@ from orbital_rebalancer.runs.status import read_progress, require_run_directory
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 __all__ = [
     "CheckResult",
@@ -87,7 +88,7 @@ def run(
 
 def resume(run_directory: Path | str, *, on_progress: ProgressCallback | None = None) -> RunResult:
     """Continue a stopped run from its last commit."""
-    scenario = load_scenario(require_run_directory(Path(run_directory)).scenario)
+    scenario = read_stored_scenario(require_run_directory(Path(run_directory)).scenario)
     return _execute_run("resume", scenario, Path(run_directory), on_progress)
 
 

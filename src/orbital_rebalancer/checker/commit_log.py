@@ -11,10 +11,8 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import (
     Commit,
     Finish,
@@ -25,6 +23,7 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
 )
 from orbital_rebalancer.records.tiles import compute_splitmix64
+from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
 Entry = tuple[int, int, bytes]
@@ -224,8 +223,7 @@ def replay_log(
             findings.add_violation("log-malformed", f"log entry {index}: {error}")
             break
         if log is None and isinstance(record, Genesis):
-            if record.format_version != FORMAT_VERSION:
-                raise InputError(f"commit log: format_version {record.format_version} is unknown")
+            require_known_version(record.format_version, "commit log")
             log = LogReplay(record, settings, findings)
         if log is None or index != expected_index or not log.is_next(record):
             findings.add_violation(

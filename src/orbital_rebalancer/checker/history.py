@@ -10,10 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.event_tables import ROW_TYPES, EventFile
 from orbital_rebalancer.checker.findings import Findings
-from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     EpochStarted,
     FaultInjected,
@@ -22,6 +20,7 @@ from orbital_rebalancer.records.history import (
     HostStopped,
     SatelliteEvent,
 )
+from orbital_rebalancer.records.upgrade import require_known_version
 
 LAST_EPOCH = sys.maxsize
 
@@ -99,8 +98,7 @@ class History:
         if not isinstance(start, HostStarted) or start.stop_satellite > self._satellite_count:
             report("history-malformed", f"a history file starts with {start}")
             return
-        if start.format_version != FORMAT_VERSION:
-            raise InputError(f"history: format_version {start.format_version} is unknown")
+        require_known_version(start.format_version, "history")
         host_events, epoch_marks, invalid_indices = [], [], []
         for block in file.blocks:
             offset = self.event_count

@@ -8,13 +8,13 @@ from itertools import chain
 import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.upgrade import require_known_version
 
 Stores = dict[int, list[Piece]]
 """The intact tiles of each satellite whose store was read."""
@@ -86,7 +86,6 @@ def read_inventories(directory: RunDirectory) -> Stores:
             inventory = msgspec.json.decode(path.read_bytes(), type=Inventory)
         except msgspec.DecodeError:
             continue
-        if inventory.format_version != FORMAT_VERSION:
-            raise InputError(f"{path}: format_version {inventory.format_version} is unknown")
+        require_known_version(inventory.format_version, path)
         stores |= inventory.stores
     return stores

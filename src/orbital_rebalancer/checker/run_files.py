@@ -16,9 +16,11 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.checker.commit_log import Entry, Term
 from orbital_rebalancer.records.arrays import CONTACT
-from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder
+from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
 @contextmanager
@@ -39,16 +41,14 @@ def require_stopped(directory: RunDirectory) -> None:
 
 def read_scenario(directory: RunDirectory) -> Scenario:
     """Read the resolved scenario. The files that it names need not exist."""
-    with translate_errors(directory.scenario):
-        return msgspec.toml.decode(directory.scenario.read_bytes(), type=Scenario)
+    return read_stored_scenario(directory.scenario)
 
 
 def read_world(directory: RunDirectory) -> WorldRecord:
     """Read the satellites' physical values."""
     with translate_errors(directory.world):
         world: WorldRecord = build_decoder(WorldRecord).decode(directory.world.read_bytes())
-    if world.format_version != FORMAT_VERSION:
-        raise InputError(f"{directory.world}: format_version {world.format_version} is unknown")
+    require_known_version(world.format_version, directory.world)
     return world
 
 

@@ -73,8 +73,9 @@ def resume_job(
     from orbital_rebalancer.cli.progress import display_progress
     from orbital_rebalancer.runs.run import resume_run
     from orbital_rebalancer.runs.status import require_run_directory
+    from orbital_rebalancer.scenario.stored import read_stored_scenario
 
-    scenario = resolve_scenario(require_run_directory(directory).scenario)
+    scenario = read_stored_scenario(require_run_directory(directory).scenario)
     with (
         redirect_stdout(sys.stderr),
         display_progress(scenario.training.target_accuracy) as on_progress,

@@ -2,10 +2,11 @@
 
 The sequence is Genesis, then per epoch one Plan, any amendments (Plan with attempt > 0) and one
 Commit, and at last Finish. previous_hash is the SHA-256 of the preceding entry's payload.
+format_version is the one that wrote the entry: a log that was resumed after an upgrade has several.
 """
 
 from enum import IntEnum
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -16,8 +17,9 @@ from orbital_rebalancer.base.arrays import (
     IntArray,
     RecordArray,
 )
-from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.upgrade import upgrade_log_fields
 
 
 class Admission(IntEnum):
@@ -49,6 +51,7 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
 class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     """An epoch's plan, or with attempt > 0 an amendment that collects reports again."""
 
+    format_version: int = FORMAT_VERSION
     previous_hash: bytes
     epoch: int
     attempt: int
@@ -78,6 +81,7 @@ class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
 class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The outcome of an epoch. lost applies before handoffs, and both after the round."""
 
+    format_version: int = FORMAT_VERSION
     previous_hash: bytes
     epoch: int
     time_s: float
@@ -108,6 +112,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
 class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
     """The end of the job."""
 
+    format_version: int = FORMAT_VERSION
     previous_hash: bytes
     status: Literal["reached", "horizon", "infeasible"]
     reason: str
@@ -115,10 +120,19 @@ class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
 
 LogRecord = Genesis | Plan | Commit | Finish
 
+
+class _VersionField(msgspec.Struct):
+    format_version: int = 1
+
+
 _DECODER = build_decoder(LogRecord)
+_VERSION_DECODER = build_decoder(_VersionField)
+_FIELD_DECODER = build_decoder(dict[str, Any])
 
 
 def decode_log_record(payload: bytes) -> LogRecord:
-    """Decode the payload of a commit log entry."""
+    """Decode the payload of a commit log entry of any format version."""
+    if _VERSION_DECODER.decode(payload).format_version == 1:
+        payload = encode(upgrade_log_fields(_FIELD_DECODER.decode(payload)))
     record: LogRecord = _DECODER.decode(payload)
     return record

@@ -10,7 +10,8 @@ from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.run_data import read_genesis
-from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+from orbital_rebalancer.scenario.loader import apply_overrides
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 BASELINE_POLICIES = ("none", "full")
 
@@ -29,7 +30,7 @@ class TimeToTarget(NamedTuple):
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Return the run's world. Raise InputError if its input files are absent or have changed."""
-    world = build_world(load_scenario(directory.scenario))
+    world = build_world(read_stored_scenario(directory.scenario))
     rows = world.contacts.rows  # a whole table, or no rows if contacts are computed on demand
     if not (
         world.node_names == read_genesis(directory).node_names
@@ -51,7 +52,7 @@ def predict_baseline(directory: RunDirectory, policy: str) -> TimeToTarget:
     """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
     from orbital_rebalancer.planning.forecast import forecast_run  # only its workers need SciPy
 
-    scenario, genesis = load_scenario(directory.scenario), read_genesis(directory)
+    scenario, genesis = read_stored_scenario(directory.scenario), read_genesis(directory)
     if scenario.planner.predictor != "builtin":
         raise InputError("planner.predictor is an import path, and a report imports no user code.")
     if scenario.planner.policy == "free":

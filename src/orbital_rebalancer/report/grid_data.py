@@ -13,8 +13,8 @@ from orbital_rebalancer.experiments.grid import Cell, read_cell_result
 from orbital_rebalancer.experiments.grid_table import Row, build_result_row
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.outputs import ERROR_FILE, read_json
-from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.tables import read_table
 
 PLOTTED_STATUSES = ("reached", "missed")
@@ -49,7 +49,7 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
         target_accuracy = predicted_s = None
         if result.status in PLOTTED_STATUSES:
             files = RunDirectory(result.directory)
-            target_accuracy = load_scenario(files.scenario).training.target_accuracy
+            target_accuracy = read_stored_scenario(files.scenario).training.target_accuracy
             if files.forecast.exists() and read_json(files.forecast)["reaches_target"]:
                 predicted_s = result.summary["predicted_mission_time_s"]
             if result.summary["round_count"]:

@@ -1,6 +1,5 @@
 """What the report shows of a run, read from the run directory alone."""
 
-import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -8,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.checker.run_files import read_contacts, read_world
+from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import FaultInjected
@@ -16,9 +15,8 @@ from orbital_rebalancer.records.log import Commit, Genesis, Plan, decode_log_rec
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.runs.fault_history import read_injected_faults
 from orbital_rebalancer.runs.outputs import read_json
-from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.sqlite_log import SqliteLog
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 PHASE_NAMES = ("distribution", "training", "collection", "recovery", "uncommitted")
 
@@ -78,8 +76,9 @@ class RunData:
 
 def read_genesis(directory: RunDirectory) -> Genesis:
     """Return the first entry of the commit log."""
-    with contextlib.closing(SqliteLog(directory.commit_log, create=False)) as log:
-        genesis = decode_log_record(next(log.read_entries()).payload)
+    with open_log(directory) as (entries, _):
+        _, _, payload = next(entries)
+    genesis = decode_log_record(payload)
     assert isinstance(genesis, Genesis), "a commit log starts with Genesis"
     return genesis
 
@@ -114,7 +113,7 @@ def read_run(directory: RunDirectory) -> RunData:
         )
     summary = read_json(directory.summary)
     return RunData(
-        scenario=load_scenario(directory.scenario),
+        scenario=read_stored_scenario(directory.scenario),
         summary=summary,
         node_names=genesis.node_names,
         class_names=genesis.class_names,
@@ -135,9 +134,9 @@ def get_active_duration(fault: FaultInjected) -> float:
 
 def _read_epochs(directory: RunDirectory) -> Iterator[tuple[list[Plan], Commit]]:
     plans = []
-    with contextlib.closing(SqliteLog(directory.commit_log, create=False)) as log:
-        for entry in log.read_entries():
-            record = decode_log_record(entry.payload)
+    with open_log(directory) as (entries, _):
+        for _, _, payload in entries:
+            record = decode_log_record(payload)
             if isinstance(record, Plan):
                 plans.append(record)
             elif isinstance(record, Commit):

@@ -1,6 +1,7 @@
 """Run or resume a scenario on real processes, and write its run directory."""
 
 import contextlib
+import dataclasses
 import os
 import secrets
 import tempfile
@@ -19,7 +20,15 @@ from orbital_rebalancer.planning.deferred import DeferredPlanner
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import compute_fingerprint
+from orbital_rebalancer.runs.identity import (
+    IDENTITY_FILE,
+    HostOptions,
+    RunIdentity,
+    read_identity,
+    write_identity,
+)
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
+from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import (
     format_json,
     read_json,
@@ -31,8 +40,9 @@ from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.cluster import bind_host, call_in_child, run_host
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.topology import Deployment
-from orbital_rebalancer.scenario.loader import format_scenario, load_scenario
+from orbital_rebalancer.scenario.loader import apply_overrides, format_scenario
 from orbital_rebalancer.scenario.schema import ClusterSettings
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.storage.sqlite_log import copy_log
 from orbital_rebalancer.training.trainer import build_trainer
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
@@ -40,25 +50,7 @@ from orbital_rebalancer.transport.credentials import derive_credentials, read_se
 __all__ = ["HostOptions", "Progress", "launch_host", "resume_run", "run_scenario"]
 
 ProgressCallback = Callable[[Progress], None] | None
-IDENTITY_FILE = "run.json"
 LOCK_ATTEMPT_COUNT = 10
-
-
-class HostOptions(msgspec.Struct, frozen=True):
-    """A launcher's place in the run. The default runs everything on this host."""
-
-    run_name: str
-    hosts: tuple[str, ...] = ()
-    host_index: int = 0
-    bind_address: str | None = None
-
-
-class RunIdentity(msgspec.Struct, frozen=True):
-    """The content of run.json, which ties a directory to its job."""
-
-    format_version: int
-    job_id: str
-    options: HostOptions
 
 
 def run_scenario(
@@ -75,8 +67,8 @@ def resume_run(run_directory: Path, on_progress: ProgressCallback = None) -> dic
     directory = RunDirectory(run_directory)
     if directory.summary.exists():
         return read_json(directory.summary)
-    options = _read_identity(directory).options
-    inputs = load_inputs(load_scenario(directory.scenario))
+    options = read_identity(directory).options
+    inputs = load_inputs(apply_overrides(read_stored_scenario(directory.scenario), {}))
     return launch_host(inputs, run_directory, options, read_secret(None), on_progress)
 
 
@@ -109,7 +101,9 @@ def launch_host(
     identity = RunIdentity(FORMAT_VERSION, job.job_id, options)
     if not (directory.root / IDENTITY_FILE).exists():
         require_empty_directory(directory.root)
-    elif _read_identity(directory) != identity:
+    elif (stored := read_identity(directory)).format_version == 1 and stored.options == options:
+        job = dataclasses.replace(job, job_id=stored.job_id)
+    elif stored != identity:
         raise InputError(f"{run_directory} belongs to another scenario, data set or host list.")
     elif directory.summary.exists():
         return read_json(directory.summary)
@@ -118,7 +112,10 @@ def launch_host(
         topology = stack.enter_context(contextlib.closing(bind_host(job, deployment)))
         directory.root.mkdir(parents=True, exist_ok=True)
         stack.enter_context(_lock_directory(directory))
-        _write_description(directory, identity, inputs)
+        if directory.scenario.exists():
+            migrate_run(directory)
+        else:
+            _write_description(directory, identity, inputs)
         forecaster = None
         if options.host_index == 0 and not directory.forecast.exists():
             forecaster = fork_child(lambda _: _write_forecast(inputs, directory))
@@ -164,19 +161,8 @@ def launch_host(
         return summary
 
 
-def _read_identity(directory: RunDirectory) -> RunIdentity:
-    path = directory.root / IDENTITY_FILE
-    try:
-        identity = msgspec.convert(read_json(path), RunIdentity)
-    except msgspec.ValidationError as error:
-        raise InputError(f"{path}: {error}") from error
-    if identity.format_version != FORMAT_VERSION:
-        raise InputError(f"{path}: format_version {identity.format_version} is not supported.")
-    return identity
-
-
 def _write_description(directory: RunDirectory, identity: RunIdentity, inputs: Inputs) -> None:
-    write_json(directory.root / IDENTITY_FILE, identity)
+    write_identity(directory, identity)
     publish_file(directory.scenario, [format_scenario(inputs.scenario).encode()])
 
 

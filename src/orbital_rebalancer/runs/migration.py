@@ -1,0 +1,32 @@
+"""Brings a stopped run of an earlier release to the current format, before it continues.
+
+Reading needs no migration: records/upgrade.py and scenario/stored.py convert in memory.
+"""
+
+import msgspec
+
+from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.identity import read_identity, write_identity
+from orbital_rebalancer.scenario.loader import format_scenario
+from orbital_rebalancer.scenario.stored import read_stored_scenario
+
+
+def _add_scenario_keys(directory: RunDirectory) -> None:
+    scenario = read_stored_scenario(directory.scenario)
+    publish_file(directory.scenario, [format_scenario(scenario).encode()])
+
+
+VERSION_1_STEPS = (_add_scenario_keys,)
+"""Each step writes atomically, leaves the run readable, and is repeated after a crash."""
+
+
+def migrate_run(directory: RunDirectory) -> None:
+    """Migrate directory, whose lock the caller holds. run.json changes last."""
+    identity = read_identity(directory)
+    if identity.format_version < FORMAT_VERSION:
+        for migrate in VERSION_1_STEPS:
+            migrate(directory)
+        sync_path(directory.root)
+        write_identity(directory, msgspec.structs.replace(identity, format_version=FORMAT_VERSION))

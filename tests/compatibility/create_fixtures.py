@@ -1,0 +1,79 @@
+"""Creates version-1.tar.xz: a project with a finished and a killed run of release 0.1.0.
+
+Usage: python create_fixtures.py SOURCE_DIRECTORY_OF_THE_RELEASE
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+SCENARIO = """\
+seed = 1
+
+[constellation]
+planes = 3
+satellites_per_plane = 3
+altitude_km = 8000
+
+[links]
+max_range_km = 26000
+terminal_count = 3
+
+[ground]
+stations = [[46.0, -119.0], [26.0, 50.5], [-33.9, 151.2]]
+terminal_count = 1
+
+[data]
+tile_size = 4
+tiles_per_satellite = 100
+tile_bytes = 2e8
+
+[training]
+model = "mlp"
+samples_per_round = 96
+batch_size = 16
+tiles_per_s = 4
+target_accuracy = 0.4
+horizon_s = 10000
+
+[planner]
+policy = "full"
+
+[faults]
+schedule = "faults.csv"
+"""
+FAULTS = "time_s,kind,target,duration_s\n30,crash,sat4,10\n"
+
+
+def clear_owner(member):
+    return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
+
+
+def create_project(project, source_directory):
+    (project / "scenario.toml").write_text(SCENARIO)
+    (project / "faults.csv").write_text(FAULTS)
+    command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml", "--output"]
+    options = {"cwd": project, "env": os.environ | {"PYTHONPATH": source_directory}}
+    subprocess.run([*command, "runs/finished", "--check"], check=True, **options)
+    with subprocess.Popen([*command, "runs/killed"], start_new_session=True, **options) as process:
+        progress_path = project / "runs/killed/progress.json"
+        while not progress_path.exists() or json.loads(progress_path.read_text())["epoch"] < 2:
+            assert process.poll() is None
+        os.killpg(process.pid, signal.SIGKILL)
+    for path in project.glob("runs/*/scenario.toml"):
+        text = path.read_text().replace(str(project), "/original/project")
+        path.unlink()
+        path.write_text(text)
+        path.chmod(0o444)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        create_project(Path(directory), os.path.abspath(sys.argv[1]))
+        with tarfile.open(Path(__file__).with_name("version-1.tar.xz"), "w:xz") as archive:
+            archive.add(directory, "project", filter=clear_owner)

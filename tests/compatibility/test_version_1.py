@@ -1,0 +1,88 @@
+"""Runs of release 0.1.0 open, check, report and resume. create_fixtures.py recorded them."""
+
+import csv
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+from cli_runner import run_command, run_json_command
+
+from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.log import decode_log_record
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.scenario.stored import read_stored_scenario
+
+
+@pytest.fixture
+def runs(tmp_path):
+    with tarfile.open(Path(__file__).with_name("version-1.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    project = tmp_path / "project"
+    for path in project.glob("runs/*/scenario.toml"):
+        path.write_text(path.read_text().replace("/original/project", str(project)))
+    return project / "runs"
+
+
+def read_files(directory):
+    """SQLite's shared-memory index holds no data, and every reader of a WAL rebuilds it."""
+    paths = (path for path in directory.rglob("*") if not path.name.endswith("-shm"))
+    return {path: path.read_bytes() for path in paths if path.is_file()}
+
+
+def read_payloads(directory):
+    with open_log(RunDirectory(directory)) as (entries, _):
+        return [payload for _, _, payload in entries]
+
+
+def read_rounds(directory):
+    with (directory / "rounds.csv").open() as file:
+        return [(row["mission_time_s"], row["validation_accuracy"]) for row in csv.DictReader(file)]
+
+
+def test_finished_run_is_read_without_a_change(runs, tmp_path):
+    directory = runs / "finished"
+    files, summary = read_files(directory), json.loads((directory / "summary.json").read_text())
+    assert run_json_command("status", directory)["state"] == "finished"
+    report = run_json_command("check", directory)
+    assert report["violations"] == []
+    assert report["counts"]["verified_tile_count"] == 900
+    run_command("report", directory, "--output", tmp_path / "report.html")
+    assert "sat4" in (tmp_path / "report.html").read_text()
+    assert run_json_command("resume", directory)["model_sha256"] == summary["model_sha256"]
+    assert read_files(directory) == files
+
+
+def test_killed_run_is_checked_without_a_change(runs):
+    directory = runs / "killed"
+    files = read_files(directory)
+    assert run_json_command("status", directory)["state"] == "stopped"
+    assert run_json_command("check", directory)["counts"]["verified_tile_count"] == 900
+    assert read_files(directory) == files
+
+
+def test_killed_run_resumes_and_keeps_its_entries(runs):
+    directory = runs / "killed"
+    old_payloads = read_payloads(directory)
+    summary = run_json_command("resume", directory, "--check")
+    assert summary["reached_target"]
+    payloads = read_payloads(directory)
+    assert payloads[: len(old_payloads)] == old_payloads
+    versions = [decode_log_record(payload).format_version for payload in payloads]
+    assert set(versions[: len(old_payloads)]) == {1}
+    assert set(versions[len(old_payloads) :]) == {FORMAT_VERSION}
+    assert read_rounds(directory)[:2] == read_rounds(runs / "finished")[:2]
+    assert json.loads((directory / "run.json").read_text())["format_version"] == FORMAT_VERSION
+    run_command("report", directory)
+
+
+def test_stored_scenario_resolves_to_the_released_trainer(runs):
+    training = read_stored_scenario(runs / "finished/scenario.toml").training
+    assert (training.server_momentum, training.min_participation) == (0.7, 0.8)
+    assert (training.learning_rate, training.gradient_clip) == (0.25, 2.0)
+
+
+def test_stored_scenario_starts_a_new_run(runs):
+    arguments = (runs / "finished/scenario.toml", "--output", runs / "new", "--check")
+    assert run_json_command("run", *arguments)["reached_target"]
