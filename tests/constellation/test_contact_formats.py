@@ -31,7 +31,12 @@ def load_plan(create_world):
 
 def list_contacts(world):
     names = world.node_names
-    return sorted((names[a], names[b], *rest) for a, b, *rest in world.contacts.rows.tolist())
+    return sorted((names[a], names[b], *rest) for a, b, *rest, _ in world.contacts.rows.tolist())
+
+
+def get_light_times(world):
+    names = world.node_names
+    return {(names[row[0]], names[row[1]], row[2]): row[5] for row in world.contacts.rows.tolist()}
 
 
 def test_ion_absolute_times(load_plan, write_file):
@@ -52,6 +57,7 @@ def test_ion_absolute_times(load_plan, write_file):
         ("a.ionrc", "\na contact +0 +9 1 2", "line 2: expected 'a contact"),
         ("a.ionrc", "a contact +0 +9 1 2 -5", "line 1: expected 'a contact"),
         ("a.ionrc", "a contact +0 tomorrow 1 2 5", "line 1: time 'tomorrow'"),
+        ("a.rc", "a range +0 +9 1 2", "line 1: expected 'a range"),
         ("a.rc", "d contact +0 1 2", "line 1: .*not supported"),
         ("a.json", '{"contacts": [{"source": 1}]}', r"`dest`.*contacts\[0\]"),
         ("a.json", '{"contacts":\n[}', "line 2"),
@@ -67,6 +73,7 @@ def test_real_ion_plans(load_plan, shared_data):
     contacts = list_contacts(world)
     assert ("5", "2", 3600, 3900, 131072 * 8) in contacts
     assert ("2", "5", 3600, 3900, 1024 * 8) in contacts
+    assert get_light_times(world)["5", "2", 3600] == 324
     assert world.contacts.end_s == 172_800 - 1800 + 900
 
     world = load_plan(shared_data / "contact_plans" / "ion_cpsync.ionrc")
@@ -91,11 +98,14 @@ def test_real_hdtn_plans(load_plan, shared_data, tmp_path):
 
 @pytest.mark.parametrize("suffix", [".csv", ".ionrc", ".json"])
 def test_export_reads_back_with_the_same_capacity(create_world, load_plan, tmp_path, suffix):
-    def sum_capacity(world):
+    def sum_capacity(world, gap_s=0):
+        """gap_s is lost by each contact that starts when another of its pair ends."""
         indices = world.contacts.get_overlapping(0, 3000)
         rows = world.contacts.rows[indices]
         bits = np.zeros((len(world.node_names),) * 2)
         durations_s = np.minimum(rows["end_s"], 3000) - rows["start_s"]
+        ends = set(rows[["source", "target", "end_s"]].tolist())
+        durations_s -= [gap_s * (row[:3] in ends) for row in rows.tolist()]
         np.add.at(bits, (rows["source"], rows["target"]), durations_s * rows["rate_bps"])
         return bits
 
@@ -107,7 +117,8 @@ def test_export_reads_back_with_the_same_capacity(create_world, load_plan, tmp_p
     copy = load_plan(path, export_contacts(world, path, None, 3000).ground_nodes)
     assert copy.satellite_count == 60
     assert copy.contacts.end_s == 3000
-    assert sum_capacity(copy) == pytest.approx(sum_capacity(world)[:-1, :-1], rel=1e-8)
+    expected = sum_capacity(world, gap_s=1 if suffix == ".ionrc" else 0)
+    assert sum_capacity(copy) == pytest.approx(expected[:-1, :-1], rel=1e-8)
 
 
 def test_export_never_adds_capacity(load_plan, write_file, tmp_path):
@@ -121,3 +132,60 @@ def test_export_never_adds_capacity(load_plan, write_file, tmp_path):
     one_way = load_plan(write_file("c.ionrc", ABSOLUTE_PLAN))
     with pytest.raises(InputError, match="one-way"):
         export_contacts(one_way, tmp_path / "d.csv", "csv", 99)
+
+
+RANGE_PLAN = """\
+a range +0 +100 1 2 5
+a range +100 +200 1 2 6
+a range +100 +200 2 1 9
+a range +0 +100 3 1 7
+a contact +0 +100 1 2 10
+a contact +0 +100 2 1 10
+a contact +110 +150 1 2 10
+a contact +120 +150 2 1 10
+a contact +300 +400 1 2 10
+a contact +0 +50 1 3 10
+a contact +0 +50 2 3 10
+"""
+
+
+@pytest.mark.parametrize("suffix", [".ionrc", ".json"])
+def test_ion_ranges_give_light_times_that_an_export_keeps(load_plan, write_file, tmp_path, suffix):
+    world = load_plan(write_file("a.ionrc", RANGE_PLAN))
+    expected = {("1", "2", 0): 5, ("2", "1", 0): 5, ("1", "2", 110): 6, ("2", "1", 120): 9}
+    expected |= {("1", "2", 300): 9, ("1", "3", 0): 7, ("2", "3", 0): 0}
+    assert get_light_times(world) == expected
+    assert "(2): line 9 (1 to 2), line 11 (2 to 3)" in world.notices[0]
+    assert export_contacts(world, tmp_path / f"b{suffix}", None, 999).notices == ()
+    assert get_light_times(load_plan(tmp_path / f"b{suffix}")) == expected
+
+
+def test_merged_contacts_get_the_largest_light_time(load_plan, write_file):
+    text = "source,target,start_s,end_s,rate_bps,light_s\n"
+    text += "1,2,0,10,8,0.25\n1,2,10,20,8,0.5\n1,2,20,30,9,0.125\n1,2,40,50,8,\n"
+    world = load_plan(write_file("a.csv", text))
+    assert [get_light_times(world)["2", "1", start_s] for start_s in (0, 20, 40)] == [0.5, 0.125, 0]
+    assert "largest light time applies to merged contacts (1)" in world.notices[0]
+
+
+def test_csv_export_keeps_light_times_and_uplink_rates(create_world, tmp_path):
+    layout = {"planes": 6, "satellites_per_plane": 10}
+    world = create_world({"links.max_range_km": 5000, "ground.uplink_rate_bps": 2e7}, **layout)
+    export_contacts(world, tmp_path / "plan.csv", None, 200)
+    copy = create_world(contacts=tmp_path / "plan.csv", **layout)
+    assert get_light_times(copy).items() <= get_light_times(world).items()
+    expected = [
+        (a, b, start_s, min(end_s, 200), rate)
+        for a, b, start_s, end_s, rate in list_contacts(world)
+        if start_s < 200
+    ]
+    assert list_contacts(copy) == expected
+
+
+def test_numbered_exports_name_their_nodes(create_world, tmp_path):
+    world = create_world(planes=1, satellites_per_plane=25)
+    export_contacts(world, tmp_path / "plan.json", None, 100)
+    names = json.loads((tmp_path / "plan.json").read_text())["nodeNames"]
+    assert (names["1"], names["26"]) == ("sat0", "gs0")
+    export_contacts(world, tmp_path / "plan.ionrc", None, 100)
+    assert "# node 26: gs0\n" in (tmp_path / "plan.ionrc").read_text()

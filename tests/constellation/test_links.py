@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from orbital_rebalancer.base.segments import merge_intervals
+from orbital_rebalancer.constellation.geometry import compute_station_frames
 from orbital_rebalancer.constellation.links import MAX_ROW_S, STEP_S, WARM_UP_S
 from orbital_rebalancer.constellation.neighbors import find_near_pairs
 
@@ -79,9 +80,10 @@ def test_neighbor_search_matches_all_pairs(points, radius_km):
     assert sorted(zip(*find_near_pairs(positions_km, radius_km), strict=True)) == expected
 
 
-def test_rate_is_just_below_the_mean_of_the_range_linear_rate(create_world):
-    world = create_world({"links.setup_s": 17})
-    for source, target, start_s, end_s, rate_bps in get_inter_satellite_rows(world, 900)[::7]:
+@pytest.mark.parametrize("overrides", [{}, {"links.max_contact_s": 94.5}])
+def test_rate_is_just_below_the_mean_of_the_range_linear_rate(create_world, overrides):
+    world = create_world({"links.setup_s": 17} | overrides)
+    for source, target, start_s, end_s, rate_bps, _ in get_inter_satellite_rows(world, 900)[::7]:
         times_s = start_s + (np.arange(300) + 0.5) / 300 * (end_s - start_s)
         tracks_km = world.orbits.select([source, target]).compute_tracks(times_s)
         ranges_km = np.linalg.norm(tracks_km[0] - tracks_km[1], axis=1)
@@ -129,3 +131,39 @@ def test_single_satellite_has_only_ground_contacts(create_world):
     rows = get_rows(create_world(planes=1, satellites_per_plane=1), 0, 6000)
     assert len(rows) > 0
     assert np.all((rows["source"] == 0) != (rows["target"] == 0))
+
+
+def test_light_time_is_just_above_that_of_the_largest_range(create_world):
+    world = create_world({"links.max_range_km": 5000, "links.setup_s": 20}, **SMALL)
+    rows = get_rows(world, 0, 2000)
+    assert np.any(rows["source"] >= world.satellite_count)
+    for source, target, start_s, end_s, _, light_s in rows[::3]:
+        times_s = np.linspace(start_s, end_s, 300)
+        days = world.orbits.start_day + times_s / 86400
+        stations_km = compute_station_frames(world.station_coordinates_deg, days)[0]
+        tracks_km = np.concatenate((world.orbits.compute_tracks(times_s), stations_km))
+        max_range_km = np.linalg.norm(tracks_km[source] - tracks_km[target], axis=1).max()
+        assert 0 <= light_s * 299792.458 - max_range_km < 0.3
+
+
+@pytest.mark.parametrize("max_contact_s", [94.5, 240, 2000])
+def test_links_expire_at_staggered_times_and_need_a_new_setup(create_world, max_contact_s):
+    overrides = {"links.max_contact_s": max_contact_s, "links.setup_s": 15}
+    world = create_world(overrides | {"links.terminal_count": 2}, planes=1, satellites_per_plane=40)
+    links = merge_rows(get_inter_satellite_rows(world, 8000))
+    links = links[links["end_s"] < 5000]
+    durations_s = links["end_s"] - links["start_s"]
+    assert durations_s.max() == durations_s[links["start_s"] > 0].min() == max_contact_s
+    is_same_pair = (np.diff(links["source"]) == 0) & (np.diff(links["target"]) == 0)
+    gaps_s = (links["start_s"][1:] - links["end_s"][:-1])[is_same_pair]
+    assert 15 <= gaps_s.min() <= gaps_s.max() < 15 + STEP_S
+    open_counts = [np.sum((links["start_s"] <= t) & (t < links["end_s"])) for t in range(2900)]
+    assert min(open_counts) >= 40 * max_contact_s / (max_contact_s + 15 + STEP_S) - 2
+
+
+def test_uplink_rate_applies_from_stations_only(create_world):
+    expected = get_rows(create_world(**SMALL), 0, 900)
+    expected["rate_bps"][expected["source"] >= 60] = 2e7
+    actual = get_rows(create_world({"ground.uplink_rate_bps": 2e7}, **SMALL), 0, 900)
+    assert np.array_equal(actual, expected)
+    assert actual["rate_bps"].min() == 2e7

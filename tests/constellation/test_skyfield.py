@@ -114,7 +114,7 @@ def test_ground_contacts_stay_above_the_minimum_elevation(oneweb):
     indices = world.contacts.get_overlapping(0, 900)
     rows = world.contacts.rows[indices]
     elevations_deg = []
-    for satellite, node, start_s, end_s, _ in rows[rows["target"] >= 651].tolist():
+    for satellite, node, start_s, end_s, *_ in rows[rows["target"] >= 651].tolist():
         station = wgs84.latlon(*world.station_coordinates_deg[node - 651])
         times = convert_times(start_time, np.linspace(start_s, end_s, 4))
         elevations_deg += list((satellites[satellite] - station).at(times).altaz()[0].degrees)

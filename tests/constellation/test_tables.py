@@ -1,3 +1,5 @@
+import struct
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -6,6 +8,7 @@ from hypothesis import strategies as st
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import resolve_overlaps
 from orbital_rebalancer.records.arrays import CONTACT
+from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 
 HEADER = "source,target,start_s,end_s,rate_bps\n"
 CONTACTS = HEADER + "b10,b2,0,100,1.5e9\ngs0,b2,50,400,1e9\n"
@@ -25,10 +28,10 @@ def test_rows_are_full_duplex_and_mirrored_rows_are_one_contact(load_tables):
     world = load_tables(contacts=CONTACTS + "b2,b10,0,100,1.5e9\n")
     assert world.node_names == ("b2", "b10", "gs0")
     assert sorted(world.contacts.rows.tolist()) == [
-        (0, 1, 0, 100, 1.5e9),
-        (0, 2, 50, 400, 1e9),
-        (1, 0, 0, 100, 1.5e9),
-        (2, 0, 50, 400, 1e9),
+        (0, 1, 0, 100, 1.5e9, 0),
+        (0, 2, 50, 400, 1e9, 0),
+        (1, 0, 0, 100, 1.5e9, 0),
+        (2, 0, 50, 400, 1e9, 0),
     ]
     assert world.contacts.end_s == 400
     assert len(world.contacts.get_overlapping(100, np.inf)) == 2
@@ -63,7 +66,8 @@ def test_overlaps_resolve_to_the_highest_rate(entries):
     expected, actual = np.zeros((2, 2, 30))
     for source, _, start, end, rate in rows:
         expected[source, start:end] = np.maximum(expected[source, start:end], rate)
-    for source, _, start, end, rate in resolve_overlaps(np.array(rows, CONTACT))[0].tolist():
+    resolved = resolve_overlaps(np.array([(*row, 0) for row in rows], CONTACT))[0]
+    for source, _, start, end, rate, _ in resolved.tolist():
         actual[source, int(start) : int(end)] += rate
     assert np.array_equal(actual, expected)
 
@@ -139,3 +143,10 @@ def test_bad_tables_are_refused(load_tables, arguments, message):
 def test_oversized_world_is_refused(create_world):
     with pytest.raises(InputError, match=r"horizon_s.*above the limit"):
         create_world({"training.horizon_s": 1e8})
+
+
+def test_stored_contacts_of_format_1_get_a_light_time_of_zero():
+    rows = [(0, 1, 0.5, 9.0, 1e9), (7, 2, 3.0, 4.0, 5.0)]
+    data = b"".join(struct.pack("<iiddd", *row) for row in rows) + b"torn"
+    assert np.frombuffer(upgrade_contacts_v1(data), CONTACT).tolist() == [(*r, 0) for r in rows]
+    assert upgrade_contacts_v1(b"") == b""

@@ -30,7 +30,7 @@ def build_scenario(overrides=None):
 
 
 def build_table_world(satellite_count, contacts, overrides=None, station_count=1):
-    """contacts are one-way (source, target, start_s, end_s, rate_bps) rows."""
+    """contacts are one-way (source, target, start_s, end_s, rate_bps[, light_s]) rows."""
     layout = {
         "constellation.planes": 1,
         "constellation.phasing": 0,
@@ -38,7 +38,7 @@ def build_table_world(satellite_count, contacts, overrides=None, station_count=1
         "ground.stations": [[0.0, float(index)] for index in range(station_count)],
     }
     scenario = build_scenario(layout | (overrides or {}))
-    plan = ContactPlan(np.array(contacts, CONTACT))
+    plan = ContactPlan(np.array([(*row, 0.0)[:6] for row in contacts], CONTACT))
     return scenario, replace(build_world(scenario), contacts=plan)
 
 

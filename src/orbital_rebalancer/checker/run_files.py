@@ -17,6 +17,7 @@ from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.checker.commit_log import Entry, Term
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import Scenario
@@ -55,7 +56,10 @@ def read_world(directory: RunDirectory) -> WorldRecord:
 def read_contacts(directory: RunDirectory) -> RecordArray:
     """Read the CONTACT rows, without a partly written last one."""
     with translate_errors(directory.contacts):
-        data = directory.contacts.read_bytes()
+        if directory.contacts_v1.exists():
+            data = upgrade_contacts_v1(directory.contacts_v1.read_bytes())
+        else:
+            data = directory.contacts.read_bytes()
     return np.frombuffer(data, CONTACT, len(data) // CONTACT.itemsize)
 
 

@@ -13,7 +13,12 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.segments import find_interval_runs, merge_intervals
+from orbital_rebalancer.base.segments import (
+    build_keys,
+    expand_ranges,
+    find_interval_runs,
+    merge_intervals,
+)
 from orbital_rebalancer.constellation.contacts import mirror_rows
 from orbital_rebalancer.constellation.formats.contact_list import ContactList, read_contacts_csv
 from orbital_rebalancer.constellation.formats.hdtn import read_hdtn
@@ -91,6 +96,7 @@ def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[s
         rows[column] = [found[name] for name in names]
     rows["start_s"] = np.maximum(contacts.starts_s, 0)
     rows["end_s"], rows["rate_bps"] = contacts.ends_s, contacts.rates_bps
+    rows["light_s"] = contacts.light_times_s
 
     notices += contacts.notices
     is_kept = np.ones(len(rows), bool)
@@ -109,13 +115,39 @@ def build_contact_rows(contacts: ContactList, nodes: TableNodes, notices: list[s
 
     if contacts.is_duplex:
         rows["source"], rows["target"] = np.sort([rows["source"], rows["target"]], axis=0)
-    rows, conflicts = resolve_overlaps(rows)
+    resolved, conflicts = resolve_overlaps(rows)
     names = nodes.satellites + nodes.stations
-    notices += format_notice(
-        f"{contacts.path}: the highest rate applies where contacts of one pair overlap",
-        [f"{names[row[0]]} to {names[row[1]]} from {row[2]:g} s" for row in conflicts.tolist()],
-    )
-    return mirror_rows(rows) if contacts.is_duplex else rows
+    for rule, affected in {
+        "the highest rate applies where contacts of one pair overlap": conflicts,
+        "the largest light time applies to merged contacts": _assign_light_times(resolved, rows),
+    }.items():
+        notices += format_notice(
+            f"{contacts.path}: {rule}",
+            [f"{names[row[0]]} to {names[row[1]]} from {row[2]:g} s" for row in affected.tolist()],
+        )
+    return mirror_rows(resolved) if contacts.is_duplex else resolved
+
+
+def _assign_light_times(resolved: RecordArray, listed: RecordArray) -> RecordArray:
+    """Give each resolved row the largest light_s of the listed rows that overlap it.
+
+    Return the resolved rows in which a listed row had a smaller one.
+    """
+    if not listed["light_s"].any():
+        return resolved[:0]
+    order = np.lexsort((resolved["start_s"], _get_pair_keys(resolved)))
+
+    def build_time_keys(rows: RecordArray, column: str) -> RecordArray:
+        return build_keys(_get_pair_keys(rows), rows[column])
+
+    ends, starts = (build_time_keys(resolved[order], column) for column in ("end_s", "start_s"))
+    firsts = ends.searchsorted(build_time_keys(listed, "start_s"), "right")
+    counts = starts.searchsorted(build_time_keys(listed, "end_s")) - firsts
+    indices, light_times_s = order[expand_ranges(firsts, counts)], listed["light_s"].repeat(counts)
+    resolved["light_s"] = 0
+    np.maximum.at(resolved["light_s"], indices, light_times_s)
+    raised: RecordArray = resolved[np.unique(indices[light_times_s < resolved["light_s"][indices]])]
+    return raised
 
 
 def resolve_overlaps(rows: RecordArray) -> tuple[RecordArray, RecordArray]:
@@ -157,5 +189,5 @@ def _split_by_highest_rate(rows: list[tuple[Any, ...]]) -> list[tuple[Any, ...]]
             next_index += 1
         while open_rows[0][1] <= start_s:
             heapq.heappop(open_rows)
-        pieces.append((*rows[0][:2], start_s, end_s, -open_rows[0][0]))
+        pieces.append((*rows[0][:2], start_s, end_s, -open_rows[0][0], 0.0))
     return pieces

@@ -9,7 +9,11 @@ import numpy as np
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import get_contact_format
-from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
+from orbital_rebalancer.constellation.formats.contact_list import (
+    CSV_COLUMNS,
+    OPTIONAL_CSV_COLUMNS,
+    IntegerContact,
+)
 from orbital_rebalancer.constellation.formats.hdtn import UNLIMITED_RATE_BPS, write_hdtn
 from orbital_rebalancer.constellation.formats.ion import write_ion
 from orbital_rebalancer.constellation.notices import format_notice
@@ -53,15 +57,22 @@ def export_contacts(world: World, path: Path, format: str | None, until_s: float
 def _export_table(world: World, path: Path, rows: RecordArray) -> ExportResult:
     names = world.node_names
     contacts = rows.tolist()
-    present = set(contacts)
-    for source, target, *values in contacts:
-        if (target, source, *values) not in present:
+    rates_bps = {(*row[:4], row[5]): row[4] for row in contacts}
+    lines = []
+    for source, target, start_s, end_s, rate_bps, light_s in contacts:
+        reverse_rate_bps = rates_bps.get((target, source, start_s, end_s, light_s))
+        if reverse_rate_bps is None:
             raise InputError(
-                f"the contact from {names[source]} to {names[target]} at {values[0]:g} s is "
-                "one-way or asymmetric, but a CSV row is full duplex. Export as ion or hdtn."
+                f"the contact from {names[source]} to {names[target]} at {start_s:g} s is one-way, "
+                "or has other times in the opposite direction, but a CSV row is full duplex. "
+                "Export as ion or hdtn."
             )
-    lines = [(names[row[0]], names[row[1]], *row[2:]) for row in contacts if row[0] < row[1]]
-    write_table(path, CSV_COLUMNS, lines)
+        if source < target:
+            values = start_s, end_s, rate_bps, light_s, reverse_rate_bps
+            lines.append((names[source], names[target], *values))
+    is_symmetric = all(line[4] == line[6] for line in lines)
+    columns = (*CSV_COLUMNS, *OPTIONAL_CSV_COLUMNS[: 1 if is_symmetric else 2])
+    write_table(path, columns, (line[: len(columns)] for line in lines))
     stations = sorted({row[1] for row in contacts if row[1] >= world.satellite_count})
     return ExportResult(len(lines), tuple(names[station] for station in stations), ())
 
@@ -72,20 +83,30 @@ def _export_numbered(world: World, path: Path, rows: RecordArray, format: str) -
     is_numbered = all(name.isdecimal() and name == str(int(name)) for name in names)
     numbers = [int(name) for name in names] if is_numbered else list(range(1, len(names) + 1))
     contacts, skipped = [], []
-    for source, target, start_s, end_s, rate_bps in rows.tolist():
-        interval = math.ceil(start_s), math.floor(end_s)
+    last_ends_s: dict[tuple[int, int], int] = {}
+    for source, target, start_s, end_s, rate_bps, light_s in rows.tolist():
+        first_s, last_s = math.ceil(start_s), math.floor(end_s)
+        # ION before 4.1.4 ignores a contact that starts in the second in which another ends.
+        if format == "ion" and last_ends_s.get((source, target)) == first_s:
+            first_s += 1
         rate = int(rate_bps / 8 if format == "ion" else rate_bps)
-        if interval[0] >= interval[1] or rate == 0:
+        if first_s >= last_s or rate == 0:
             skipped.append(f"{names[source]} to {names[target]} at {start_s:g} s")
             continue
         if format == "hdtn" and rate_bps == UNLIMITED_RATE_BPS:
             rate = 0
-        contacts.append((numbers[source], numbers[target], *interval, rate))
-    if format == "ion":
-        write_ion(path, contacts, dict(zip(names, numbers, strict=True)))
-    else:
-        write_hdtn(path, contacts)
+        last_ends_s[source, target] = last_s
+        contacts.append(
+            IntegerContact(numbers[source], numbers[target], first_s, last_s, rate, round(light_s))
+        )
+    write_plan = write_ion if format == "ion" else write_hdtn
+    write_plan(path, contacts, dict(zip(names, numbers, strict=True)))
     notices = format_notice("Skipped contacts whose duration or rate rounds to 0", skipped)
+    if error_s := np.abs(rows["light_s"] - np.rint(rows["light_s"])).max(initial=0):
+        notices.append(
+            f"{format.upper()} holds whole seconds, so light times were rounded by up to "
+            f"{error_s:.2g} s. A CSV export keeps them."
+        )
     written = {number for contact in contacts for number in contact[:2]}
     ground_nodes = tuple(str(n) for n in numbers[world.satellite_count :] if n in written)
     return ExportResult(len(contacts), ground_nodes, tuple(notices))

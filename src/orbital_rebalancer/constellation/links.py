@@ -5,9 +5,13 @@ from itertools import pairwise
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.contacts import mirror_rows
-from orbital_rebalancer.constellation.geometry import DAY_S, compute_station_frames
+from orbital_rebalancer.constellation.geometry import (
+    DAY_S,
+    LIGHT_SPEED_KM_S,
+    compute_station_frames,
+)
 from orbital_rebalancer.constellation.orbits import Orbits
 from orbital_rebalancer.constellation.visibility import Frame, LinkRule
 from orbital_rebalancer.records.arrays import CONTACT
@@ -18,6 +22,10 @@ WARM_UP_S = 900.0
 """Links are simulated for this long before time 0, so that their ages at time 0 are spread."""
 MAX_ROW_S = 600.0
 """A link that lasts longer continues in a new row, after 50% to 100% of this time."""
+RANGE_MARGIN_KM = 0.02 * STEP_S**2 / 8 + 0.01
+"""The most by which a range inside a step exceeds the ranges at both of its ends: the relative
+acceleration is under 2 g (0.02 km/s^2), and the interpolation error under 10 m."""
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 # Orbits are propagated to five Chebyshev-Lobatto knots per batch of 30 steps. Lagrange
 # interpolation between them is within 2 m in low orbit, and saves 84% of the SGP4 calls.
@@ -40,6 +48,8 @@ class OpenLinks:
         self._seconds: IntArray = np.empty(0, np.int64)
         self._ranges_km: FloatArray = np.empty(0)
         self._integrals_km_s: FloatArray = np.empty(0)
+        self._max_ranges_km: FloatArray = np.empty(0)
+        self._expiries_s: FloatArray = np.empty(0)
         self.row_starts_s: FloatArray = np.empty(0)
         """The start of each link's unfinished row. In the future during set-up."""
 
@@ -47,35 +57,57 @@ class OpenLinks:
         """Advance from time_s by STEP_S. Return the rows that end at time_s, in one direction."""
         rule = self._rule
         next_ranges_km = rule.measure_ranges(next_frame, self._firsts, self._seconds)
-        is_kept = np.isfinite(next_ranges_km)
-        ages_s = time_s - self.row_starts_s
+        is_kept = np.isfinite(next_ranges_km) & (self._expiries_s > time_s)
+        rows = self._end_rows(time_s, is_kept)
+
+        kept_firsts, kept_seconds = self._firsts[is_kept], self._seconds[is_kept]
+        self._firsts, self._seconds = self._add_links(kept_firsts, kept_seconds, frame, next_frame)
+        added = self._firsts[len(kept_firsts) :], self._seconds[len(kept_firsts) :]
+        zeros = np.zeros(len(added[0]))
+        lifetimes_s = zeros + rule.max_contact_s
+        if time_s == -WARM_UP_S:  # The first links open together, so their ages are spread evenly.
+            lifetimes_s *= 1 - np.arange(len(zeros)) * _GOLDEN_RATIO % 1
+
+        def extend_column(values: FloatArray, added_values: FloatArray) -> FloatArray:
+            return np.concatenate((values[is_kept], added_values))
+
+        self._expiries_s = extend_column(self._expiries_s, time_s + rule.setup_s + lifetimes_s)
+        self.row_starts_s = extend_column(self.row_starts_s, zeros + max(time_s + rule.setup_s, 0))
+        self._integrals_km_s = extend_column(self._integrals_km_s, zeros)
+        self._max_ranges_km = extend_column(self._max_ranges_km, zeros)
+        ranges_km = extend_column(self._ranges_km, rule.measure_ranges(frame, *added))
+        self._ranges_km = extend_column(next_ranges_km, rule.measure_ranges(next_frame, *added))
+        self._accumulate_ranges(time_s + STEP_S, ranges_km)
+        return rows
+
+    def _end_rows(self, time_s: float, is_kept: BoolArray) -> RecordArray:
+        """Return the rows of the links that close or reach their row's age limit."""
+        ends_s = np.minimum(self._expiries_s, time_s)
+        ages_s = ends_s - self.row_starts_s
         stagger = (self._firsts * 7 + self._seconds * 11) % 31 / 30
         age_limits_s = MAX_ROW_S / 2 + stagger * (MAX_ROW_S / 2 - STEP_S)
         ended = np.flatnonzero((ages_s >= age_limits_s) | (~is_kept & (ages_s > 0)))
         rows = np.empty(len(ended), CONTACT)
         rows["source"], rows["target"] = self._firsts[ended], self._seconds[ended]
-        rows["start_s"], rows["end_s"] = self.row_starts_s[ended], time_s
-        rows["rate_bps"] = rule.compute_rates(self._integrals_km_s[ended] / ages_s[ended])
+        rows["start_s"], rows["end_s"] = self.row_starts_s[ended], ends_s[ended]
+        rows["rate_bps"] = self._rule.compute_rates(self._integrals_km_s[ended] / ages_s[ended])
+        rows["light_s"] = (self._max_ranges_km[ended] + RANGE_MARGIN_KM) / LIGHT_SPEED_KM_S
         self.row_starts_s[ended] = time_s
-        self._integrals_km_s[ended] = 0
-
-        kept_firsts, kept_seconds = self._firsts[is_kept], self._seconds[is_kept]
-        self._firsts, self._seconds = self._add_links(kept_firsts, kept_seconds, frame, next_frame)
-        added = self._firsts[len(kept_firsts) :], self._seconds[len(kept_firsts) :]
-        added_starts_s = np.full(len(added[0]), max(time_s + rule.setup_s, 0))
-        self.row_starts_s = np.concatenate((self.row_starts_s[is_kept], added_starts_s))
-        ranges_km = np.concatenate((self._ranges_km[is_kept], rule.measure_ranges(frame, *added)))
-        self._ranges_km = np.concatenate(
-            (next_ranges_km[is_kept], rule.measure_ranges(next_frame, *added))
-        )
-
-        # Trapezoidal integral of the range over the part of this step that is inside the row.
-        durations_s = (time_s + STEP_S - self.row_starts_s).clip(0, STEP_S)
-        weights = durations_s / (2 * STEP_S)
-        integrals_km_s = durations_s * (self._ranges_km + (ranges_km - self._ranges_km) * weights)
-        integrals_km_s[: len(kept_firsts)] += self._integrals_km_s[is_kept]
-        self._integrals_km_s = integrals_km_s
+        self._integrals_km_s[ended] = self._max_ranges_km[ended] = 0
         return rows
+
+    def _accumulate_ranges(self, end_s: float, start_ranges_km: FloatArray) -> None:
+        """Add the part of the step up to end_s that is inside each row to the row's statistics."""
+
+        def integrate_range(starts_s: FloatArray) -> FloatArray:
+            durations_s: FloatArray = (end_s - starts_s).clip(0, STEP_S)
+            weights = durations_s / (2 * STEP_S)
+            return durations_s * (self._ranges_km + (start_ranges_km - self._ranges_km) * weights)
+
+        self._integrals_km_s += integrate_range(self.row_starts_s)
+        self._integrals_km_s -= integrate_range(self._expiries_s)
+        peaks_km = np.maximum(start_ranges_km, self._ranges_km) * (self.row_starts_s < end_s)
+        self._max_ranges_km = np.maximum(self._max_ranges_km, peaks_km)
 
     def _add_links(
         self, firsts: IntArray, seconds: IntArray, frame: Frame, next_frame: Frame
@@ -122,10 +154,15 @@ class LinkSimulator:
     """A ContactSource that computes full-duplex contacts from orbits."""
 
     def __init__(
-        self, orbits: Orbits, station_coordinates_deg: FloatArray, rules: Sequence[LinkRule]
+        self,
+        orbits: Orbits,
+        station_coordinates_deg: FloatArray,
+        rules: Sequence[LinkRule],
+        uplink_rate_bps: float,
     ) -> None:
         self._orbits = orbits
         self._station_coordinates_deg = station_coordinates_deg
+        self._uplink_rate_bps = uplink_rate_bps
         self._link_sets = [OpenLinks(rule) for rule in rules]
         self._time_s = -WARM_UP_S
         self._complete_before_s = 0.0
@@ -142,7 +179,12 @@ class LinkSimulator:
             self._complete_before_s = min(
                 links.row_starts_s.min(initial=self._time_s) for links in self._link_sets
             )
-        return mirror_rows(np.concatenate(tables, dtype=CONTACT))
+        if len(tables) == 1:
+            return tables[0]
+        rows = np.concatenate(tables, dtype=CONTACT)
+        rows = mirror_rows(rows[rows["end_s"].argsort(kind="stable")])
+        rows["rate_bps"][rows["source"] >= len(self._orbits.names)] = self._uplink_rate_bps
+        return rows
 
     def _compute_frames(self) -> Iterator[Frame]:
         """Yield the geometry at both ends of each step of the next batch."""

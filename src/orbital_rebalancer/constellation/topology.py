@@ -138,6 +138,7 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
     rules = (
         InterSatelliteRule(
             setup_s=links.setup_s,
+            max_contact_s=links.max_contact_s or math.inf,
             terminal_counts=np.repeat([links.terminal_count, 0], node_counts),
             max_range_km=links.max_range_km,
             min_rate_bps=links.min_rate_bps,
@@ -149,5 +150,7 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
             rate_bps=ground.rate_bps,
         ),
     )
-    simulator = LinkSimulator(topology.orbits, get_station_coordinates(scenario, topology), rules)
+    coordinates_deg = get_station_coordinates(scenario, topology)
+    uplink_rate_bps = ground.uplink_rate_bps or ground.rate_bps
+    simulator = LinkSimulator(topology.orbits, coordinates_deg, rules, uplink_rate_bps)
     return ContactPlan(source=simulator, end_s=end_s)

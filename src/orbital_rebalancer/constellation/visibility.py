@@ -33,6 +33,10 @@ class LinkRule(Protocol):
     def setup_s(self) -> float: ...
 
     @property
+    def max_contact_s(self) -> float:
+        """The data time after which a link closes, or infinity."""
+
+    @property
     def terminal_counts(self) -> IntArray:
         """Simultaneous links of this kind, per node."""
 
@@ -57,6 +61,7 @@ class InterSatelliteRule:
     """Links limited by range and line of sight, with a rate that is linear in range."""
 
     setup_s: float
+    max_contact_s: float
     terminal_counts: IntArray
     max_range_km: float
     min_rate_bps: float
@@ -107,6 +112,7 @@ class GroundRule:
     min_elevation_deg: float
     rate_bps: float
     setup_s: float = 0.0
+    max_contact_s: float = math.inf
     search_radii_km: tuple[float, ...] = (np.inf,)
 
     def find_pairs(

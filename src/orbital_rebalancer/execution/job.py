@@ -79,7 +79,7 @@ class Job:
             row = read_contact(hop.contact)
             if len(row) != CONTACT.itemsize:
                 return False
-            source, target, start_s, end_s, rate_bps = np.frombuffer(row, CONTACT).item()
+            source, target, start_s, end_s, rate_bps, _ = np.frombuffer(row, CONTACT).item()
             return bool(
                 (source, target) == (hop.source, hop.target)
                 and start_s - _TIME_TOLERANCE_S <= hop.start_s

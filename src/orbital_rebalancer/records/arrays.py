@@ -14,6 +14,7 @@ CONTACT = np.dtype(
         ("start_s", "<f8"),
         ("end_s", "<f8"),
         ("rate_bps", "<f8"),
+        ("light_s", "<f8"),  # the largest one-way light time between start_s and end_s
     ]
 )
 """One direction of a link. A full-duplex contact is two rows. start_s is after link set-up."""

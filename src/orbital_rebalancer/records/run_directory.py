@@ -67,6 +67,11 @@ class RunDirectory:
     @property
     def contacts(self) -> Path:
         """Raw CONTACT rows: the contact plan as far as it was generated."""
+        return self.root / "contacts-v2.bin"
+
+    @property
+    def contacts_v1(self) -> Path:
+        """The contact plan of a version 1 run that has not been migrated."""
         return self.root / "contacts-v1.bin"
 
     @property

@@ -45,6 +45,7 @@ def _are_close(first: RecordArray, second: RecordArray) -> bool:
     return len(first) == len(second) and all(
         np.allclose(first[name], second[name], rtol=1e-6, atol=0.1)
         for name in first.dtype.names or ()
+        if name != "light_s" or second[name].any()  # runs of format 1 recorded no light times
     )
 
 

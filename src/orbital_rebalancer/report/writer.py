@@ -89,7 +89,8 @@ def _require_run(path: Path) -> RunDirectory:
             f"{path}: the grid deleted this run's commit log. Report on the grid's directory, or "
             "repeat the grid in a new directory with --keep-runs."
         )
-    for required in (directory.commit_log, directory.world, directory.contacts):
+    contacts = directory.contacts_v1 if directory.contacts_v1.exists() else directory.contacts
+    for required in (directory.commit_log, directory.world, contacts):
         if not required.is_file():
             raise InputError(f"{required} is absent, and the report needs it.")
     return directory

@@ -7,6 +7,7 @@ import msgspec
 
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.identity import read_identity, write_identity
 from orbital_rebalancer.scenario.loader import format_scenario
@@ -18,7 +19,15 @@ def _add_scenario_keys(directory: RunDirectory) -> None:
     publish_file(directory.scenario, [format_scenario(scenario).encode()])
 
 
-VERSION_1_STEPS = (_add_scenario_keys,)
+def _add_light_times(directory: RunDirectory) -> None:
+    if directory.contacts_v1.exists():
+        publish_file(directory.contacts, [upgrade_contacts_v1(directory.contacts_v1.read_bytes())])
+        directory.contacts.chmod(0o644)  # The launcher appends to it.
+        sync_path(directory.root)
+        directory.contacts_v1.unlink()
+
+
+VERSION_1_STEPS = (_add_scenario_keys, _add_light_times)
 """Each step writes atomically, leaves the run readable, and is repeated after a crash."""
 
 

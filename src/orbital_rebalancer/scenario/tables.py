@@ -97,6 +97,9 @@ class CsvTable:
         self._matched_columns = matches  # Keeps apart classes such as "C" and "C++".
         return [name for name in names if name in matches]
 
+    def has_column(self, column: str) -> bool:
+        return normalize_name(column) in map(normalize_name, self._columns)
+
     def get_text(self, column: str) -> list[str]:
         """Return the column's cells without surrounding spaces."""
         if column in self._matched_columns:

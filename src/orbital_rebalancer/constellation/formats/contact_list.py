@@ -1,8 +1,9 @@
 """Contacts as a file lists them, and the CSV format."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,6 +11,19 @@ from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.scenario.tables import fold_name, read_table
 
 CSV_COLUMNS = ("source", "target", "start_s", "end_s", "rate_bps")
+OPTIONAL_CSV_COLUMNS = ("light_s", "reverse_rate_bps")
+
+
+class IntegerContact(NamedTuple):
+    """A one-way contact as ION and HDTN store it."""
+
+    source: int
+    target: int
+    start_s: int
+    end_s: int
+    rate: int
+    """Bytes per second for ION, and bits per second for HDTN."""
+    light_s: int
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,6 +36,7 @@ class ContactList:
     starts_s: FloatArray
     ends_s: FloatArray
     rates_bps: FloatArray
+    light_times_s: FloatArray
     location_unit: str
     """What location_numbers counts: "row", "line" or "entry"."""
     location_numbers: list[int]
@@ -48,14 +63,36 @@ def read_contacts_csv(path: Path) -> ContactList:
     is_distinct = [folded[a] != folded[b] for a, b in zip(sources, targets, strict=True)]
     table.require(np.array(is_distinct, bool), "target", "the same node as source.")
     table.require(ends_s >= starts_s, "end_s", "before start_s.")
-    return ContactList(
+    rates_bps = table.get_numbers("rate_bps", minimum=0)
+    light_times_s, reverse_rates_bps = (
+        table.get_numbers(column, minimum=0, allow_empty=True)
+        if table.has_column(column)
+        else np.full(len(table), np.nan)
+        for column in OPTIONAL_CSV_COLUMNS
+    )
+    contacts = ContactList(
         path=path,
         sources=sources,
         targets=targets,
         starts_s=starts_s,
         ends_s=ends_s,
-        rates_bps=table.get_numbers("rate_bps", minimum=0),
+        rates_bps=rates_bps,
+        light_times_s=np.nan_to_num(light_times_s),
         location_unit="row",
         location_numbers=table.row_numbers,
         is_duplex=True,
+    )
+    is_symmetric = np.isnan(reverse_rates_bps)
+    if is_symmetric.all():
+        return contacts
+    return replace(
+        contacts,
+        sources=sources + targets,
+        targets=targets + sources,
+        starts_s=np.tile(starts_s, 2),
+        ends_s=np.tile(ends_s, 2),
+        rates_bps=np.append(rates_bps, np.where(is_symmetric, rates_bps, reverse_rates_bps)),
+        light_times_s=np.tile(contacts.light_times_s, 2),
+        location_numbers=2 * table.row_numbers,
+        is_duplex=False,
     )

@@ -1,12 +1,13 @@
 """HDTN contact plans: JSON, one-way contacts, bits per second, and rate 0 for no limit."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.constellation.formats.contact_list import ContactList
+from orbital_rebalancer.constellation.formats.contact_list import ContactList, IntegerContact
 from orbital_rebalancer.constellation.formats.json_file import read_json
 from orbital_rebalancer.constellation.notices import format_notice
 
@@ -23,6 +24,7 @@ class _Contact(msgspec.Struct, rename="camel"):
     start_time: Quantity
     end_time: Quantity
     rate_bits_per_sec: Quantity
+    owlt: Quantity = 0
 
 
 class _Plan(msgspec.Struct):
@@ -40,6 +42,7 @@ def read_hdtn(path: Path) -> ContactList:
         starts_s=np.array([entry.start_time for entry in entries], np.float64),
         ends_s=np.array([entry.end_time for entry in entries], np.float64),
         rates_bps=np.where(rates_bps == 0, UNLIMITED_RATE_BPS, rates_bps),
+        light_times_s=np.array([entry.owlt for entry in entries], np.float64),
         location_unit="entry",
         location_numbers=list(range(len(entries))),
     )
@@ -52,11 +55,14 @@ def read_hdtn(path: Path) -> ContactList:
     return contacts
 
 
-def write_hdtn(path: Path, contacts: list[tuple[int, int, int, int, int]]) -> None:
-    """Write (source, target, start_s, end_s, rate_bps) tuples, with a light time of 0 s."""
-    keys = ("source", "dest", "startTime", "endTime", "rateBitsPerSec")
-    entries = [
-        {"contact": index, **dict(zip(keys, contact, strict=True)), "owlt": 0}
-        for index, contact in enumerate(contacts)
-    ]
-    path.write_bytes(msgspec.json.format(msgspec.json.encode({"contacts": entries})) + b"\n")
+def write_hdtn(path: Path, contacts: list[IntegerContact], node_numbers: Mapping[str, int]) -> None:
+    """Write the contacts, and the name of each node number under a key that HDTN ignores."""
+    keys = ("source", "dest", "startTime", "endTime", "rateBitsPerSec", "owlt")
+    plan = {
+        "nodeNames": {str(number): name for name, number in node_numbers.items()},
+        "contacts": [
+            {"contact": index, **dict(zip(keys, contact, strict=True))}
+            for index, contact in enumerate(contacts)
+        ],
+    }
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(plan)) + b"\n")

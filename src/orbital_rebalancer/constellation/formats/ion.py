@@ -1,14 +1,17 @@
 """ION contact plans, as in ionrc(5): one-way contacts in bytes per second."""
 
+import math
 import re
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.constellation.formats.contact_list import ContactList
+from orbital_rebalancer.constellation.formats.contact_list import ContactList, IntegerContact
+from orbital_rebalancer.constellation.formats.ion_ranges import Span, build_ranges, find_light_times
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.scenario.tables import read_text
 
@@ -17,9 +20,25 @@ _DECIMAL = r"\d{1,18}(?:\.\d*)?"
 _CONTACT_PATTERN = re.compile(
     rf"a contact (\S+) (\S+) (\d{{1,20}}) (\d{{1,20}}) ({_DECIMAL})(?: ({_DECIMAL}|\.\d+))?"
 )
+_RANGE_PATTERN = re.compile(rf"a range (\S+) (\S+) (\d{{1,20}}) (\d{{1,20}}) ({_DECIMAL})")
 _RELATIVE_PATTERN = re.compile(rf"\+{_DECIMAL}")
-_NEUTRAL_PATTERN = re.compile(r"([1?^ehilmqsvx]|[ad] range)( .*)?")
+_NEUTRAL_PATTERN = re.compile(r"[1?^ehilmqsvx]( .*)?")
 """Commands that do not change which contacts exist."""
+
+
+class _Command(NamedTuple):
+    """An 'a contact' or 'a range' command."""
+
+    line_number: int
+    source: int
+    target: int
+    times: list[tuple[float, bool]]
+    value: float
+    """A contact's bits per second, or a range's light seconds."""
+
+    def build_span(self, origin_s: float) -> Span:
+        start_s, end_s = (seconds - origin_s * is_absolute for seconds, is_absolute in self.times)
+        return Span(self.source, self.target, start_s, end_s, self.value)
 
 
 class _Clock:
@@ -40,70 +59,86 @@ class _Clock:
 def read_ion(path: Path, origin: datetime | None) -> ContactList:
     """Read a plan. origin is mission time 0; if None, it is the earliest absolute time."""
     clock = _Clock()
-    numbers, sources, targets, rates_bps, unknown_lines = [], [], [], [], []
-    times: list[tuple[float, bool]] = []
-    references = []
+    contacts, ranges, references, unknown_lines = [], [], [], []
     for number, line in enumerate(read_text(path).split("\n"), 1):
         command = " ".join(line.partition("#")[0].split())
         try:
             if command.startswith("a contact"):
-                source, target, interval, rate_bps = _parse_contact(command, clock)
-                numbers.append(number)
-                sources.append(source)
-                targets.append(target)
-                times += interval
-                rates_bps.append(rate_bps)
+                contacts.append(_parse_contact(number, command, clock))
+            elif command.startswith("a range"):
+                ranges.append(_parse_range(number, command, clock))
             elif command.startswith("@"):
                 clock.reference = clock.parse_time(command[1:].strip())
                 references.append(clock.reference)
-            elif command.startswith(("c contact", "d contact")):
-                raise ValueError("changing or deleting a contact is not supported")
+            elif command.startswith(("c contact", "d contact", "d range")):
+                raise ValueError("changing or deleting a contact or range is not supported")
             elif command and not _NEUTRAL_PATTERN.fullmatch(command):
                 unknown_lines.append(f"line {number}")
         except ValueError as error:
             raise InputError(f"{path}, line {number}: {error}.") from error
 
-    absolute_times_s = [seconds for seconds, is_absolute in times + references if is_absolute]
+    times = references + [time for contact in contacts for time in contact.times]
+    absolute_times_s = [seconds for seconds, is_absolute in times if is_absolute] or [
+        seconds for command in ranges for seconds, is_absolute in command.times if is_absolute
+    ]
     if origin is None and absolute_times_s:
         origin = datetime.fromtimestamp(min(absolute_times_s), UTC)
     origin_s = origin.timestamp() if origin else 0.0
-    times_s = np.array([seconds - origin_s * is_absolute for seconds, is_absolute in times])
-    return ContactList(
+    spans = [contact.build_span(origin_s) for contact in contacts]
+    light_times_s, uncovered = find_light_times(spans, [r.build_span(origin_s) for r in ranges])
+    contact_list = ContactList(
         path=path,
-        sources=sources,
-        targets=targets,
-        starts_s=times_s[::2],
-        ends_s=times_s[1::2],
-        rates_bps=np.array(rates_bps),
+        sources=[str(span.source) for span in spans],
+        targets=[str(span.target) for span in spans],
+        starts_s=np.array([span.start_s for span in spans]),
+        ends_s=np.array([span.end_s for span in spans]),
+        rates_bps=np.array([span.value for span in spans]),
+        light_times_s=np.array(light_times_s),
         location_unit="line",
-        location_numbers=numbers,
+        location_numbers=[contact.line_number for contact in contacts],
         origin=origin,
         notices=format_notice(f"{path}: skipped unknown commands", unknown_lines),
     )
+    if ranges:
+        contact_list.notices.extend(
+            format_notice(
+                f"{path}: contacts outside every range get their nodes' largest light time, or 0",
+                [contact_list.describe_contact(index) for index in uncovered],
+            )
+        )
+    return contact_list
 
 
-def _parse_contact(command: str, clock: _Clock) -> tuple[str, str, list[tuple[float, bool]], float]:
+def _parse_contact(line_number: int, command: str, clock: _Clock) -> _Command:
     match = _CONTACT_PATTERN.fullmatch(command)
     if match is None:
         raise ValueError("expected 'a contact START STOP SOURCE TARGET BYTES_PER_S [CONFIDENCE]'")
     start, stop, source, target, rate, confidence = match.groups()
-    nodes = str(int(source)), str(int(target))
     is_registration, is_hypothetical = start == "-1", stop == "0"
     if is_registration or is_hypothetical or float(confidence or 1) == 0:
-        return *nodes, [(0.0, False)] * 2, 0.0
-    return *nodes, [clock.parse_time(start), clock.parse_time(stop)], 8 * float(rate)
+        return _Command(line_number, int(source), int(target), [(0.0, False)] * 2, 0.0)
+    times = [clock.parse_time(start), clock.parse_time(stop)]
+    return _Command(line_number, int(source), int(target), times, 8 * float(rate))
 
 
-def write_ion(
-    path: Path, contacts: list[tuple[int, int, int, int, int]], node_numbers: Mapping[str, int]
-) -> None:
-    """Write (source, target, start_s, end_s, bytes_per_s) tuples, with a light time of 0 s."""
+def _parse_range(line_number: int, command: str, clock: _Clock) -> _Command:
+    match = _RANGE_PATTERN.fullmatch(command)
+    if match is None:
+        raise ValueError("expected 'a range START STOP NODE NODE LIGHT_SECONDS'")
+    start, stop, source, target, light_s = match.groups()
+    times = [clock.parse_time(start), (math.inf, False) if stop == "0" else clock.parse_time(stop)]
+    return _Command(line_number, int(source), int(target), times, float(light_s))
+
+
+def write_ion(path: Path, contacts: list[IntegerContact], node_numbers: Mapping[str, int]) -> None:
+    """Write the contacts, which are ordered by start_s, and their ranges."""
     lines = [f"# node {number}: {' '.join(name.split())}" for name, number in node_numbers.items()]
-    end_s = max((contact[3] for contact in contacts), default=0)
-    pairs = sorted({(min(contact[:2]), max(contact[:2])) for contact in contacts})
-    lines += [f"a range +0 +{end_s} {first} {second} 0" for first, second in pairs]
+    lines += [
+        f"a range +{start_s} +{stop_s} {source} {target} {light_s}"
+        for source, target, start_s, stop_s, light_s in build_ranges(contacts)
+    ]
     lines += [
         f"a contact +{start_s} +{stop_s} {source} {target} {bytes_per_s}"
-        for source, target, start_s, stop_s, bytes_per_s in contacts
+        for source, target, start_s, stop_s, bytes_per_s, _ in contacts
     ]
     path.write_text("\n".join(lines) + "\n", encoding="utf-8")
