@@ -60,7 +60,7 @@ class Relu:
         """Set the buffer's negative values to zero."""
         np.maximum(self._rows, self._zeros, out=self._rows)
 
-    def run_backward(self, output_errors: Float32Array) -> None:
-        """Replace the buffer with output_errors where it is positive, and zero elsewhere."""
+    def run_backward(self, output_gradients: Float32Array) -> None:
+        """Replace the buffer with output_gradients where it is positive, and zero elsewhere."""
         np.sign(self._bits, out=self._bits)
-        np.multiply(self._bits, output_errors.view(np.int32), out=self._bits)
+        np.multiply(self._bits, output_gradients.view(np.int32), out=self._bits)

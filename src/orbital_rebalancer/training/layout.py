@@ -85,6 +85,9 @@ class ParameterLayout:
     """The other trainable parameters, such as normalization scales."""
     buffers: tuple[Segment, ...] = ()
     """State that the forward pass updates. It is averaged, without an optimizer."""
+    has_batch_statistics: bool = False
+    """Whether a tile's output in training depends on the rest of its batch, as with BatchNorm."""
+    is_pretrained: bool = False
 
     @property
     def trainable(self) -> tuple[Matrix | Segment, ...]:

@@ -7,7 +7,7 @@ from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.kernels import Relu
 from orbital_rebalancer.training.model import Tensors
-from orbital_rebalancer.training.network import FEATURE_COUNT, LayerWidths
+from orbital_rebalancer.training.network import FEATURE_COUNT, LayerSize, NamedObserver
 
 
 class DenseEncoder:
@@ -24,8 +24,8 @@ class DenseEncoder:
         self._relu = Relu(self._features)
 
     @staticmethod
-    def get_layer_widths(spec: TileSpec) -> LayerWidths:
-        return {"input": (spec.pixel_byte_count, FEATURE_COUNT)}
+    def get_layer_sizes(spec: TileSpec) -> dict[str, LayerSize]:
+        return {"input": LayerSize(spec.pixel_byte_count, FEATURE_COUNT)}
 
     def run_forward(self, tiles: ByteArray) -> Float32Array:
         self._pixels[:] = tiles
@@ -36,7 +36,9 @@ class DenseEncoder:
         self._relu.run_forward()
         return self._features
 
-    def run_backward(self, feature_errors: Float32Array) -> None:
-        self._relu.run_backward(feature_errors)
+    def run_backward(self, feature_gradients: Float32Array, observe: NamedObserver | None) -> None:
+        self._relu.run_backward(feature_gradients)
+        if observe:
+            observe("input", self._pixels, self._features)
         np.matmul(self._pixels.T, self._features, out=self._gradient[:-1])
         self._features.sum(axis=0, out=self._gradient[-1])

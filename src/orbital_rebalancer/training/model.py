@@ -1,15 +1,22 @@
 """The interface between the trainer and a model, and the layout of a flat parameter vector."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Protocol, TypeAlias
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 
 Tensors: TypeAlias = dict[str, Float32Array]
 TensorShapes: TypeAlias = Mapping[str, tuple[int, ...]]
+LayerObserver: TypeAlias = Callable[[Matrix, Float32Array, Float32Array], None]
+"""Receives a matrix's inputs[tile, row, input] and the loss's gradients[tile, row, output].
+
+The inputs have no column for the bias. Both arrays are valid only during the call. A batch that
+takes several passes gives one call for each, in the order of its tiles.
+"""
 
 
 class Model(Protocol):
@@ -17,12 +24,18 @@ class Model(Protocol):
 
     parameters: Float32Array
     """The flat vector that compute_logits and compute_gradient read. Callers write into it."""
+    layout: ParameterLayout
+    loss: float
+    """The loss of the last compute_gradient."""
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         """Return a new flat vector of initial values."""
 
-    def start_training(self, rng: np.random.Generator) -> None:
-        """Seed the randomness that the following compute_gradient calls use, such as dropout."""
+    def start_training(self, rng: np.random.Generator, batch_size: int | None = None) -> None:
+        """Prepare for compute_gradient calls, most of them with batch_size tiles.
+
+        rng seeds their randomness, such as dropout. This may move parameters to another array.
+        """
 
     def release_buffers(self) -> None:
         """Free what memory can be freed. Write parameters again before the next use."""
@@ -31,10 +44,17 @@ class Model(Protocol):
         """Return logits[n, C] for any number of tiles."""
 
     def compute_gradient(
-        self, tiles: ByteArray, labels: IntArray, logit_offsets: Float32Array
+        self,
+        tiles: ByteArray,
+        labels: IntArray,
+        logit_offsets: Float32Array,
+        class_weights: Float32Array | None = None,
+        observe: LayerObserver | None = None,
     ) -> Float32Array:
         """Return the flat gradient of the batch's mean cross-entropy of logits + logit_offsets.
 
+        class_weights multiply each tile's loss. observe is called for every matrix that has
+        rows_per_tile. Buffers are updated in parameters, and their gradient is 0.
         The result is valid until the next call, and the caller may overwrite it.
         """
 

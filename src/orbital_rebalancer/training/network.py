@@ -1,11 +1,12 @@
 """What the built-in models share: an encoder, one hidden layer, and softmax cross-entropy.
 
-An "error" is the loss's derivative with respect to an activation. All buffers are allocated once,
-for a fixed number of tiles (the capacity): a larger batch accumulates its gradient over several
-passes and a smaller one is padded, so scratch memory stays near 1 MB for any batch size.
+Buffers hold a fixed number of tiles (the capacity): a larger batch accumulates its gradient over
+several passes and a smaller one is padded, so scratch memory stays near 1 MB for any batch size.
 """
 
-from typing import Protocol
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
@@ -13,7 +14,9 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.kernels import Relu, allocate_aligned
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.model import (
+    LayerObserver,
     Tensors,
     TensorShapes,
     count_parameters,
@@ -24,8 +27,14 @@ FEATURE_COUNT = 64
 HIDDEN_COUNT = 64
 MAX_PIXELS_PER_PASS = 32 * 16 * 16
 
-LayerWidths = dict[str, tuple[int, int]]
-"""Each layer's input and output width."""
+NamedObserver: TypeAlias = Callable[[str, Float32Array, Float32Array], None]
+"""Receives a layer's name, its inputs[row, input] and the loss's gradients[row, output]."""
+
+
+class LayerSize(NamedTuple):
+    input_count: int
+    output_count: int
+    rows_per_tile: int = 1
 
 
 class Encoder(Protocol):
@@ -39,32 +48,50 @@ class Encoder(Protocol):
     ): ...
 
     @staticmethod
-    def get_layer_widths(spec: TileSpec) -> LayerWidths:
+    def get_layer_sizes(spec: TileSpec) -> dict[str, LayerSize]:
         """Return the encoder's layers in order."""
 
     def run_forward(self, tiles: ByteArray) -> Float32Array:
         """Map tiles[capacity, pixel_byte_count] to features[capacity, FEATURE_COUNT]."""
 
-    def run_backward(self, feature_errors: Float32Array) -> None:
-        """Write the gradients of the last forward pass. May overwrite feature_errors."""
+    def run_backward(self, feature_gradients: Float32Array, observe: NamedObserver | None) -> None:
+        """Write the gradients of the last forward pass. May overwrite feature_gradients."""
 
 
 class Network:
     """A built-in Model. The head's activations have one column per tile and a last row of ones."""
 
     def __init__(self, encoder_type: type[Encoder], spec: TileSpec, batch_size: int) -> None:
-        self._widths = encoder_type.get_layer_widths(spec) | {
-            "hidden": (FEATURE_COUNT, HIDDEN_COUNT),
-            "output": (HIDDEN_COUNT, spec.class_count),
-        }
-        shapes = {name: (rows + 1, columns) for name, (rows, columns) in self._widths.items()}
-        self._shapes: TensorShapes = shapes
+        self._encoder_type, self._spec, self._batch_size = encoder_type, spec, batch_size
+        self.layout = _build_layout(
+            encoder_type.get_layer_sizes(spec)
+            | {
+                "hidden": LayerSize(FEATURE_COUNT, HIDDEN_COUNT),
+                "output": LayerSize(HIDDEN_COUNT, spec.class_count),
+            }
+        )
+        self._matrices = {matrix.name: matrix for matrix in self.layout.matrices}
+        self._shapes: TensorShapes = {name: item.shape for name, item in self._matrices.items()}
+        self._one_hot = np.eye(spec.class_count, dtype=np.float32)
+        self.loss = 0.0
+        self._allocate_buffers(self._get_capacity(batch_size))
+
+    def _get_capacity(self, batch_size: int) -> int:
+        return max(1, min(batch_size, MAX_PIXELS_PER_PASS // self._spec.tile_size**2))
+
+    def _resize_buffers(self, batch_size: int) -> None:
+        if (capacity := self._get_capacity(batch_size)) != self._capacity:
+            parameters = self.parameters
+            self._allocate_buffers(capacity)
+            self.parameters[:] = parameters
+
+    def _allocate_buffers(self, capacity: int) -> None:
+        spec, shapes, encoder_type = self._spec, self._shapes, self._encoder_type
         self._scratch = scratch = Scratch()
-        self.parameters = scratch.allocate(count_parameters(shapes))
+        self.parameters: Float32Array = scratch.allocate(count_parameters(shapes))
         self._gradient = scratch.allocate(len(self.parameters))
         self._layers = split_tensors(self.parameters, shapes)
         self._gradients = split_tensors(self._gradient, shapes)
-        capacity = max(1, min(batch_size, MAX_PIXELS_PER_PASS // spec.tile_size**2))
         self._capacity = capacity
         self._encoder = encoder_type(spec, capacity, self._layers, self._gradients, scratch)
         self._features = allocate_aligned(FEATURE_COUNT + 1, capacity)
@@ -72,9 +99,8 @@ class Network:
         self._features[-1] = self._hidden[-1] = 1
         self._relu = Relu(self._hidden[:-1])
         self._logits = scratch.allocate(spec.class_count, capacity)
-        self._hidden_errors = scratch.allocate(HIDDEN_COUNT, capacity)
-        self._feature_errors = scratch.allocate(capacity, FEATURE_COUNT)
-        self._one_hot = np.eye(spec.class_count, dtype=np.float32)
+        self._hidden_gradients = scratch.allocate(HIDDEN_COUNT, capacity)
+        self._feature_gradients = scratch.allocate(capacity, FEATURE_COUNT)
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         """He initialization, with zero biases."""
@@ -84,13 +110,14 @@ class Network:
             weight[:] = rng.normal(0, np.sqrt(2 / len(weight)), weight.shape)
         return parameters
 
-    def start_training(self, rng: np.random.Generator) -> None:
-        """These models use no randomness."""
+    def start_training(self, rng: np.random.Generator, batch_size: int | None = None) -> None:
+        self._resize_buffers(batch_size or self._batch_size)
 
     def release_buffers(self) -> None:
         self._scratch.release()
 
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
+        self._resize_buffers(self._batch_size)
         logits = np.empty((len(tiles), len(self._logits)), np.float32)
         for start in range(0, len(tiles), self._capacity):
             part = slice(start, start + self._capacity)
@@ -98,16 +125,41 @@ class Network:
         return logits
 
     def compute_gradient(
-        self, tiles: ByteArray, labels: IntArray, logit_offsets: Float32Array
+        self,
+        tiles: ByteArray,
+        labels: IntArray,
+        logit_offsets: Float32Array,
+        class_weights: Float32Array | None = None,
+        observe: LayerObserver | None = None,
     ) -> Float32Array:
+        def run_pass(start: int) -> Float32Array:
+            part = slice(start, start + self._capacity)
+            observer = observe and partial(self._observe_layer, observe, len(labels[part]))
+            return self._run_pass(
+                tiles[part], labels[part], len(tiles), logit_offsets, class_weights, observer
+            )
+
+        self.loss = 0.0
         if len(tiles) <= self._capacity:
-            return self._run_pass(tiles, labels, logit_offsets, len(tiles))
+            return run_pass(0)
         total = np.zeros_like(self._gradient)
         for start in range(0, len(tiles), self._capacity):
-            part = slice(start, start + self._capacity)
-            total += self._run_pass(tiles[part], labels[part], logit_offsets, len(tiles))
+            total += run_pass(start)
         self._gradient[:] = total
         return self._gradient
+
+    def _observe_layer(
+        self,
+        observe: LayerObserver,
+        tile_count: int,
+        name: str,
+        inputs: Float32Array,
+        gradients: Float32Array,
+    ) -> None:
+        """Group the rows by tile, and drop those of the padding."""
+        shape = (self._capacity, self._matrices[name].rows_per_tile, -1)
+        inputs, gradients = inputs.reshape(shape), gradients.reshape(shape)
+        observe(self._matrices[name], inputs[:tile_count], gradients[:tile_count])
 
     def export_tensors(self) -> Tensors:
         """Return NAME.weight[output, input] and NAME.bias, the layout of torch.nn.Linear."""
@@ -135,25 +187,58 @@ class Network:
         return self._logits[:, :tile_count]
 
     def _run_pass(
-        self, tiles: ByteArray, labels: IntArray, logit_offsets: Float32Array, batch_size: int
+        self,
+        tiles: ByteArray,
+        labels: IntArray,
+        batch_size: int,
+        logit_offsets: Float32Array,
+        class_weights: Float32Array | None,
+        observe: NamedObserver | None,
     ) -> Float32Array:
-        """Return the gradient of the tiles' summed loss divided by batch_size."""
+        """Add the tiles' summed loss over batch_size to self.loss, and return its gradient."""
         values = self._run_forward(tiles)
         values += logit_offsets[:, None]
         values -= np.maximum.reduce(values)
+        targets = self._one_hot.take(labels, axis=1)
+        losses = -np.add.reduce(values * targets)
         np.exp(values, out=values)
-        values /= np.add.reduce(values)
-        values -= self._one_hot.take(labels, axis=1)
+        totals = np.add.reduce(values)
+        losses += np.log(totals)
+        values /= totals
+        values -= targets
         values /= batch_size
+        if class_weights is not None:
+            weights = class_weights[labels]
+            values *= weights
+            losses *= weights
+        self.loss += float(np.add.reduce(losses)) / batch_size
         if len(tiles) < self._capacity:
             self._logits[:, len(tiles) :] = 0
 
-        # Each activation buffer is overwritten with its errors once it has been used.
+        # Each activation buffer is overwritten with its gradients once it has been used.
+        if observe:
+            observe("output", self._hidden[:-1].T, self._logits.T)
         np.dot(self._hidden, self._logits.T, out=self._gradients["output"])
-        np.dot(self._layers["output"][:-1], self._logits, out=self._hidden_errors)
-        self._relu.run_backward(self._hidden_errors)
-        errors = self._hidden[:-1].T
-        np.dot(self._features, errors, out=self._gradients["hidden"])
-        np.dot(errors, self._layers["hidden"][:-1].T, out=self._feature_errors)
-        self._encoder.run_backward(self._feature_errors)
+        np.dot(self._layers["output"][:-1], self._logits, out=self._hidden_gradients)
+        self._relu.run_backward(self._hidden_gradients)
+        gradients = self._hidden[:-1].T
+        if observe:
+            observe("hidden", self._features[:-1].T, gradients)
+        np.dot(self._features, gradients, out=self._gradients["hidden"])
+        np.dot(gradients, self._layers["hidden"][:-1].T, out=self._feature_gradients)
+        self._encoder.run_backward(self._feature_gradients, observe)
         return self._gradient
+
+
+def _build_layout(sizes: dict[str, LayerSize]) -> ParameterLayout:
+    matrices: list[Matrix] = []
+    offset = flops = 0
+    for name, (input_count, output_count, row_count) in sizes.items():
+        # The forward product, the weight gradient and, except in the first layer, the input's.
+        flops += (6 if matrices else 4) * row_count * input_count * output_count
+        bias_offset = offset + input_count * output_count
+        matrices.append(
+            Matrix(name, input_count, output_count, offset, bias_offset, rows_per_tile=row_count)
+        )
+        offset = bias_offset + output_count
+    return ParameterLayout(offset, matrices[-1].output_count, flops, tuple(matrices))

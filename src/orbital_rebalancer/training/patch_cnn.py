@@ -16,7 +16,7 @@ from orbital_rebalancer.training.kernels import (
     has_small_matrix_kernel,
 )
 from orbital_rebalancer.training.model import Tensors
-from orbital_rebalancer.training.network import FEATURE_COUNT, LayerWidths
+from orbital_rebalancer.training.network import FEATURE_COUNT, LayerSize, NamedObserver
 
 PATCH_CHANNEL_COUNT = 32
 BLOCK_INPUT_COUNT = 4 * PATCH_CHANNEL_COUNT
@@ -58,18 +58,19 @@ class PatchEncoder:
         product_count = block_count // ROWS_PER_PRODUCT if is_split else 1
         self._stacked_patches = self._patches.reshape(product_count, -1, BLOCK_INPUT_COUNT)
         self._stacked_blocks = self._blocks.reshape(product_count, -1, FEATURE_COUNT)
-        # The partial gradients are summed before the patch errors overwrite their memory.
+        # The partial gradients are summed before the activation gradients overwrite them.
         partial_count = product_count * self._block_weight.size
         shared = scratch.allocate(max(partial_count, self._patches.size))
         self._partial_gradients = shared[:partial_count].reshape(-1, *self._block_weight.shape)
-        self._patch_errors = shared[: self._patches.size].reshape(self._patches.shape)
-        self._stacked_errors = self._patch_errors.reshape(self._stacked_patches.shape)
+        self._activation_gradients = shared[: self._patches.size].reshape(self._patches.shape)
+        self._stacked_gradients = self._activation_gradients.reshape(self._stacked_patches.shape)
 
     @staticmethod
-    def get_layer_widths(spec: TileSpec) -> LayerWidths:
+    def get_layer_sizes(spec: TileSpec) -> dict[str, LayerSize]:
+        block_count = (spec.tile_size // 4) ** 2
         return {
-            "patch": (4 * spec.band_count, PATCH_CHANNEL_COUNT),
-            "block": (BLOCK_INPUT_COUNT, FEATURE_COUNT),
+            "patch": LayerSize(4 * spec.band_count, PATCH_CHANNEL_COUNT, 4 * block_count),
+            "block": LayerSize(BLOCK_INPUT_COUNT, FEATURE_COUNT, block_count),
         }
 
     def run_forward(self, tiles: ByteArray) -> Float32Array:
@@ -84,10 +85,12 @@ class PatchEncoder:
         np.matmul(self._pooling_weights, self._tile_blocks, out=self._features)
         return self._features
 
-    def run_backward(self, feature_errors: Float32Array) -> None:
+    def run_backward(self, feature_gradients: Float32Array, observe: NamedObserver | None) -> None:
         ones = self._ones  # a product with ones sums columns 10 times faster than np.sum
-        feature_errors *= self._pooling_weights[0]
-        self._block_relu.run_backward(feature_errors[:, None])
+        feature_gradients *= self._pooling_weights[0]
+        self._block_relu.run_backward(feature_gradients[:, None])
+        if observe:
+            observe("block", self._patches.reshape(-1, BLOCK_INPUT_COUNT), self._blocks)
         partials = self._partial_gradients
         np.matmul(self._stacked_patches.mT, self._stacked_blocks, out=partials)
         weight_gradient = self._block_gradient[:-1].reshape(-1)
@@ -95,8 +98,12 @@ class PatchEncoder:
         np.dot(ones[: len(self._blocks)], self._blocks, out=self._block_gradient[-1])
 
         self._transposed_block_weight[:] = self._block_weight.T
-        np.matmul(self._stacked_blocks, self._transposed_block_weight, out=self._stacked_errors)
-        self._patch_relu.run_backward(self._patch_errors)
+        np.matmul(self._stacked_blocks, self._transposed_block_weight, out=self._stacked_gradients)
+        self._patch_relu.run_backward(self._activation_gradients)
+        if observe:
+            inputs = self._pixels @ self._normalization[:-1, :-1]
+            inputs += self._normalization[-1, :-1]
+            observe("patch", inputs, self._patches)
         raw_gradient = self._raw_layer
         np.matmul(self._pixels.T, self._patches, out=raw_gradient[:-1])
         np.dot(ones, self._patches, out=raw_gradient[-1])

@@ -1,0 +1,64 @@
+"""Everything that decides one round's arithmetic."""
+
+import msgspec
+
+FLOAT_BITS = 32
+"""As broadcast_bits: the model is sent as float32, without rounding."""
+EXACT_BITS = 64
+"""As update_bits: fixed point with 24 fractional bits, wide enough for any sum."""
+
+
+class Recipe(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
+):
+    """The defaults are FedAvgM without quantization. Stored recipes omit them: never change one.
+
+    An algorithm ignores the fields that it has no use for.
+    """
+
+    algorithm: str = "fedavgm"
+    batch_size: int = 32
+    broadcast_bits: int = FLOAT_BITS
+    update_bits: int = EXACT_BITS
+    has_recovery: bool = False
+    """Whether the server recovers from divergence and stalls. If not, divergence is an error."""
+
+    learning_rate: float = 0.25
+    final_rate_ratio: float = 1.0
+    """Within a round, the local rate falls linearly to this share of learning_rate."""
+    gradient_clip: float = 2.0
+    local_momentum: float = 0.0
+    proximal_weight: float = 0.0
+    logit_adjustment: float = 1.0
+    """Weight of the log of the satellite's sampled class mix, which is added to the logits."""
+    max_class_weight: float = 0.0
+    """Bound on the loss weights that balance the round's classes. 0 turns them off."""
+
+    server_learning_rate: float = 1.0
+    server_momentum: float = 0.7
+    second_moment_decay: float = 0.0
+    weight_decay: float = 0.0
+    rate_decay: float = 0.0
+    """After t rounds, the step size is divided by 1 + rate_decay * t."""
+    warmup_rounds: int = 0
+    lookahead: float = 0.0
+    """Satellites start from the server's parameters plus this share of its last step."""
+    average_decay: float = 0.0
+    """The published model is a moving average of the server's parameters, with this decay."""
+
+    first_layer_ratio: float = 1.0
+    last_layer_ratio: float = 1.0
+    vector_ratio: float = 1.0
+    """Step size of the parameters outside matrices, relative to that of the matrices."""
+    max_factor_size: int = 1024
+    """The largest side of a preconditioner."""
+    statistics_share: float = 0.25
+    """Share of the samples that also yield Kronecker factors."""
+    refresh_samples: int = 256
+    """Samples between two inversions of a satellite's own factors."""
+    input_damping: float = 0.001
+    output_damping: float = 0.1
+    pooled_weight: float = 2.0
+    """Weight of each tile's mean input in the input factor of a convolution."""
+    max_relative_step: float = 0.5
+    """Bound on the norm of a matrix's step over the norm of the matrix."""

@@ -1,0 +1,1 @@
+"""Client algorithms and server optimizers. registry.py pairs them under their names."""

@@ -1,0 +1,107 @@
+"""The algorithms by name, with their tuned settings (journal/training-algorithms.md)."""
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario.imports import import_object
+from orbital_rebalancer.training.algorithms.fedadam import ServerAdam
+from orbital_rebalancer.training.algorithms.fedavg import LocalSgd, ServerMomentum
+from orbital_rebalancer.training.algorithms.fedprox import ProximalSgd
+from orbital_rebalancer.training.algorithms.gradient import OneGradient
+from orbital_rebalancer.training.algorithms.interface import Algorithm
+from orbital_rebalancer.training.algorithms.kfac import KfacClient, KfacServer
+from orbital_rebalancer.training.algorithms.local_kfac import LocalKfac
+from orbital_rebalancer.training.algorithms.scaffold import ScaffoldClient, ScaffoldServer
+from orbital_rebalancer.training.algorithms.soap import ServerSoap
+
+ALGORITHMS = {
+    "fedavg": Algorithm(LocalSgd, ServerMomentum, {"server_momentum": 0.0}),
+    "fedavgm": Algorithm(LocalSgd, ServerMomentum),
+    "fedprox": Algorithm(
+        ProximalSgd, ServerMomentum, {"server_momentum": 0.0, "proximal_weight": 0.01}
+    ),
+    "fedadam": Algorithm(
+        LocalSgd,
+        ServerAdam,
+        {"server_learning_rate": 0.03, "server_momentum": 0.8, "second_moment_decay": 0.95},
+    ),
+    "scaffold": Algorithm(ScaffoldClient, ScaffoldServer, {"server_momentum": 0.0}),
+    "kfac": Algorithm(
+        KfacClient,
+        KfacServer,
+        {
+            "update_bits": 12,
+            "logit_adjustment": 0.0,
+            "max_class_weight": 10.0,
+            "server_learning_rate": 0.08,
+            "server_momentum": 0.45,
+            "rate_decay": 0.03,
+            "average_decay": 0.3,
+            "input_damping": 0.0008,
+            "output_damping": 0.07,
+            "vector_ratio": 0.2,
+            "max_factor_size": 320,
+        },
+    ),
+    "soap": Algorithm(
+        OneGradient,
+        ServerSoap,
+        {
+            "logit_adjustment": 0.0,
+            "max_class_weight": 10.0,
+            "server_learning_rate": 0.05,
+            "server_momentum": 0.6,
+            "second_moment_decay": 0.7,
+            "rate_decay": 0.011,
+            "average_decay": 0.6,
+            "output_damping": 0.001,
+        },
+    ),
+    "local_soap": Algorithm(
+        LocalSgd,
+        ServerSoap,
+        {
+            "batch_size": 4,
+            "learning_rate": 0.15,
+            "final_rate_ratio": 0.5,
+            "logit_adjustment": 0.32,
+            "max_class_weight": 10.0,
+            "server_learning_rate": 0.105,
+            "server_momentum": 0.47,
+            "second_moment_decay": 0.58,
+            "rate_decay": 0.011,
+            "average_decay": 0.64,
+            "first_layer_ratio": 2.0,
+            "output_damping": 0.001,
+        },
+    ),
+    "local_kfac": Algorithm(
+        LocalKfac,
+        ServerMomentum,
+        {
+            "batch_size": 16,
+            "learning_rate": 0.03,
+            "gradient_clip": 8.0,
+            "logit_adjustment": 0.6,
+            "max_class_weight": 10.0,
+            "server_learning_rate": 1.6,
+            "server_momentum": 0.37,
+            "lookahead": 0.24,
+            "rate_decay": 0.024,
+            "input_damping": 0.0018,
+            "output_damping": 0.0,
+            "last_layer_ratio": 0.5,
+            "max_factor_size": 320,
+        },
+    ),
+}
+
+
+def load_algorithm(name: str) -> Algorithm:
+    """Return a built-in algorithm, or import package.module:name."""
+    if name in ALGORITHMS:
+        return ALGORITHMS[name]
+    algorithm = import_object(name, "training.algorithm")
+    if not isinstance(algorithm, Algorithm):
+        raise InputError(
+            f"training.algorithm = {name!r}: expected an Algorithm, got {type(algorithm).__name__}."
+        )
+    return algorithm

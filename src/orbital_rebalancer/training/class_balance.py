@@ -1,0 +1,28 @@
+"""The loss weights and logit offsets that make skewed samples train a class-balanced model."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.records.recipe import Recipe
+
+PRIOR_FLOOR = 1e-4
+"""Added to a class mix before the logarithm, so that absent classes stay finite."""
+
+
+def compute_class_balance(
+    recipe: Recipe, labels: IntArray, round_mix: Float32Array
+) -> tuple[Float32Array | None, Float32Array]:
+    """Return the class weights, if any, and the logit offsets of one satellite's samples.
+
+    The weights balance round_mix, the classes of all satellites' samples, as far as
+    max_class_weight allows. The offsets correct for the imbalance that remains, so that a class
+    which misses a round is not unlearned.
+    """
+    local_mix = np.bincount(labels, minlength=len(round_mix)) / len(labels)
+    if not recipe.max_class_weight:
+        return None, (recipe.logit_adjustment * np.log(local_mix + PRIOR_FLOOR)).astype(np.float32)
+    weights = 1 / np.maximum(len(round_mix) * round_mix, 1 / recipe.max_class_weight)
+    weights /= weights @ round_mix
+    offsets = recipe.logit_adjustment * np.log(weights * local_mix + PRIOR_FLOOR)
+    offsets += (1 - recipe.logit_adjustment) * np.log(weights * round_mix + PRIOR_FLOOR)
+    return weights.astype(np.float32), offsets.astype(np.float32)

@@ -1,0 +1,155 @@
+"""Bit packing, exact addition and the linear checksum of updates (see PackedUpdate).
+
+Integer sums are exact, so the aggregate does not depend on the shape of the aggregation forest or
+on arrival order. The checksum of a sum is the sum of the checksums modulo 2^64. Everything works
+on chunks, so that no operation expands a large update in memory.
+"""
+
+from collections.abc import Iterator, Sequence
+from functools import cache
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.records.tiles import compute_splitmix64
+from orbital_rebalancer.records.updates import PackedUpdate
+
+UnsignedArray: TypeAlias = NDArray[np.unsignedinteger[Any]]
+
+CHUNK_LENGTH = 2**16
+"""A multiple of 8, so that a chunk starts on a byte in every plane."""
+
+
+def count_packed_bytes(value_count: int, width: int) -> int:
+    return width // 8 * value_count + width % 8 * -(-value_count // 8)
+
+
+def get_unsigned_type(width: int) -> np.dtype[Any]:
+    """Return the smallest type that holds width bits."""
+    return np.min_scalar_type(2**width - 1)
+
+
+class PackedValues:
+    """A view of packed as value_count unsigned values of width bits."""
+
+    def __init__(self, value_count: int, width: int, packed: ByteArray | None = None) -> None:
+        if packed is None:
+            packed = np.empty(count_packed_bytes(value_count, width), np.uint8)
+        self.packed = packed
+        self.dtype = get_unsigned_type(width)
+        self._value_count = value_count
+        boundary = width // 8 * value_count
+        self._byte_planes = packed[:boundary].reshape(width // 8, value_count)
+        self._bit_planes = packed[boundary:].reshape(width % 8, -(-value_count // 8))
+
+    def iterate_chunks(self) -> Iterator[slice]:
+        for start in range(0, self._value_count, CHUNK_LENGTH):
+            yield slice(start, min(start + CHUNK_LENGTH, self._value_count))
+
+    def read_chunk(self, chunk: slice) -> UnsignedArray:
+        values = np.zeros(chunk.stop - chunk.start, self.dtype)
+        columns = values.view(np.uint8).reshape(len(values), -1).T
+        for column, plane in zip(columns, self._byte_planes, strict=False):
+            column[:] = plane[chunk]
+        if len(self._bit_planes):
+            top_bytes = np.zeros(len(values), np.uint8)
+            for plane in self._bit_planes[::-1]:
+                top_bytes += top_bytes
+                top_bytes += np.unpackbits(plane[chunk.start // 8 :], count=len(values))
+            columns[len(self._byte_planes)] = top_bytes
+        return values
+
+    def write_chunk(self, chunk: slice, values: UnsignedArray) -> None:
+        for index, plane in enumerate(self._byte_planes):
+            plane[chunk] = values >> 8 * index if index else values
+        if len(self._bit_planes):
+            top_bytes = (values >> 8 * len(self._byte_planes)).astype(np.uint8)
+            for index, plane in enumerate(self._bit_planes):
+                plane[chunk.start // 8 : -(-chunk.stop // 8)] = np.packbits(top_bytes & 1 << index)
+
+
+def pack_values(values: UnsignedArray, width: int) -> ByteArray:
+    """Pack values, which must be below 2^width."""
+    target = PackedValues(len(values), width)
+    for chunk in target.iterate_chunks():
+        target.write_chunk(chunk, values[chunk])
+    return target.packed
+
+
+def unpack_values(packed: ByteArray, value_count: int, width: int) -> UnsignedArray:
+    source = PackedValues(value_count, width, packed)
+    values = np.empty(value_count, source.dtype)
+    for chunk in source.iterate_chunks():
+        values[chunk] = source.read_chunk(chunk)
+    return values
+
+
+def compute_sum_width(value_bits: int, term_count: int) -> int:
+    """Return value_bits + ceil(log2(term_count))."""
+    return value_bits + (term_count - 1).bit_length()
+
+
+def _view_values(update: PackedUpdate) -> PackedValues:
+    width = compute_sum_width(update.value_bits, update.term_count)
+    return PackedValues(update.value_count, width, update.packed)
+
+
+def unpack_update(update: PackedUpdate) -> IntArray:
+    """Return the whole integer vector."""
+    width = compute_sum_width(update.value_bits, update.term_count)
+    values = unpack_values(update.packed, update.value_count, width)
+    return np.concatenate([update.exact, values], dtype=np.int64, casting="unsafe")
+
+
+def add_updates(updates: Sequence[PackedUpdate]) -> PackedUpdate:
+    """Return the exact sum of one or more updates of the same round."""
+    first = updates[0]
+    if len(updates) == 1:
+        return first
+    formats = {(len(update.exact), update.value_count, update.value_bits) for update in updates}
+    if len(formats) > 1:
+        raise ValueError(f"updates differ in (len(exact), value_count, value_bits): {formats}")
+    term_count = sum(update.term_count for update in updates)
+    target = PackedValues(first.value_count, compute_sum_width(first.value_bits, term_count))
+    sources = [_view_values(update) for update in updates]
+    for chunk in target.iterate_chunks():
+        total = np.zeros(chunk.stop - chunk.start, target.dtype)
+        for source in sources:
+            total += source.read_chunk(chunk)
+        target.write_chunk(chunk, total)
+    exact = sum((update.exact for update in updates[1:]), first.exact)
+    return PackedUpdate(term_count, exact, first.value_count, first.value_bits, target.packed)
+
+
+def compute_checksum(update: PackedUpdate) -> int:
+    """Return sum(vector[i] * key[i]) modulo 2^64, with key[i] = splitmix64(i) | 1.
+
+    An odd key is invertible modulo 2^64, so any change to a single element changes the checksum.
+    """
+    checksum = 0
+    for start in range(0, len(update.exact), CHUNK_LENGTH):
+        part = update.exact[start : start + CHUNK_LENGTH].view(np.uint64)
+        checksum += int(np.dot(part, _get_keys(start, len(part))))
+    source = _view_values(update)
+    for chunk in source.iterate_chunks():
+        values = source.read_chunk(chunk)
+        checksum += int(np.dot(values, _get_keys(len(update.exact) + chunk.start, len(values))))
+    return checksum % 2**64
+
+
+def _get_keys(start: int, count: int) -> NDArray[np.uint64]:
+    if start + count <= CHUNK_LENGTH:
+        return get_leading_keys()[start : start + count]
+    return _compute_keys(start, count)
+
+
+@cache
+def get_leading_keys() -> NDArray[np.uint64]:
+    """Return the first checksum keys. Call this before forking, so that satellites share them."""
+    return _compute_keys(0, CHUNK_LENGTH)
+
+
+def _compute_keys(start: int, count: int) -> NDArray[np.uint64]:
+    return compute_splitmix64(np.arange(start, start + count, dtype=np.uint64)) | np.uint64(1)

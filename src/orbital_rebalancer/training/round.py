@@ -1,0 +1,231 @@
+"""One federated round as pure functions, for the cluster and for link-free trials alike.
+
+build_broadcast -> compute_update on each satellite -> packing.add_updates -> apply_update
+"""
+
+import math
+from collections.abc import Callable
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.aggregation import DivergenceError
+from orbital_rebalancer.training.algorithms.interface import (
+    ClientAlgorithm,
+    LocalTask,
+    ServerOptimizer,
+    ServerTask,
+)
+from orbital_rebalancer.training.algorithms.registry import load_algorithm
+from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
+from orbital_rebalancer.training.class_balance import compute_class_balance
+from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.packing import compute_checksum
+from orbital_rebalancer.training.recovery import get_backoff, supervise_round
+from orbital_rebalancer.training.server_state import (
+    ServerState,
+    add_prefix,
+    build_scalars,
+    get_published_parameters,
+    get_scalar,
+    select_prefix,
+)
+from orbital_rebalancer.training.update_codec import (
+    MAX_MAGNITUDE,
+    Update,
+    UpdateCodec,
+    build_update_codec,
+)
+
+
+class ClientResult(NamedTuple):
+    update: PackedUpdate
+    checksum: int
+    client_state: Tensors
+    """For this satellite's next compute_update. Losing it is harmless."""
+
+
+class RoundResult(NamedTuple):
+    state: ServerState
+    parameters: Float32Array
+    """The published model, which recalls describes."""
+    recalls: FloatArray
+    loss: float
+    """The mean training loss of the round's samples."""
+    is_recovery: bool
+
+
+class RoundComponents(NamedTuple):
+    client: ClientAlgorithm
+    server: ServerOptimizer
+    update_codec: UpdateCodec
+    broadcast_codec: BroadcastCodec
+
+
+@lru_cache(maxsize=64)
+def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
+    algorithm = load_algorithm(recipe.algorithm)
+    client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
+    update_codec = build_update_codec(layout, client.get_statistic_shapes(), recipe.update_bits)
+    broadcast_codec = BroadcastCodec(
+        layout, recipe.broadcast_bits, update_codec.range_count, server.broadcast_names
+    )
+    return RoundComponents(client, server, update_codec, broadcast_codec)
+
+
+def build_broadcast(
+    layout: ParameterLayout, state: ServerState, recipe: Recipe, sample_counts: IntArray
+) -> ByteArray:
+    """Return the bytes that every participant needs. sample_counts[N, C] is the round's plan."""
+    components = get_components(layout, recipe)
+    optimizer_state = select_prefix(state, recipe.algorithm)
+    parameters = state["parameters"]
+    if "last_step" in optimizer_state:
+        parameters = parameters + recipe.lookahead * optimizer_state["last_step"]
+    schedule = 1.0 if components.server.is_normalized else _compute_schedule(state, recipe)
+    broadcast = Broadcast(
+        rate_factor=get_backoff(state) * schedule,
+        max_sample_count=max(int(sample_counts.sum(axis=1).max()), 1),
+        class_mix=sample_counts.sum(axis=0) / max(sample_counts.sum(), 1),
+        ranges=optimizer_state.get("ranges", np.empty(0, np.float32)),
+        parameters=parameters,
+        server_vectors={
+            name: optimizer_state.get(name, np.zeros_like(parameters))
+            for name in components.server.broadcast_names
+        },
+    )
+    if len(broadcast.ranges) != (range_count := components.update_codec.range_count):
+        broadcast = broadcast._replace(ranges=np.zeros(range_count, np.float32))
+    return components.broadcast_codec.encode(broadcast)
+
+
+def compute_update(
+    model: Model,
+    recipe: Recipe,
+    broadcast: ByteArray,
+    tiles: ByteArray,
+    labels: IntArray,
+    rng: np.random.Generator,
+    client_state: Tensors | None = None,
+) -> ClientResult:
+    """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
+    layout = model.layout
+    components = get_components(layout, recipe)
+    received = components.broadcast_codec.decode(broadcast)
+    class_weights, logit_offsets = compute_class_balance(recipe, labels, received.class_mix)
+    task = LocalTask(
+        model=model,
+        start_parameters=received.parameters,
+        server_vectors=received.server_vectors,
+        state=select_prefix(client_state or {}, recipe.algorithm),
+        learning_rate=recipe.learning_rate * received.rate_factor,
+        tiles=tiles,
+        labels=labels,
+        order=rng.permutation(len(labels)),
+        logit_offsets=logit_offsets,
+        class_weights=class_weights,
+    )
+    model.start_training(rng, components.client.get_batch_size(len(labels)))
+    model.parameters[:] = received.parameters
+    with np.errstate(all="ignore"):
+        change = components.client.train(task)
+        for buffer in layout.buffers:
+            buffer.write(change, buffer.read(model.parameters) - buffer.read(received.parameters))
+    update = Update(change, task.statistics, task.loss_sum / len(labels))
+    magnitude = max(float(change.max()), -float(change.min()))
+    is_finite = all(np.isfinite(value).all() for value in task.statistics.values())
+    if not (is_finite and math.isfinite(update.loss) and magnitude <= MAX_MAGNITUDE):
+        if not recipe.has_recovery:
+            raise DivergenceError(
+                f"local training diverged: the loss is {update.loss}, and a parameter changed by "
+                f"{magnitude} (the limit is {MAX_MAGNITUDE}); lower training.learning_rate or "
+                "training.gradient_clip"
+            )
+        statistics = {name: np.zeros_like(value) for name, value in task.statistics.items()}
+        update, task.state = Update(np.zeros_like(change), statistics, MAX_MAGNITUDE), {}
+    packed = components.update_codec.encode(
+        update, len(labels), received.max_sample_count, received.ranges, rng
+    )
+    model.release_buffers()
+    return ClientResult(packed, compute_checksum(packed), add_prefix(task.state, recipe.algorithm))
+
+
+def apply_update(
+    layout: ParameterLayout,
+    state: ServerState,
+    recipe: Recipe,
+    update_sum: PackedUpdate,
+    evaluate: Callable[[Float32Array], FloatArray],
+) -> RoundResult:
+    """Take the server's step. evaluate maps parameters to recalls, and is called once."""
+    mean, ranges = get_components(layout, recipe).update_codec.decode(update_sum)
+    with np.errstate(all="ignore"):
+        next_state = _take_server_step(layout, state, recipe, mean)
+    next_state[f"{recipe.algorithm}/ranges"] = ranges
+    is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())
+    if not is_finite:
+        if not recipe.has_recovery:
+            raise DivergenceError(
+                f"the server step of {recipe.algorithm} is not finite; lower "
+                "training.server_learning_rate or training.learning_rate"
+            )
+        next_state = state | {"round_count": next_state["round_count"]}
+    parameters = get_published_parameters(next_state)
+    recalls = evaluate(parameters)
+    is_recovery = False
+    if recipe.has_recovery:
+        loss = mean.loss if is_finite and mean.loss < MAX_MAGNITUDE / 2 else math.inf
+        next_state, is_recovery = supervise_round(
+            state, next_state, float(recalls.mean()), loss, layout.class_count
+        )
+    return RoundResult(next_state, parameters, recalls, mean.loss, is_recovery)
+
+
+def _compute_schedule(state: ServerState, recipe: Recipe) -> float:
+    """Return the factor of warm-up and decay on the next round's step size."""
+    step_count = get_scalar(state, f"{recipe.algorithm}/step_count") + 1
+    warmup = min(step_count / (recipe.warmup_rounds + 1), 1.0)
+    return warmup / (1 + recipe.rate_decay * get_scalar(state, "round_count"))
+
+
+def _take_server_step(
+    layout: ParameterLayout, state: ServerState, recipe: Recipe, mean: Update
+) -> ServerState:
+    """Return the next state, without the tensors of the codec and of recovery."""
+    server, previous = get_components(layout, recipe).server, state["parameters"]
+    parameters = previous.copy()
+    for buffer in layout.buffers:
+        buffer.read(parameters)[:] += buffer.read(mean.change)
+        buffer.read(mean.change).fill(0)
+    optimizer_state = select_prefix(state, recipe.algorithm)
+    step_count = int(get_scalar(optimizer_state, "step_count")) + 1
+    rate = recipe.server_learning_rate
+    scheduled_rate = rate * get_backoff(state) * _compute_schedule(state, recipe)
+    task = ServerTask(
+        parameters=previous,
+        change=mean.change,
+        statistics=mean.statistics,
+        state=optimizer_state,
+        step_count=step_count,
+        learning_rate=scheduled_rate if server.is_normalized else rate,
+    )
+    proposed_step, step = server.compute_step(task), np.zeros_like(previous)
+    for part in layout.trainable:
+        part.write(step, part.read(proposed_step))
+    for matrix in layout.matrices if recipe.weight_decay else ():
+        shrinkage = scheduled_rate * recipe.weight_decay * matrix.read(previous)
+        matrix.write(step, matrix.read(step) - shrinkage)
+    parameters += step
+
+    optimizer_state = task.state | build_scalars(step_count=step_count)
+    if recipe.lookahead:
+        optimizer_state["last_step"] = step
+    next_state = {"parameters": parameters} | add_prefix(optimizer_state, recipe.algorithm)
+    if decay := min(recipe.average_decay, (step_count - 1) / (step_count + 2)):
+        next_state["average"] = parameters + decay * (get_published_parameters(state) - parameters)
+    return next_state | build_scalars(round_count=get_scalar(state, "round_count") + 1)

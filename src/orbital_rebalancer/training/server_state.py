@@ -1,0 +1,48 @@
+"""The server's state between rounds, as named tensors.
+
+Only "parameters" is always present. An optimizer's tensors have its algorithm's name and a slash
+as their prefix, so a change of algorithm starts from an empty optimizer state.
+"""
+
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbital_rebalancer.base.arrays import Float32Array
+
+ServerState: TypeAlias = dict[str, NDArray[Any]]
+
+
+def initialize_state(parameters: Float32Array) -> ServerState:
+    """Return the state of model version 0."""
+    return {"parameters": parameters}
+
+
+def build_fedavgm_state(parameters: Float32Array, momentum: Float32Array) -> ServerState:
+    """Return the state from which Recipe() continues with these parameters and momentum."""
+    return {"parameters": parameters, "fedavgm/momentum": momentum}
+
+
+def get_published_parameters(state: ServerState) -> Float32Array:
+    """Return the model that is evaluated and exported."""
+    return state.get("average", state["parameters"])
+
+
+def get_scalar(state: ServerState, name: str, default: float = 0.0) -> float:
+    return float(state[name][0]) if name in state else default
+
+
+def build_scalars(**values: float) -> ServerState:
+    return {name: np.array([value], np.float64) for name, value in values.items()}
+
+
+def select_prefix(state: ServerState, prefix: str) -> ServerState:
+    """Return the tensors named prefix/NAME, by NAME."""
+    start = f"{prefix}/"
+    return {name[len(start) :]: value for name, value in state.items() if name.startswith(start)}
+
+
+def add_prefix(state: ServerState, prefix: str) -> ServerState:
+    """Contiguous arrays give the same products before and after they are stored."""
+    return {f"{prefix}/{name}": np.ascontiguousarray(value) for name, value in state.items()}

@@ -1,0 +1,97 @@
+"""Federated training in one process, without links, energy or storage.
+
+It uses the run's own tiles, sampler, codecs and algorithms, so its accuracy curves have the
+distribution of a real run's. It reads only the training and validation splits.
+"""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.archive import TileArchive
+from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.scenario.loader import apply_overrides
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.model import Tensors
+from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.round import (
+    RoundResult,
+    apply_update,
+    build_broadcast,
+    compute_update,
+)
+from orbital_rebalancer.training.sampler import compute_sample_counts
+from orbital_rebalancer.training.server_state import initialize_state
+from orbital_rebalancer.training.trainer import Trainer
+
+POOL_BYTES = 256_000_000
+"""Size of the tile pool that stands in for the satellites' stores."""
+MAX_POOL_TILES_PER_CLASS = 32_768
+MAX_PENDING_UPDATES = 16
+
+
+def render_tile_pool(scenario: Scenario, dataset: Dataset, world: World) -> ByteArray:
+    """Return pool[C, n, pixel_byte_count]. Tile i of class c is pool[c, i % n]."""
+    spec = dataset.spec
+    tile_count = POOL_BYTES // (spec.class_count * spec.record_byte_count)
+    tile_count = min(max(tile_count, 1), MAX_POOL_TILES_PER_CLASS)
+    counts = np.full((1, spec.class_count), tile_count)
+    scenario = apply_overrides(scenario, {"data.plane_images": False})
+    records = TileArchive(dataset, counts, scenario, world).render_records(0, int(counts.sum()))
+    return records.reshape(spec.class_count, tile_count, -1)[..., : spec.pixel_byte_count]
+
+
+class Trial:
+    """A job's training from model version 0. Recipe and placement may change in every round."""
+
+    def __init__(
+        self, scenario: Scenario, dataset: Dataset, pool: ByteArray, trainer: Trainer
+    ) -> None:
+        self._scenario, self._validation = scenario, dataset.validation
+        self._pool, self._trainer = pool, trainer
+        self._client_states: dict[int, Tensors] = {}
+        self.state = initialize_state(trainer.initialize(scenario.seed))
+        self.round_count = 0
+
+    def run_round(
+        self, recipe: Recipe, held_counts: IntArray, totals: IntArray | int
+    ) -> RoundResult:
+        """Train on totals[N] of each satellite's held_counts[N, C] tiles. 0 leaves one out."""
+        scenario, model = self._scenario, self._trainer.model
+        rng = np.random.default_rng([scenario.seed, self.round_count, *b"trial"])
+        sample_counts = compute_sample_counts(held_counts, totals, scenario.training.sampler, rng)
+        broadcast = build_broadcast(model.layout, self.state, recipe, sample_counts)
+        first_ids = held_counts.cumsum(axis=0) - held_counts
+        updates: list[PackedUpdate] = []
+        for satellite in np.flatnonzero(sample_counts.any(axis=1)).tolist():
+            labels, offsets = _draw_windows(held_counts[satellite], sample_counts[satellite], rng)
+            indices = (first_ids[satellite, labels] + offsets) % self._pool.shape[1]
+            client_state = self._client_states.get(satellite)
+            update, _, self._client_states[satellite] = compute_update(
+                model, recipe, broadcast, self._pool[labels, indices], labels, rng, client_state
+            )
+            updates.append(update)
+            if len(updates) == MAX_PENDING_UPDATES:
+                updates = [add_updates(updates)]
+        tiles, labels = self._validation.tiles, self._validation.labels
+        result = apply_update(
+            model.layout,
+            self.state,
+            recipe,
+            add_updates(updates),
+            lambda parameters: self._trainer.evaluate(parameters, tiles, labels),
+        )
+        self.state = result.state
+        self.round_count += 1
+        return result
+
+
+def _draw_windows(
+    held_counts: IntArray, sample_counts: IntArray, rng: np.random.Generator
+) -> tuple[IntArray, IntArray]:
+    """Return each sample's class and its offset in a random cyclic window of the held tiles."""
+    labels = np.repeat(np.arange(len(held_counts)), sample_counts)
+    starts = rng.integers(np.maximum(held_counts, 1))
+    return labels, (starts[labels] + np.arange(len(labels))) % held_counts[labels]
