@@ -118,6 +118,21 @@ COUNTER = itertools.count()
 SHARED_MODULE = nn.Sequential(nn.Flatten(), nn.Linear(128, 3))
 
 
+class CallCounter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.tensor(0))
+
+    def forward(self, values):
+        self.count += self.training
+        return values
+
+
+class EvaluationTuple(nn.Module):
+    def forward(self, logits):
+        return logits if self.training else (logits, logits.softmax(1))
+
+
 def build_unseeded_module():
     module = copy.deepcopy(SHARED_MODULE)
     module.register_buffer("offset", torch.tensor(next(COUNTER)))
@@ -127,23 +142,19 @@ def build_unseeded_module():
 @pytest.mark.parametrize(
     ("factory", "message"),
     [
-        (lambda: build_module(nn.Sequential(nn.BatchNorm2d(4))), r"layer '1.0' \(BatchNorm2d\)"),
-        (lambda: build_module(nn.BatchNorm2d(4, track_running_stats=False)), "BatchNorm2d"),
-        (lambda: build_module(nn.LazyBatchNorm2d(track_running_stats=False)), "BatchNorm2d"),
-        (lambda: build_module(nn.InstanceNorm2d(4, track_running_stats=True)), "InstanceNorm2d"),
-        (
-            lambda: build_module(nn.utils.spectral_norm(nn.Conv2d(4, 4, 1))),
-            r"'weight_u' of layer '1' \(Conv2d\) is modified",
-        ),
+        (lambda: build_module(nn.BatchNorm2d(4, track_running_stats=False)), "other tiles"),
+        (lambda: build_module(Function(lambda values: values - values.mean(0))), "other tiles"),
+        (lambda: build_module(CallCounter()), r"'count' of layer '1' \(CallCounter\) is modified"),
+        (lambda: nn.Sequential(build_module(), EvaluationTuple()), "evaluation mode.*tuple"),
         (lambda: build_module().double(), r"layer '0' \(Conv2d\) is torch.float64"),
         (lambda: build_module(Function(lambda values: values * next(COUNTER))), "different logits"),
         (lambda: build_module(Function(lambda values: values / 0)), "non-finite"),
         (build_unseeded_module, "'offset' of layer '<root>'.* differs between two calls"),
         (lambda: SHARED_MODULE, "a new module on every call"),
         (lambda: copy.deepcopy(SHARED_MODULE).requires_grad_(False), "no trainable parameter"),
-        (lambda: nn.Sequential(nn.Flatten(), nn.Linear(128, 10)), r"\(2, 10\).*shape \(2, 3\)"),
+        (lambda: nn.Sequential(nn.Flatten(), nn.Linear(128, 10)), r"\(3, 10\).*shape \(3, 3\)"),
         (lambda: nn.Sequential(build_module(), Function(torch.squeeze)), r"shape \(1, 3\)"),
-        (lambda: nn.Conv2d(3, 3, 1), r"shape \(2, 2, 8, 8\) raised RuntimeError"),
+        (lambda: nn.Conv2d(3, 3, 1), r"shape \(n, 2, 8, 8\) raised RuntimeError"),
         (lambda: None, "returned NoneType"),
         (lambda width: None, "'width'.*only class_count, band_count, tile_size"),
     ],

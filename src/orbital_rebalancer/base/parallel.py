@@ -14,6 +14,10 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
+class WorkerExitError(RuntimeError):
+    """A worker ended without a result, for example by a signal."""
+
+
 def get_core_count() -> int:
     """Return the number of cores that this process may run on."""
     if psutil.LINUX:
@@ -32,6 +36,17 @@ def map_in_workers(
     worker_count = min(max_worker_count, get_core_count(), len(items))
     if worker_count <= 1:
         return [function(item) for item in items]
+    return _map_in_children(function, items, worker_count)
+
+
+def call_in_worker(function: Callable[[], Result]) -> Result:
+    """Return function() from a forked process, so that it has no effect on this one."""
+    return _map_in_children(lambda _: function(), [None], 1)[0]
+
+
+def _map_in_children(
+    function: Callable[[Item], Result], items: Sequence[Item], worker_count: int
+) -> list[Result]:
     parent_pid = os.getpid()
     running_pids: list[int] = []
     worker_results = []
@@ -47,7 +62,7 @@ def map_in_workers(
                 _, status = os.waitpid(running_pids[0], 0)
                 running_pids.pop(0)
                 if exit_code := os.waitstatus_to_exitcode(status):
-                    raise RuntimeError(f"a data worker exited with code {exit_code}")
+                    raise WorkerExitError(f"a worker process exited with code {exit_code}")
                 file.seek(0)
                 outcome = pickle.load(file)  # written by the child, to an unnamed file
                 if isinstance(outcome, Exception):

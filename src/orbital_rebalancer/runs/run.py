@@ -44,7 +44,7 @@ from orbital_rebalancer.scenario.loader import apply_overrides, format_scenario
 from orbital_rebalancer.scenario.schema import ClusterSettings
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.storage.sqlite_log import copy_log
-from orbital_rebalancer.training.trainer import build_trainer
+from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
 __all__ = ["HostOptions", "Progress", "launch_host", "resume_run", "run_scenario"]
@@ -83,7 +83,7 @@ def build_job(inputs: Inputs) -> Job:
         world=inputs.world,
         dataset=dataset,
         initial_counts=planner.initial_counts,
-        trainer=build_trainer(scenario, dataset.spec),
+        trainer=build_rehearsed_trainer(scenario, dataset),
         planner=planner,
         faults=inputs.faults,
     )

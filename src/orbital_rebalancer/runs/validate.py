@@ -1,4 +1,4 @@
-"""A complete check of a scenario that starts no process."""
+"""A complete check of a scenario that starts no satellite."""
 
 from pathlib import Path
 from typing import Any
@@ -10,10 +10,12 @@ from orbital_rebalancer.runs.resources import (
     estimate_resources,
     measure_available_resources,
 )
+from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
 
 
 def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
     """Load the model, policy and predictor, and return the run's size and resource estimate."""
+    build_rehearsed_trainer(inputs.scenario, inputs.dataset)
     Planner(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names)
     required = estimate_resources(inputs)
     available = measure_available_resources(output_directory)

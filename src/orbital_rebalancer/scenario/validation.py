@@ -22,7 +22,7 @@ from orbital_rebalancer.scenario.keys import (
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario
 
 PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free")
-BUILTIN_MODELS = ("patch_cnn", "mlp")
+BUILTIN_MODELS = ("patch_cnn", "mlp", "conv_net", "conv_net_bn")
 TABLE_PREFIX = "table:"
 
 
@@ -129,6 +129,8 @@ def get_input_paths(scenario: Scenario) -> dict[str, str]:
     """Return the files and directories that scenario reads, by key."""
     values = get_values(scenario)
     paths = {name: values[name] for name, key in get_keys().items() if key.is_path}
+    if (initial_model := scenario.training.initial_model) and os.path.isdir(initial_model):
+        paths["training.initial_model"] = os.path.join(initial_model, "model.safetensors")
     if scenario.planner.policy.startswith(TABLE_PREFIX):
         paths["planner.policy"] = scenario.planner.policy.removeprefix(TABLE_PREFIX)
     return {

@@ -11,8 +11,9 @@ from safetensors import SafetensorError, safe_open
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.imports import extend_import_path
+from orbital_rebalancer.scenario.validation import BUILTIN_MODELS
+from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.model import Model, Tensors
-from orbital_rebalancer.training.trainer import BUILT_IN_ENCODERS, build_model
 
 FORMAT_VERSION = 1
 METADATA_KEY = "orbital_rebalancer"
@@ -48,18 +49,23 @@ def save_model(path: Path, tensors: Tensors, model_name: str, spec: TileSpec) ->
     path.write_bytes(encode_model(tensors, model_name, spec))
 
 
+def read_metadata(path: Path) -> ModelMetadata | None:
+    """Return None for a safetensors file that another program wrote."""
+    with safe_open(path, framework="numpy") as file:
+        entries = file.metadata() or {}
+    if METADATA_KEY not in entries:
+        return None
+    metadata = msgspec.json.decode(entries[METADATA_KEY], type=ModelMetadata)
+    if metadata.format_version != FORMAT_VERSION:
+        raise ValueError(f"format_version is {metadata.format_version}, expected {FORMAT_VERSION}")
+    return metadata
+
+
 def read_model(path: Path) -> tuple[Tensors, ModelMetadata]:
     """Read a file's tensors and metadata without importing its model."""
     try:
-        with safe_open(path, framework="numpy") as file:
-            entries = file.metadata() or {}
-        if METADATA_KEY not in entries:
+        if (metadata := read_metadata(path)) is None:
             raise ValueError(f"its metadata has no {METADATA_KEY!r} entry")
-        metadata = msgspec.json.decode(entries[METADATA_KEY], type=ModelMetadata)
-        if metadata.format_version != FORMAT_VERSION:
-            raise ValueError(
-                f"format_version is {metadata.format_version}, expected {FORMAT_VERSION}"
-            )
         return safetensors.numpy.load_file(path), metadata
     except (OSError, ValueError, SafetensorError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: not an exported model: {error}") from error
@@ -74,7 +80,7 @@ def load_model(path: Path, factory: str | None = None) -> tuple[Model, TileSpec]
     tensors, metadata = read_model(path)
     if factory is not None:
         extend_import_path([str(Path.cwd())])
-    elif metadata.model not in BUILT_IN_ENCODERS:
+    elif metadata.model not in BUILTIN_MODELS:
         raise InputError(
             f"{path}: holds the PyTorch model {metadata.model!r}. If you trust that code, pass "
             "its import path as --factory (factory= in Python)."

@@ -1,21 +1,20 @@
 """Local SGD and evaluation, for any model."""
 
 import math
-from importlib.util import find_spec
+from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.aggregation import get_checksum_keys
-from orbital_rebalancer.training.mlp import DenseEncoder
+from orbital_rebalancer.training.catalog import build_model
+from orbital_rebalancer.training.initial_model import load_initial_model
 from orbital_rebalancer.training.model import Model, Tensors
-from orbital_rebalancer.training.network import Encoder, Network
-from orbital_rebalancer.training.patch_cnn import PatchEncoder
 
-BUILT_IN_ENCODERS: dict[str, type[Encoder]] = {"patch_cnn": PatchEncoder, "mlp": DenseEncoder}
 PRIOR_FLOOR = 1e-4
 """Added to the sampled class mix before the logarithm, so that absent classes stay finite."""
 
@@ -27,14 +26,31 @@ class Trainer:
     """
 
     def __init__(self, model: Model, scenario: Scenario, spec: TileSpec) -> None:
-        self._model = model
+        self.model = model
         self._settings = scenario.training
         self._class_count = spec.class_count
         self.parameter_count = len(model.parameters)
+        self._class_names = spec.class_names
+        self._initial_path = get_input_paths(scenario).get("training.initial_model")
+        if self._initial_path is not None:
+            model.layout = replace(model.layout, is_pretrained=True)
+        # A factory may download weights, and a file may hold constant buffers. Both must happen
+        # before the satellites are forked.
+        self._seed = scenario.seed
+        self._initial_parameters = self._build_initial_parameters(scenario.seed)
 
     def initialize(self, seed: int) -> Float32Array:
         """Return the parameters of model version 0."""
-        return self._model.draw_parameters(np.random.default_rng([seed, *b"model"]))
+        if seed == self._seed:
+            return self._initial_parameters.copy()
+        return self._build_initial_parameters(seed)
+
+    def _build_initial_parameters(self, seed: int) -> Float32Array:
+        parameters = self.model.draw_parameters(np.random.default_rng([seed, *b"model"]))
+        if self._initial_path is None:
+            return parameters
+        path = Path(self._initial_path)
+        return load_initial_model(self.model, path, self._class_names, parameters)
 
     def train(
         self, parameters: Float32Array, tiles: ByteArray, labels: IntArray, rng: np.random.Generator
@@ -43,7 +59,7 @@ class Trainer:
 
         A last partial batch takes a proportionally shorter step, so all samples weigh the same.
         """
-        model, settings = self._model, self._settings
+        model, settings = self.model, self._settings
         order = rng.permutation(len(labels))
         shuffled_labels = labels[order]
         logit_offsets = self._compute_logit_offsets(labels)
@@ -66,8 +82,8 @@ class Trainer:
 
     def predict_logits(self, parameters: Float32Array, tiles: ByteArray) -> Float32Array:
         """Return logits[n, C], without logit adjustment."""
-        self._model.parameters[:] = parameters
-        return self._model.compute_logits(tiles)
+        self.model.parameters[:] = parameters
+        return self.model.compute_logits(tiles)
 
     def evaluate(self, parameters: Float32Array, tiles: ByteArray, labels: IntArray) -> FloatArray:
         """Return each class's recall (0 if it has no tile). Their mean is balanced accuracy."""
@@ -77,28 +93,14 @@ class Trainer:
 
     def export_tensors(self, parameters: Float32Array) -> Tensors:
         """Return a copy of the parameters as named tensors."""
-        self._model.parameters[:] = parameters
-        return self._model.export_tensors()
+        self.model.parameters[:] = parameters
+        return self.model.export_tensors()
 
     def _compute_logit_offsets(self, labels: IntArray) -> Float32Array:
         if not self._settings.logit_adjustment:
             return np.zeros(self._class_count, np.float32)
         class_mix = np.bincount(labels, minlength=self._class_count) / len(labels)
         return np.log(class_mix + PRIOR_FLOOR).astype(np.float32)
-
-
-def build_model(name: str, spec: TileSpec, batch_size: int) -> Model:
-    """Build the model that training.model names."""
-    if name in BUILT_IN_ENCODERS:
-        return Network(BUILT_IN_ENCODERS[name], spec, batch_size)
-    if find_spec("torch") is None:
-        raise InputError(
-            f"training.model = {name!r} needs PyTorch, which is not installed. Install the "
-            'optional extra: pip install ".[torch]" in the source directory.'
-        )
-    from orbital_rebalancer.training.torch_model import TorchModel
-
-    return TorchModel(name, spec, batch_size)
 
 
 def build_trainer(scenario: Scenario, spec: TileSpec) -> Trainer:

@@ -1,0 +1,1 @@
+"""PyTorch modules as models. Only scenarios that use one import this package."""

@@ -1,0 +1,144 @@
+"""Checks that a PyTorch module can be trained by averaging parameter changes, reproducibly."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import torch
+
+BATCH_COUNTER_SUFFIX = ".num_batches_tracked"
+"""BatchNorm reads this buffer only if its momentum is None, which RunningStatistics replaces."""
+
+
+class UnsupportedModelError(ValueError):
+    """The module cannot be aggregated. The message names the layer."""
+
+
+@contextmanager
+def seed_torch(seed: int) -> Iterator[None]:
+    """Seed PyTorch's CPU generator, and restore its state on exit."""
+    with torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(seed)
+        yield
+
+
+def run_seeded(module: torch.nn.Module, images: torch.Tensor) -> torch.Tensor:
+    """Run a forward pass from seed 0, recording the autograd graph."""
+    with seed_torch(0), torch.enable_grad():
+        logits: torch.Tensor = module(images.clone())
+    return logits
+
+
+def check_parameter_types(module: torch.nn.Module) -> None:
+    """Refuse parameters that are not float32 on the CPU."""
+    for name, parameter in module.named_parameters():
+        if parameter.dtype != torch.float32 or parameter.device.type != "cpu":
+            raise UnsupportedModelError(
+                f"{_describe_tensor(module, name)} is {parameter.dtype} on {parameter.device}, "
+                "expected torch.float32 on cpu."
+            )
+
+
+def check_logits(module: torch.nn.Module, images: torch.Tensor, class_count: int) -> None:
+    """Require finite logits, which in training mode must be differentiable."""
+    logits = run_seeded(module, images)
+    mode = "training" if module.training else "evaluation"
+    expected_shape = (len(images), class_count)
+    if not isinstance(logits, torch.Tensor) or logits.shape != expected_shape:
+        is_tensor = isinstance(logits, torch.Tensor)
+        actual = f"shape {tuple(logits.shape)}" if is_tensor else type(logits).__name__
+        raise UnsupportedModelError(
+            f"in {mode} mode the module returned {actual} for an input of shape "
+            f"{tuple(images.shape)}, expected logits of shape {expected_shape}."
+        )
+    if module.training and not logits.requires_grad:
+        raise UnsupportedModelError("the logits depend on no trainable parameter.")
+    if not logits.isfinite().all():
+        raise UnsupportedModelError(f"in {mode} mode the module returned non-finite logits.")
+
+
+def depends_on_batch(module: torch.nn.Module, images: torch.Tensor) -> bool:
+    """Return whether the logits of images[0] differ beside images[1] and beside images[2]."""
+    first, second = (_run_without_update(module, images[[0, other]])[0] for other in (1, 2))
+    return not torch.allclose(first, second, rtol=1e-3, atol=1e-5)
+
+
+def check_batch_independence(module: torch.nn.Module, images: torch.Tensor) -> None:
+    """Require that each tile is classified by itself. module is in evaluation mode."""
+    if depends_on_batch(module, images):
+        raise UnsupportedModelError(
+            "in evaluation mode a tile's logits depend on the other tiles of its batch, so "
+            "accuracy would depend on the order of the images. Use BatchNorm with "
+            "track_running_stats=True, GroupNorm or LayerNorm."
+        )
+
+
+def check_reproducibility(module: torch.nn.Module, images: torch.Tensor) -> None:
+    """Require that the logits depend only on the images, the module's tensors and the seed."""
+    if not torch.equal(_run_without_update(module, images), run_seeded(module, images)):
+        raise UnsupportedModelError(
+            "two forward passes with the same seed returned different logits. Keep no state "
+            "outside buffers, and draw random values from PyTorch's default generator."
+        )
+
+
+def check_factory(module: torch.nn.Module, other: torch.nn.Module) -> None:
+    """Require that two results of the factory, from one seed, are equal and distinct."""
+    if module is other:
+        raise UnsupportedModelError("the factory must return a new module on every call.")
+    for name in _find_differences(module, other):
+        raise UnsupportedModelError(
+            f"{_describe_tensor(module, name)} differs between two calls of the factory with the "
+            "same seed. Draw random values from PyTorch's default generator."
+        )
+
+
+def find_mutable_buffers(trained: torch.nn.Module, initial: torch.nn.Module) -> list[str]:
+    """Return the names of the buffers that forward passes of trained changed.
+
+    Refuse any other changed state, which could not be averaged over the satellites.
+    """
+    names = []
+    for name, tensor in _find_differences(trained, initial).items():
+        if name.endswith(BATCH_COUNTER_SUFFIX):
+            continue
+        if isinstance(tensor, torch.nn.Parameter) or tensor.dtype != torch.float32:
+            raise UnsupportedModelError(
+                f"{_describe_tensor(trained, name)} is modified by the forward pass in training "
+                "mode. Only gradient steps and float32 buffers are aggregated, so it would differ "
+                "between satellites."
+            )
+        names.append(name)
+    return names
+
+
+def _run_without_update(module: torch.nn.Module, images: torch.Tensor) -> torch.Tensor:
+    """Call run_seeded, and restore the buffers."""
+    buffers = {name: buffer.clone() for name, buffer in module.named_buffers()}
+    logits = run_seeded(module, images)
+    with torch.no_grad():
+        for name, buffer in module.named_buffers():
+            if name in buffers and not torch.equal(buffer, buffers[name]):
+                buffer.copy_(buffers[name])
+    return logits
+
+
+def _find_differences(module: torch.nn.Module, other: torch.nn.Module) -> dict[str, torch.Tensor]:
+    other_state = _get_state(other)
+    return {
+        name: tensor
+        for name, tensor in _get_state(module).items()
+        if name not in other_state or not torch.equal(tensor, other_state[name])
+    }
+
+
+def _get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+    return {**dict(module.named_parameters()), **dict(module.named_buffers())}
+
+
+def _describe_layer(module: torch.nn.Module, name: str) -> str:
+    return f"layer {name or '<root>'!r} ({type(module.get_submodule(name)).__name__})"
+
+
+def _describe_tensor(module: torch.nn.Module, name: str) -> str:
+    layer_name, _, tensor_name = name.rpartition(".")
+    return f"{tensor_name!r} of {_describe_layer(module, layer_name)}"

@@ -1,0 +1,230 @@
+"""A PyTorch module as a Model."""
+
+import inspect
+from collections.abc import Callable, Mapping
+from contextlib import nullcontext
+from dataclasses import replace
+
+import numpy as np
+import torch
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.scratch import Scratch
+from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.training.model import LayerObserver, Tensors, split_tensors
+from orbital_rebalancer.training.pytorch import checks
+from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError, seed_torch
+from orbital_rebalancer.training.pytorch.normalization import RunningStatistics
+from orbital_rebalancer.training.pytorch.observation import observe_layers
+from orbital_rebalancer.training.pytorch.tracing import trace_layout
+
+FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
+PROBE_TILE_COUNT = 3
+EVALUATION_BATCH_SIZE = 64
+
+
+class TorchModel:
+    """The flat vector holds the module's parameters, and then the buffers that training updates.
+
+    Construction runs no backward pass: where PyTorch has started its autograd device threads,
+    a forked child cannot use autograd.
+    """
+
+    def __init__(self, name: str, factory: Callable[..., object], spec: TileSpec) -> None:
+        """name is the value of training.model, for error messages."""
+        _limit_threads()
+        self._spec, self._factory = spec, factory
+        self._means = torch.tensor(spec.pixel_mean, dtype=torch.float32)[:, None, None]
+        self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
+        self._step_index = 0
+        self.loss = 0.0
+        try:
+            # A fixed seed makes the constant buffers equal in every process.
+            self._module = self._build_module(0)
+            images = self._draw_probe_images()
+            self._buffer_names = self._find_mutable_buffers(images)
+            self._statistics = RunningStatistics(self._module, self._buffer_names)
+            tensors = self._select_tensors(self._module)
+            layout, self._observed_layers = trace_layout(self._module, tensors, images)
+            self.layout = replace(layout, is_pretrained=self._detect_pretraining())
+            self._check_forward_passes(images)
+        except UnsupportedModelError as error:
+            raise InputError(f"training.model = {name!r}: {error}") from error
+        except Exception as error:
+            raise InputError(
+                f"training.model = {name!r}: building the module and running it on float32 "
+                f"batches of shape (n, {spec.band_count}, {spec.tile_size}, {spec.tile_size}) "
+                f"raised {type(error).__name__}: {error}"
+            ) from error
+        self._scratch = Scratch()
+        self.parameters = self._scratch.allocate(self.layout.size)
+        self.parameters[:] = _flatten_tensors(tensors)
+        self._gradient = self._scratch.allocate(self.layout.size)
+        shapes = {name: tuple(tensor.shape) for name, tensor in tensors.items()}
+        values = split_tensors(self.parameters, shapes)
+        gradients = split_tensors(self._gradient, shapes)
+        for name, parameter in self._module.named_parameters():
+            parameter.data = torch.from_numpy(values[name])
+            parameter.grad = torch.from_numpy(gradients[name])  # backward adds to it in place
+        self._buffers = {name: torch.from_numpy(values[name]) for name in self._buffer_names}
+        self._bind_buffers()
+
+    def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
+        return _flatten_tensors(self._select_tensors(self._build_module(_draw_seed(rng))))
+
+    def start_training(self, rng: np.random.Generator, batch_size: int | None = None) -> None:
+        _limit_threads()
+        self._module.train()
+        self._statistics.clamp_variances()
+        self._step_index = 0
+        torch.default_generator.manual_seed(_draw_seed(rng))
+
+    def release_buffers(self) -> None:
+        self._scratch.release()
+
+    def compute_logits(self, tiles: ByteArray) -> Float32Array:
+        _limit_threads()
+        self._module.eval()
+        self._statistics.clamp_variances()
+        logits = np.empty((len(tiles), self._spec.class_count), np.float32)
+        with torch.no_grad(), seed_torch(0):
+            for start in range(0, len(tiles), EVALUATION_BATCH_SIZE):
+                part = slice(start, start + EVALUATION_BATCH_SIZE)
+                logits[part] = self._module(self._convert_tiles(tiles[part])).float().numpy()
+        return logits
+
+    def compute_gradient(
+        self,
+        tiles: ByteArray,
+        labels: IntArray,
+        logit_offsets: Float32Array,
+        class_weights: Float32Array | None = None,
+        observe: LayerObserver | None = None,
+    ) -> Float32Array:
+        self._gradient.fill(0)
+        self._statistics.prepare_step(self._step_index, len(tiles))
+        self._step_index += 1
+        layers = self._observed_layers
+        hooks = nullcontext() if observe is None else observe_layers(layers, len(tiles), observe)
+        with torch.enable_grad(), hooks:
+            logits = self._module(self._convert_tiles(tiles)).float() + torch.tensor(logit_offsets)
+            weights = None if class_weights is None else torch.tensor(class_weights).float()
+            loss = torch.nn.functional.cross_entropy(
+                logits, torch.tensor(labels).long(), weights, reduction="sum"
+            ) / len(tiles)
+            torch.autograd.backward(loss)
+        self.loss = loss.item()
+        self._bind_buffers()
+        return self._gradient
+
+    def export_tensors(self) -> Tensors:
+        """Return the tensors of the module's state_dict."""
+        self._statistics.clamp_variances()
+        tensors = convert_state(self._module.state_dict())
+        for name, tensor in tensors.items():
+            if name.endswith(checks.BATCH_COUNTER_SUFFIX):
+                tensor.fill(0)  # it counts the batches of this process
+        return tensors
+
+    def import_tensors(self, tensors: Tensors) -> None:
+        state = self._module.state_dict()
+        state.update({name: torch.tensor(tensor) for name, tensor in tensors.items()})
+        self._module.load_state_dict(state)
+
+    def _bind_buffers(self) -> None:
+        """Move into the flat vector each buffer that the module replaced with a new tensor."""
+        for name, view in self._buffers.items():
+            if (buffer := self._module.get_buffer(name)) is not view:
+                layer_name, _, attribute = name.rpartition(".")
+                view.copy_(buffer.detach())
+                setattr(self._module.get_submodule(layer_name), attribute, view)
+
+    def _select_tensors(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
+        """Return the tensors of the flat vector, in its order."""
+        buffers = {name: module.get_buffer(name).detach() for name in self._buffer_names}
+        return {**dict(module.named_parameters()), **buffers}
+
+    def _convert_tiles(self, tiles: ByteArray) -> torch.Tensor:
+        """Return normalized images[n, band, row, column] in PyTorch's aligned memory."""
+        pixels = np.ascontiguousarray(self._spec.to_images(tiles).transpose(0, 3, 1, 2))
+        return torch.tensor(pixels, dtype=torch.float32).sub_(self._means).div_(self._scales)
+
+    def _draw_probe_images(self) -> torch.Tensor:
+        shape = (PROBE_TILE_COUNT, self._spec.pixel_byte_count)
+        return self._convert_tiles(np.random.default_rng(0).integers(0, 256, shape, np.uint8))
+
+    def _build_module(self, seed: int) -> torch.nn.Module:
+        accepted_names = inspect.signature(self._factory).parameters
+        arguments = {
+            name: getattr(self._spec, name) for name in FACTORY_ARGUMENTS if name in accepted_names
+        }
+        try:
+            inspect.signature(self._factory).bind(**arguments)
+        except TypeError as error:
+            raise UnsupportedModelError(
+                f"{error}. A factory may require only {', '.join(FACTORY_ARGUMENTS)}."
+            ) from error
+        with seed_torch(seed), torch.no_grad():
+            module = self._factory(**arguments)
+            if not isinstance(module, torch.nn.Module):
+                raise UnsupportedModelError(
+                    f"the factory returned {type(module).__name__}, expected a torch.nn.Module."
+                )
+            _limit_threads()
+            checks.check_parameter_types(module)
+            module.eval()
+            module(self._draw_probe_images())  # creates the parameters of lazy layers
+            checks.check_parameter_types(module)
+            self._factory_sets_seed = torch.initial_seed() != seed
+        return module
+
+    def _detect_pretraining(self) -> bool:
+        """Return whether the factory loads most weights, instead of drawing them from a seed."""
+        pairs = zip(self._module.parameters(), self._build_module(1).parameters(), strict=True)
+        sizes = {False: 0, True: 0}
+        for weight, other in pairs:
+            if weight.ndim > 1:
+                sizes[torch.equal(weight, other)] += int(weight.count_nonzero())
+        return sizes[True] > sizes[False] and not self._factory_sets_seed
+
+    def _find_mutable_buffers(self, images: torch.Tensor) -> list[str]:
+        initial = self._build_module(0)
+        checks.check_factory(self._module, initial)
+        self._module.train()
+        checks.check_logits(self._module, images, self._spec.class_count)
+        return checks.find_mutable_buffers(self._module, initial)
+
+    def _check_forward_passes(self, images: torch.Tensor) -> None:
+        """Check the module, which is in training mode, on one tile and in evaluation mode."""
+        module, class_count = self._module, self._spec.class_count
+        checks.check_reproducibility(module, images)
+        self._statistics.prepare_step(0, tile_count=1)
+        checks.check_logits(module, images[:1], class_count)
+        module.eval()
+        for batch in (images, images[:1]):
+            checks.check_logits(module, batch, class_count)
+        checks.check_batch_independence(module, images)
+
+
+def convert_state(state: Mapping[str, object]) -> Tensors:
+    """Return copies of the tensors in state. NumPy has no bfloat16, so that becomes float32."""
+    return {
+        name: (value.float() if value.dtype == torch.bfloat16 else value).numpy(force=True).copy()
+        for name, value in state.items()
+        if isinstance(value, torch.Tensor)
+    }
+
+
+def _limit_threads() -> None:
+    """With more than one thread a forked child hangs, and results depend on the core count."""
+    if torch.get_num_threads() != 1:
+        torch.set_num_threads(1)
+
+
+def _draw_seed(rng: np.random.Generator) -> int:
+    return int(rng.integers(2**63))
+
+
+def _flatten_tensors(tensors: Mapping[str, torch.Tensor]) -> Float32Array:
+    return torch.cat([tensor.detach().reshape(-1) for tensor in tensors.values()]).numpy()

@@ -1,0 +1,101 @@
+"""Takes a scenario's model through everything that a run does with it, before the run starts."""
+
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker
+from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.aggregation import DivergenceError
+from orbital_rebalancer.training.export import load_model, save_model
+from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
+from orbital_rebalancer.training.server_state import initialize_state
+from orbital_rebalancer.training.trainer import Trainer, build_trainer
+
+SAMPLE_COUNTS = (9, 1)
+"""Of the rehearsal's satellites."""
+
+
+def build_rehearsed_trainer(scenario: Scenario, dataset: Dataset) -> Trainer:
+    """Return the scenario's trainer, once it has passed rehearse_training."""
+    trainer, validation = build_trainer(scenario, dataset.spec), dataset.validation
+    rehearse_training(scenario, trainer, dataset.spec, validation.tiles, validation.labels)
+    return trainer
+
+
+def rehearse_training(
+    scenario: Scenario, trainer: Trainer, spec: TileSpec, tiles: ByteArray, labels: IntArray
+) -> None:
+    """Run one round of each candidate recipe, an evaluation, an export and a reload.
+
+    Raise InputError if a stage fails. All of it runs in a forked child whose results are
+    discarded, so the caller has run no backward pass and can still fork.
+    Built-in models with built-in algorithms need no rehearsal.
+    """
+    if not any(map(is_import_path, (scenario.training.model, scenario.training.algorithm))):
+        return
+    try:
+        call_in_worker(partial(_run_stages, scenario, trainer, spec, tiles, labels))
+    except WorkerExitError as error:
+        raise InputError(
+            f"training.model = {scenario.training.model!r}: in a trial round {error}."
+        ) from error
+
+
+def _run_stages(
+    scenario: Scenario, trainer: Trainer, spec: TileSpec, tiles: ByteArray, labels: IntArray
+) -> None:
+    name = scenario.training.model
+    indices = np.random.default_rng(0).integers(len(labels), size=sum(SAMPLE_COUNTS))
+    tiles, labels = tiles[indices], labels[indices]
+    parameters = trainer.initialize(scenario.seed)
+    for recipe in list_recipes(scenario, trainer.model.layout):
+        with _explain_failure(name, f"a trial round of the algorithm {recipe.algorithm!r}"):
+            parameters = _run_round(trainer, scenario.seed, recipe, tiles, labels)
+    with _explain_failure(name, "a trial export"), tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "model.safetensors"
+        save_model(path, trainer.export_tensors(parameters), name, spec)
+        logits = load_model(path, name)[0].compute_logits(tiles)
+        expected = trainer.predict_logits(parameters, tiles)
+        if not np.allclose(logits, expected, rtol=1e-3, atol=1e-4, equal_nan=True):
+            raise ValueError("the reloaded state_dict does not reproduce the model's logits")
+
+
+def _run_round(
+    trainer: Trainer, seed: int, recipe: Recipe, tiles: ByteArray, labels: IntArray
+) -> Float32Array:
+    layout, state = trainer.model.layout, initialize_state(trainer.initialize(seed))
+    samples = np.split(np.arange(len(labels)), np.cumsum(SAMPLE_COUNTS[:-1]))
+    counts = [np.bincount(labels[sample], minlength=layout.class_count) for sample in samples]
+    broadcast = build_broadcast(layout, state, recipe, np.array(counts))
+    rng = np.random.default_rng(0)
+    updates = [
+        compute_update(trainer.model, recipe, broadcast, tiles[sample], labels[sample], rng).update
+        for sample in samples
+    ]
+    evaluate = partial(trainer.evaluate, tiles=tiles, labels=labels)
+    return apply_update(layout, state, recipe, add_updates(updates), evaluate).parameters
+
+
+@contextmanager
+def _explain_failure(model_name: str, stage: str) -> Iterator[None]:
+    try:
+        yield
+    except DivergenceError:
+        pass  # So few samples do not show whether the run will diverge.
+    except Exception as error:
+        raise InputError(
+            f"training.model = {model_name!r}: {stage} raised {type(error).__name__}: {error}"
+        ) from error
