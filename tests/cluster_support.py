@@ -63,7 +63,7 @@ class Launcher:
         self.release()
         output, _ = self.process.communicate(timeout=TIMEOUT_S)
         assert self.process.returncode == exit_status, self.read_stderr() + output.decode()
-        return json.loads(output) if exit_status == 0 else None
+        return json.loads(output) if exit_status in (0, 4) else None
 
     def close(self):
         if not self.process.stdout.closed:

@@ -72,8 +72,13 @@ class CheckResult:
     summary: dict[str, Any] = field(repr=False)
 
     @property
+    def verdict(self) -> str:
+        """passed, violated, or incomplete if tiles or evidence are missing."""
+        return str(self.summary["verdict"])
+
+    @property
     def passed(self) -> bool:
-        return not self.violations
+        return self.verdict == "passed"
 
 
 @dataclass(frozen=True)

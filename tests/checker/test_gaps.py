@@ -31,6 +31,7 @@ def test_two_complete_hosts_are_fully_verified(run):
     split_hosts(run)
     result = run.check()
     assert (result.violations, result.unverified_count) == ([], 0)
+    assert {result.verdict, *result.promises.values()} == {"passed"}
 
 
 def test_lost_tail_is_unverified(run):
@@ -52,7 +53,10 @@ def test_lost_tail_does_not_excuse_earlier_epochs_or_other_hosts(run):
 
 def test_power_loss_does_not_excuse_lost_tiles(run):
     lose_power(run, [])
-    assert get_codes(run.check()) == {"tile-lost"}
+    result = run.check()
+    assert get_codes(result) == {"tile-lost"}
+    assert result.verdict == result.promises["P1"] == "violated"
+    assert result.promises["P3"] == "incomplete"
 
 
 def test_lost_tail_may_hide_an_injected_disk_fault(run):
@@ -69,6 +73,7 @@ def test_replaced_machine_explains_lost_tiles(run):
     result = run.check()
     assert result.violations == []
     assert result.counts["missing_tile_count"] > 0
+    assert result.verdict == "incomplete"
 
 
 def test_absent_host_is_unverified(run):
@@ -78,6 +83,9 @@ def test_absent_host_is_unverified(run):
     result = run.check()
     assert result.violations == []
     assert result.unverified["final-store-incomplete"] == 8
+    assert result.verdict == result.promises["P1"] == "incomplete"
+    tile_count = result.counts["missing_tile_count"] + result.counts["verified_tile_count"]
+    assert tile_count == run.records[0].initial_counts.sum()
 
 
 def test_repeated_execution_is_charged_once(run):

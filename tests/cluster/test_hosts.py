@@ -75,7 +75,9 @@ def test_host_zero_writes_the_results_if_it_returns_after_the_end(start_host):
     contacts_path = RunDirectory(launchers[0].directory).contacts
     known_contacts = contacts_path.read_bytes()
     contacts_path.write_bytes(b"")
-    summary = start_host(0, settings).wait()
+    summary = start_host(0, settings).wait(exit_status=4)
+    assert (summary["verdict"], summary["violations"]) == ("incomplete", [])  # no other history
+    assert summary["missing_tile_counts"] == {}
     assert summary["reached_target"]
     assert summary["silent_satellites"]
     assert known_contacts

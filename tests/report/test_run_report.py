@@ -116,7 +116,7 @@ def test_unusable_arguments_are_refused(fault_run, comparison, tmp_path):
     with pytest.raises(InputError, match="--keep-runs"):
         write_report(next(comparison.glob("runs/*/result.json")).parent)
     shutil.copy(fault_run / "scenario.toml", tmp_path)
-    with pytest.raises(InputError, match="has not finished"):
+    with pytest.raises(InputError, match=r"commit-log\.sqlite is absent"):
         write_report(tmp_path)
 
 

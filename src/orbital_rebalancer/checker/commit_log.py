@@ -15,6 +15,7 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import (
     Commit,
+    Continuation,
     Finish,
     Genesis,
     LogRecord,
@@ -77,6 +78,8 @@ class LogReplay:
         self.commits: list[Commit] = []
         self.rounds: list[Round] = []
         self.finish: Finish | None = None
+        self.target_epoch: int | None = None
+        """The first epoch within the horizon whose version completes TARGET_VERSION_COUNT."""
         self.entry_terms: list[int] = []
         self.entry_epochs: list[int] = []
         self.time_s = 0.0
@@ -90,6 +93,8 @@ class LogReplay:
 
     def is_next(self, record: LogRecord) -> bool:
         """Whether record may follow the entries so far."""
+        if isinstance(record, Continuation):
+            return self.finish is not None
         if isinstance(record, Genesis) or self.finish is not None:
             return not self.entry_terms
         if isinstance(record, Finish):
@@ -132,6 +137,8 @@ class LogReplay:
             self._add_commit(record)
         elif isinstance(record, Finish):
             self._add_finish(record)
+        elif isinstance(record, Continuation):
+            self.finish = None
         self.entry_terms.append(term)
 
     def _add_plan(self, plan: Plan) -> None:
@@ -167,6 +174,8 @@ class LogReplay:
             self._parameters, self._momentum = model.parameters, model.momentum
             epoch.round = Round(model.contributions, model.accuracy, float(model.recalls.min()))
             self.rounds.append(epoch.round)
+            if self._has_met_target() and commit.time_s <= self._settings.horizon_s:
+                self.target_epoch = self.target_epoch or commit.epoch
 
     def _check_model(self, epoch: int, model: ModelVersion) -> None:
         report, rows = self._findings.add_violation, model.contributions
@@ -192,19 +201,30 @@ class LogReplay:
                 f"epoch {epoch}: version {model.version} does not follow from update_sum",
             )
 
-    def _add_finish(self, finish: Finish) -> None:
-        self.finish, settings = finish, self._settings
-        passing_count = sum(
-            item.accuracy >= settings.target_accuracy
-            and item.min_recall >= (settings.target_class_recall or 0)
-            for item in self.rounds[-TARGET_VERSION_COUNT:]
+    def _has_met_target(self) -> bool:
+        return len(self.rounds) >= TARGET_VERSION_COUNT and all(
+            version.accuracy >= self._settings.target_accuracy
+            and version.min_recall >= (self._settings.target_class_recall or 0)
+            for version in self.rounds[-TARGET_VERSION_COUNT:]
         )
-        if finish.status == "reached" and passing_count < TARGET_VERSION_COUNT:
+
+    def _add_finish(self, finish: Finish) -> None:
+        self.finish = finish
+        if finish.status == "reached" and self.target_epoch is None:
             self._findings.add_violation(
                 "target-not-met",
-                f"the log ends with status 'reached' after epoch {len(self.commits)}, but only "
-                f"{passing_count} of the last {TARGET_VERSION_COUNT} versions meet the target",
+                f"the log ends with status 'reached' after epoch {len(self.commits)}, but no "
+                f"{TARGET_VERSION_COUNT} consecutive versions meet the target within the horizon",
             )
+
+    def list_result_epochs(self) -> list[Epoch]:
+        """Return the epochs up to the target or the horizon. Format version 1 reported all."""
+        is_version_1 = self.finish is not None and self.finish.format_version == 1
+        return [
+            epoch
+            for epoch in self.epochs[: self.target_epoch]
+            if epoch.commit and (is_version_1 or epoch.commit.time_s <= self._settings.horizon_s)
+        ]
 
 
 def replay_log(

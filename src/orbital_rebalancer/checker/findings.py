@@ -1,6 +1,7 @@
 """What a check reports."""
 
 from collections import Counter
+from typing import Literal
 
 import msgspec
 
@@ -24,6 +25,9 @@ _CODES = {
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}
 """The promise of each violation code. docs/checker.md defines the codes."""
 
+Verdict = Literal["passed", "incomplete", "violated"]
+"""incomplete: there is no violation, but tiles are missing, or evidence is."""
+
 
 class Violation(msgspec.Struct, frozen=True):
     """One broken promise."""
@@ -36,6 +40,9 @@ class Violation(msgspec.Struct, frozen=True):
 class CheckResult(msgspec.Struct, frozen=True, kw_only=True):
     """The verdict, and how much evidence it rests on."""
 
+    verdict: Verdict
+    promises: dict[str, Verdict]
+    """The verdict on each of P1 to P4, the link schedule and the records."""
     violations: list[Violation]
     """At most MAX_VIOLATIONS_PER_CODE of each code."""
     violation_count: int
@@ -80,7 +87,17 @@ class Findings:
 
     def build_result(self, event_count: int) -> CheckResult:
         """Return the result."""
+        promises: dict[str, Verdict] = dict.fromkeys(_CODES, "passed")
+        verdict: Verdict = "passed"
+        if self.counts["missing_tile_count"]:
+            verdict = promises["P1"] = "incomplete"
+        for code in +self.unverified:
+            verdict = promises[PROMISES[code]] = "incomplete"
+        for code in self._violation_counts:
+            verdict = promises[PROMISES[code]] = "violated"
         return CheckResult(
+            verdict=verdict,
+            promises=promises,
             violations=self._violations,
             violation_count=self._violation_counts.total(),
             event_count=event_count,

@@ -9,10 +9,12 @@ import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.checker.ownership import list_initial_ranges
+from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.history import HostStarted, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.upgrade import require_known_version
 
@@ -89,3 +91,12 @@ def read_inventories(directory: RunDirectory) -> Stores:
         require_known_version(inventory.format_version, path)
         stores |= inventory.stores
     return stores
+
+
+def list_uninventoried_satellites(directory: RunDirectory, satellite_count: int) -> list[int]:
+    """Return the satellites of the other hosts whose inventory never reached host 0."""
+    for path, host_index in list_history_files(directory).items():
+        if host_index == 0 and isinstance(start := next(read_events(path), None), HostStarted):
+            remote_satellites = set(range(start.stop_satellite, satellite_count))
+            return sorted(remote_satellites - read_inventories(directory).keys())
+    return []

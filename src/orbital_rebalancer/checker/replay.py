@@ -18,6 +18,7 @@ from orbital_rebalancer.checker.leadership import check_leadership
 from orbital_rebalancer.checker.links import check_links
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.routes import RouteCheck
+from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.workers import split_satellites, start_tasks
 from orbital_rebalancer.records.run_directory import WorldRecord
@@ -88,6 +89,8 @@ class Replay:
                 custody.check_final_store([piece[:2] for piece in stores.get(satellite, ())])
             else:
                 findings.unverified["final-store-incomplete"] += 1
+                owned = self._ownership.owned[satellite].list_ranges()
+                findings.counts["missing_tile_count"] += count_tiles(owned)
         return findings
 
 

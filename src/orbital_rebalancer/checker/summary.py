@@ -9,12 +9,13 @@ from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.log import Commit
 
 
-def _count_moves(log: LogReplay) -> tuple[int, int]:
+def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
     """Return the tiles handed from satellite to satellite, and their hops."""
     tile_count = tile_hop_count = 0
-    for commit in log.commits:
+    for commit in commits:
         schedule, rows = log.plans[commit.epoch, 0].plan.schedule, commit.handoffs
         routes = schedule.hops["transfer"][schedule.hops["kind"] == HopKind.TILES]
         hop_counts = np.bincount(routes, minlength=len(schedule.transfers))[rows["transfer"]]
@@ -36,26 +37,33 @@ def check_summary(
     if log.finish is None:
         findings.add_violation("summary-mismatch", "summary.json exists, but the log has no Finish")
         return
-    moved_tile_count, tile_hop_count = _count_moves(log)
-    levels_wh = np.array([log.genesis.levels_wh, *(item.min_levels_wh for item in log.commits)])
+    epochs = log.list_result_epochs()
+    commits = [epoch.commit for epoch in epochs if epoch.commit]
+    rounds = [epoch.round for epoch in epochs if epoch.round]
+    moved_tile_count, tile_hop_count = _count_moves(log, commits)
+    levels_wh = np.array([log.genesis.levels_wh, *(item.min_levels_wh for item in commits)])
     expected = {
         "reached_target": log.finish.status == "reached",
-        "mission_time_s": log.commits[-1].time_s if log.commits else 0.0,
-        "round_count": len(log.rounds),
-        "epoch_count": len(log.commits),
+        "mission_time_s": commits[-1].time_s if commits else 0.0,
+        "round_count": len(rounds),
+        "epoch_count": len(commits),
         "trained_sample_count": sum(
-            int(item.contributions["sample_count"].sum()) for item in log.rounds
+            int(item.contributions["sample_count"].sum()) for item in rounds
         ),
         "satellite_count": log.satellite_count,
         "tile_count": log.class_offsets[-1],
         "moved_tile_count": moved_tile_count,
         "moved_bits": tile_hop_count * 8.0 * tile_bytes,
-        "energy_wh": sum(commit.energy_wh for commit in log.commits),
+        "energy_wh": sum(commit.energy_wh for commit in commits),
         "min_reserve_margin_wh": float((levels_wh - reserve_wh).min()),
-        "refused_action_count": sum(len(commit.refusals) for commit in log.commits),
+        "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    if log.rounds:
-        expected["validation_accuracy"] = log.rounds[-1].accuracy
+    if rounds:
+        candidates = rounds if log.finish.status in ("plateau", "diverged") else rounds[-1:]
+        expected["validation_accuracy"] = max(version.accuracy for version in candidates)
+    if log.target_epoch and (restorations := log.commits[log.target_epoch :]):
+        expected["restoration_s"] = restorations[-1].time_s - commits[-1].time_s
+        expected["restoration_energy_wh"] = sum(commit.energy_wh for commit in restorations)
     for key, value in expected.items():
         actual = summary.get(key)
         if not isinstance(actual, int | float) or not math.isclose(actual, value, rel_tol=1e-10):

@@ -51,7 +51,7 @@ app = typer.Typer(
     rich_markup_mode="markdown",
     context_settings={"help_option_names": ["-h", "--help"]},
     epilog="Exit status: 0 success, 1 a promise violated or an internal failure, 2 bad input, "
-    "3 target not reached or infeasible.",
+    "3 target not reached or infeasible, 4 tiles or evidence missing.",
 )
 for panel_title, panel_commands in COMMANDS.items():
     for command_name, function in panel_commands.items():

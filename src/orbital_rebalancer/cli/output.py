@@ -7,6 +7,8 @@ from typing import Any
 EXIT_FAILURE = 1
 EXIT_BAD_INPUT = 2
 EXIT_NOT_REACHED = 3
+EXIT_INCOMPLETE = 4
+VERDICT_EXIT_STATUSES = {"passed": 0, "violated": EXIT_FAILURE, "incomplete": EXIT_INCOMPLETE}
 MAIN_SUMMARY_KEYS = (
     "state", "directory", "policy", "reached_target", "reason", "mission_time_s",
     "predicted_mission_time_s", "wall_time_s", "round_count", "test_accuracy", "min_class_recall",
@@ -14,7 +16,8 @@ MAIN_SUMMARY_KEYS = (
 )  # fmt: skip
 FAULT_SUMMARY_KEYS = (
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
-    "restored_tile_count", "silent_satellites", "missing_tile_counts",
+    "unscheduled_fault_count", "restored_tile_count", "restoration_s", "restoration_energy_wh",
+    "silent_satellites", "missing_tile_counts",
 )  # fmt: skip
 
 

@@ -19,6 +19,7 @@ from orbital_rebalancer.cli.options import (
 )
 from orbital_rebalancer.cli.output import (
     EXIT_FAILURE,
+    EXIT_INCOMPLETE,
     EXIT_NOT_REACHED,
     print_fields,
     print_json,
@@ -31,7 +32,7 @@ if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
 
 CheckOption = Annotated[
-    bool, typer.Option("--check", help="Check the finished run, and exit 1 on a violation.")
+    bool, typer.Option("--check", help="Check the finished run, and exit 1 or 4 unless it passes.")
 ]
 
 
@@ -118,7 +119,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
         from orbital_rebalancer.runs.check import build_check_report
 
         report = build_check_report(directory)
-        result["violations"] = report["violations"]
+        result |= {name: report[name] for name in ("verdict", "violations")}
     if as_json:
         print_json(result)
     else:
@@ -130,3 +131,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
     if not summary["reached_target"]:
         print_message(f"Stopped without reaching the target: {summary['reason']}")
         raise typer.Exit(EXIT_NOT_REACHED)
+    if missing_count := sum(summary["missing_tile_counts"].values()):
+        print_message(f"Incomplete: {missing_count:,} tiles are missing. `resume` restores them.")
+    if missing_count or result.get("verdict") == "incomplete":
+        raise typer.Exit(EXIT_INCOMPLETE)

@@ -7,7 +7,7 @@ import typer
 
 from orbital_rebalancer.cli.options import JsonOption, RunDirectoryArgument
 from orbital_rebalancer.cli.output import (
-    EXIT_FAILURE,
+    VERDICT_EXIT_STATUSES,
     format_cell,
     print_fields,
     print_json,
@@ -15,6 +15,14 @@ from orbital_rebalancer.cli.output import (
     select_summary_fields,
 )
 
+PROMISE_TITLES = {
+    "P1": "P1 every tile has one owner, and none is lost",
+    "P2": "P2 model versions are durable and increase",
+    "P3": "P3 a round counts each tile at most once",
+    "P4": "P4 no satellite spends its energy reserve",
+    "links": "Traffic follows the link schedule",
+    "records": "The records agree with each other",
+}
 DirectoryArgument = Annotated[
     Path,
     typer.Argument(metavar="RUN_DIRECTORY", help="The output of a run, a comparison or a sweep."),
@@ -44,18 +52,24 @@ def check_promises(directory: RunDirectoryArgument, as_json: JsonOption = False)
         print_json(report)
     else:
         print_fields({"event_count": report["event_count"], **report["counts"]})
-        if report["unverified_count"]:
-            print(f"Unverified for lack of evidence: {format_cell(report['unverified'])}")
         print_verdict(report)
-    if report["violations"]:
-        raise typer.Exit(EXIT_FAILURE)
+    raise typer.Exit(VERDICT_EXIT_STATUSES[report["verdict"]])
 
 
 def print_verdict(report: dict[str, Any]) -> None:
     for violation in report["violations"]:
         print(f"{violation['promise']} {violation['code']}: {violation['message']}")
-    if report["violations"]:
+    print_fields(
+        {PROMISE_TITLES.get(name, name): text for name, text in report["promises"].items()}
+    )
+    if report["unverified_count"]:
+        print(f"Unverified for lack of evidence: {format_cell(report['unverified'])}")
+    if missing_count := report["counts"].get("missing_tile_count"):
+        print(f"{missing_count:,} tiles are in no verified store. `resume` restores them.")
+    if report["verdict"] == "violated":
         print(f"FAILED: {report['violation_count']:,} violations.")
+    elif report["verdict"] == "incomplete":
+        print("Incomplete: no violation was found, but tiles or evidence are missing.")
     else:
         print("Passed: no violation of P1 to P4 or the link schedule.")
 

@@ -97,6 +97,12 @@ class Job:
             is_link_open=is_link_open,
         )
 
+    def build_restoration_planner(self) -> EpochPlanner:
+        """The import is local because only a coordinator may load the solvers."""
+        from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
+
+        return RestorationPlanner(self.scenario, self.world)
+
     def build_leader_config(self, slot: int) -> LeaderConfig:
         """Return the configuration of the coordinator in slot."""
         genesis = Genesis(
@@ -116,6 +122,7 @@ class Job:
             slot=slot,
             energy=self.world.energy,
             planner=self.planner,
+            build_restoration_planner=self.build_restoration_planner,
             evaluate=lambda model: self.trainer.evaluate(
                 model, validation.tiles, validation.labels
             ),

@@ -19,6 +19,8 @@ def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[st
     settings, schedule = scenario.faults, plan.schedule
     if plan.attempt > 0 or len(schedule.hops) == 0 or not settings.random_per_epoch:
         return {}
+    if schedule.is_restoration:  # new losses in every epoch would never let the job finish
+        return {}
     rng = np.random.default_rng([scenario.seed, plan.epoch, *b"faults"])
     tile_hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
     faults = {}

@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.training.convergence import find_target_round
+
 CONFIDENCE = 0.95
-STREAK_LENGTH = 3
 
 
 class GeometricMean(NamedTuple):
@@ -37,9 +38,5 @@ def find_time_to_accuracy(
     times_s: Sequence[float], accuracies: Sequence[float], target_accuracy: float
 ) -> float | None:
     """Return the commit time of the third consecutive version at target_accuracy, if any."""
-    streak = 0
-    for time_s, accuracy in zip(times_s, accuracies, strict=True):
-        streak = streak + 1 if accuracy >= target_accuracy else 0
-        if streak == STREAK_LENGTH:
-            return time_s
-    return None
+    number = find_target_round(accuracy >= target_accuracy for accuracy in accuracies)
+    return None if number is None else times_s[number - 1]

@@ -8,10 +8,6 @@ from orbital_rebalancer.base.arrays import BoolArray, Float32Array, FloatArray
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.records.log import Commit, Genesis, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
-from orbital_rebalancer.scenario.schema import Scenario
-
-TARGET_STREAK = 3
-"""Consecutive model versions that must meet the target."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -74,15 +70,6 @@ class CommittedState:
             momentum=commit.model.momentum,
             accuracies=(*self.accuracies, commit.model.accuracy),
             min_recalls=(*self.min_recalls, float(commit.model.recalls.min())),
-        )
-
-    def has_reached_target(self, scenario: Scenario) -> bool:
-        """Whether the newest TARGET_STREAK versions all meet the scenario's targets."""
-        settings = scenario.training
-        return (
-            self.model_version >= TARGET_STREAK
-            and min(self.accuracies[-TARGET_STREAK:]) >= settings.target_accuracy
-            and min(self.min_recalls[-TARGET_STREAK:]) >= (settings.target_class_recall or 0.0)
         )
 
     def build_snapshot(self) -> PlannerInput:

@@ -36,12 +36,14 @@ from orbital_rebalancer.protocol.messages import (
     Tag,
 )
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops
+from orbital_rebalancer.protocol.stopping import Stop, StoppingRule
 from orbital_rebalancer.protocol.streams import group_shipments, send_chunk, split_transfer
 from orbital_rebalancer.records.arrays import SHIPMENT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Appended, Elected, Published
 from orbital_rebalancer.records.log import (
     Commit,
+    Continuation,
     Finish,
     Genesis,
     LogRecord,
@@ -66,12 +68,13 @@ class LeaderConfig:
     slot: int
     energy: EnergyModel
     planner: EpochPlanner
+    build_restoration_planner: Callable[[], EpochPlanner]
     evaluate: Callable[[Float32Array], FloatArray]
     """Returns the validation recall per class."""
     read_archive: Callable[[int, int], ByteArray]
     """Returns the records of [first_id, stop_id) from the ground archive."""
     read_clock_s: Callable[[], float]
-    """The wall clock, for statistics only."""
+    """The wall clock, for statistics and cluster.restoration_timeout_s."""
 
 
 class Leader:
@@ -81,6 +84,7 @@ class Leader:
         self._config = config
         self._term = term
         self.committed = CommittedState.from_genesis(config.genesis)
+        self._stopping = StoppingRule(config.scenario, self.committed)
         self._entry_count = 0
         self._head_hash = b""
         self._base_hashes = [b""]
@@ -102,10 +106,7 @@ class Leader:
             try:
                 yield from self._run_epoch()
             except InfeasibleError as error:
-                finish = Finish(
-                    previous_hash=self._head_hash, status="infeasible", reason=str(error)
-                )
-                yield from self._append(finish, self.committed.time_s)
+                yield from self._append_finish(self._stopping.build_stop("infeasible", str(error)))
         return self._finish
 
     def _apply_entry(self, record: LogRecord, payload: bytes) -> None:
@@ -121,10 +122,14 @@ class Leader:
             self._open_plans.append((record, self._head_hash[:HASH_PREFIX_BYTES]))
         elif isinstance(record, Finish):
             self._finish = record
+        elif isinstance(record, Continuation):
+            self._finish = None
+            self._stopping.poll_satellites()
         else:
             self._base_hashes.append(self._head_hash[:HASH_PREFIX_BYTES])
             if isinstance(record, Commit):
                 self.committed = self.committed.apply_commit(self._open_plans[0][0], record)
+                self._stopping.add_commit(self._open_plans[0][0], record, self.committed)
                 self._open_plans = []
 
     def _append(self, record: LogRecord, time_s: float) -> Effects[None]:
@@ -133,31 +138,26 @@ class Leader:
         yield Record(Appended(self._term, self._entry_count))
         self._apply_entry(record, payload)
 
-    def _find_finish(self) -> Finish | None:
-        scenario, committed = self._config.scenario, self.committed
-        horizon_s = scenario.training.horizon_s
-        if committed.has_reached_target(scenario) and committed.time_s <= horizon_s:
-            return Finish(previous_hash=self._head_hash, status="reached", reason="target reached")
-        if committed.time_s < horizon_s:
-            return None
-        reason = (
-            f"target not reached within training.horizon_s = {horizon_s:g}: "
-            f"{committed.model_version} rounds, "
-            f"best accuracy {max(committed.accuracies, default=0):.3f}, "
-            f"{np.count_nonzero(committed.silent)} silent satellites, "
-            f"{committed.ownership.counts[1].sum()} missing tiles"
-        )
-        return Finish(previous_hash=self._head_hash, status="horizon", reason=reason)
+    def _append_finish(self, stop: Stop) -> Effects[None]:
+        status, reason = stop
+        finish = Finish(previous_hash=self._head_hash, status=status, reason=reason)
+        yield from self._append(finish, self.committed.time_s)
 
     def _run_epoch(self) -> Effects[None]:
         config, committed, parts = self._config, self.committed, None
         if not self._open_plans:
-            if finish := self._find_finish():
-                yield from self._append(finish, committed.time_s)
+            if stop := self._stopping.find_stop(config.read_clock_s):
+                yield from self._append_finish(stop)
                 return
             yield JoinBackground()
+            planner = config.planner
+            if self._stopping.is_restoring:
+                planner, self._lookahead = config.build_restoration_planner(), None
             prepared = self._lookahead and self._lookahead.find_prepared(committed)
-            prepared = prepared or prepare_epoch(config.planner, committed, config.read_clock_s)
+            prepared = prepared or prepare_epoch(planner, committed, config.read_clock_s)
+            if stop := self._stopping.find_deadline_stop(prepared.plan.schedule.deadline_s):
+                yield from self._append_finish(stop)
+                return
             plan = msgspec.structs.replace(prepared.plan, previous_hash=self._head_hash)
             yield from self._append(plan, committed.time_s)
             parts = prepared.parts
@@ -243,6 +243,8 @@ class Leader:
 
     def _plan_ahead(self, attempt: Attempt) -> Effects[None]:
         assert self._lookahead is not None
+        if self._stopping.is_restoring:
+            return
         if (failed := attempt.find_failed_nodes()) != self._lookahead.failed_satellites:
             self._lookahead.failed_satellites = failed
         yield RunInBackground(partial(self._lookahead.prepare, self._config.read_clock_s))

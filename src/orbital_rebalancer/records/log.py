@@ -1,7 +1,8 @@
 """Entries of the commit log.
 
 The sequence is Genesis, then per epoch one Plan, any amendments (Plan with attempt > 0) and one
-Commit, and at last Finish. previous_hash is the SHA-256 of the preceding entry's payload.
+Commit, and at last Finish. Only a Continuation follows a Finish, and reopens the job.
+previous_hash is the SHA-256 of the preceding entry's payload.
 format_version is the one that wrote the entry: a log that was resumed after an upgrade has several.
 """
 
@@ -109,16 +110,26 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """Wall-clock time since this leader built its previous commit. Only a statistic."""
 
 
+FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]
+
+
 class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
     """The end of the job."""
 
     format_version: int = FORMAT_VERSION
     previous_hash: bytes
-    status: Literal["reached", "horizon", "infeasible"]
+    status: FinishStatus
     reason: str
 
 
-LogRecord = Genesis | Plan | Commit | Finish
+class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"):
+    """Revokes the preceding Finish: the job goes on training, or restoring tiles."""
+
+    format_version: int = FORMAT_VERSION
+    previous_hash: bytes
+
+
+LogRecord = Genesis | Plan | Commit | Finish | Continuation
 
 
 class _VersionField(msgspec.Struct):

@@ -68,4 +68,6 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     """Time in this epoch, summed over satellites, in which lack of energy prevents training."""
     plan_age_s: float = 0.0
     """Mission time from the snapshot that the flows were solved on to the last transfer's start."""
+    is_restoration: bool = False
+    """The epoch follows the target, and only polls the satellites and restores lost tiles."""
     planner_state: bytes = b""

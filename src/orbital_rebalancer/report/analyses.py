@@ -10,7 +10,7 @@ from orbital_rebalancer.report.baselines import (
     predict_baseline,
 )
 from orbital_rebalancer.runs.check import build_check_report
-from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
 class Analyses(NamedTuple):
@@ -22,7 +22,7 @@ class Analyses(NamedTuple):
 
 def start_analyses(directory: RunDirectory, executor: Executor) -> Analyses:
     """Submit the check, and a forecast of each baseline policy that the run did not use."""
-    own_policy = read_json(directory.summary)["policy"]
+    own_policy = read_stored_scenario(directory.scenario).planner.policy
     policies = [name for name in BASELINE_POLICIES if name != own_policy]
     return Analyses(
         executor.submit(build_check_report, directory.root),

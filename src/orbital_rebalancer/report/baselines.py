@@ -9,7 +9,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.report.run_data import read_genesis
+from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 

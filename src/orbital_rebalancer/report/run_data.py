@@ -1,22 +1,22 @@
 """What the report shows of a run, read from the run directory alone."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_world
+from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import FaultInjected
-from orbital_rebalancer.records.log import Commit, Genesis, Plan, decode_log_record
+from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.runs.fault_history import read_injected_faults
-from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import read_summary
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 PHASE_NAMES = ("distribution", "training", "collection", "recovery", "uncommitted")
 
@@ -44,7 +44,7 @@ class EpochData(NamedTuple):
 
 @dataclass(frozen=True, kw_only=True)
 class RunData:
-    """A finished run. Count arrays have the shape (satellite_count, class_count)."""
+    """A run up to its target. Count arrays have the shape (satellite_count, class_count)."""
 
     scenario: Scenario
     summary: dict[str, Any]
@@ -74,29 +74,22 @@ class RunData:
         return self.epochs[-1].end_s if self.epochs else 1.0
 
 
-def read_genesis(directory: RunDirectory) -> Genesis:
-    """Return the first entry of the commit log."""
-    with open_log(directory) as (entries, _):
-        _, _, payload = next(entries)
-    genesis = decode_log_record(payload)
-    assert isinstance(genesis, Genesis), "a commit log starts with Genesis"
-    return genesis
-
-
 def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
-    genesis = read_genesis(directory)
+    reader, summary = LogReader(directory), read_summary(directory)
+    genesis = reader.genesis
     contacts = read_contacts(directory)
     contact_busy_s = np.zeros((2, len(contacts)))
     committed, epochs = CommittedState.from_genesis(genesis), []
-    for plans, commit in _read_epochs(directory):
+    for plans, commit, previous, committed, _ in islice(
+        reader.read_epochs(), summary["epoch_count"]
+    ):
         hops = np.concatenate([plan.schedule.hops for plan in plans])
         durations_s = hops["end_s"] - hops["start_s"]
         is_model = (hops["kind"] != HopKind.TILES).astype(np.int64)
         is_ground = np.maximum(hops["source"], hops["target"]) >= len(genesis.levels_wh)
         np.add.at(contact_busy_s, (is_model, hops["contact"]), durations_s)
-        phases_s = _split_duration(plans[0], commit, committed.time_s)
-        committed = committed.apply_commit(plans[0], commit)
+        phases_s = _split_duration(plans[0], commit, previous.time_s)
         epochs.append(
             EpochData(
                 commit.time_s,
@@ -111,9 +104,8 @@ def read_run(directory: RunDirectory) -> RunData:
                 np.bincount(np.where(is_ground, 2, is_model), durations_s, 3).astype(np.float64),
             )
         )
-    summary = read_json(directory.summary)
     return RunData(
-        scenario=read_stored_scenario(directory.scenario),
+        scenario=reader.scenario,
         summary=summary,
         node_names=genesis.node_names,
         class_names=genesis.class_names,
@@ -130,18 +122,6 @@ def read_run(directory: RunDirectory) -> RunData:
 def get_active_duration(fault: FaultInjected) -> float:
     """Return the seconds for which fault stays active."""
     return 0.0 if fault.kind == "stale_disk" else fault.duration_s  # the age of the restored copy
-
-
-def _read_epochs(directory: RunDirectory) -> Iterator[tuple[list[Plan], Commit]]:
-    plans = []
-    with open_log(directory) as (entries, _):
-        for _, _, payload in entries:
-            record = decode_log_record(payload)
-            if isinstance(record, Plan):
-                plans.append(record)
-            elif isinstance(record, Commit):
-                yield plans, record
-                plans = []
 
 
 def _split_duration(plan: Plan, commit: Commit, start_s: float) -> FloatArray:

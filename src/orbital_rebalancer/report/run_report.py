@@ -73,7 +73,7 @@ SECTION_TEXTS = {
 
 
 def build_run_report(directory: RunDirectory, analyses: Analyses, pool: Executor) -> Report:
-    """Read a finished run and return its report."""
+    """Read a run and return its report."""
     run = read_run(directory)
     notices: list[str] = []
     drawings = {
@@ -191,6 +191,10 @@ def _describe_check(check: Future[dict[str, Any]]) -> tuple[Verdict, Section]:
         caption += f" Evidence for {format_count(unverified_count, 'check')} was lost with a host."
     tables = [run_tables.build_value_table("check", result)]
     verdict = Verdict("passed", "Check passed")
+    if result["verdict"] == "incomplete":
+        verdict = Verdict("unchecked", "Check incomplete")
+        missing_count = result["counts"].get("missing_tile_count", 0)
+        caption += f" The stores lack {format_count(missing_count, 'tile')}."
     if violations:
         verdict = Verdict("failed", f"Check failed: {count_text}")
         tables.insert(0, build_record_table("violations", violations, is_expanded=True))
@@ -198,6 +202,7 @@ def _describe_check(check: Future[dict[str, Any]]) -> tuple[Verdict, Section]:
 
 
 def _list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
+    test_accuracy = summary["test_accuracy"]
     moved_share = summary["moved_tile_count"] / max(summary["tile_count"], 1)
     return [
         (
@@ -205,7 +210,7 @@ def _list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
             f"{format_value(summary['mission_time_s'])} s",
         ),
         ("Rounds", format_value(summary["round_count"])),
-        ("Test accuracy", f"{summary['test_accuracy']:.1%}"),
+        ("Test accuracy", "-" if test_accuracy is None else f"{test_accuracy:.1%}"),
         ("Tiles moved", f"{moved_share:.2%}"),
         ("Energy above idle", f"{format_value(summary['energy_wh'])} Wh"),
         ("Lowest reserve margin", f"{summary['min_reserve_margin_wh']:,.1f} Wh"),

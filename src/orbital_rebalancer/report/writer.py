@@ -82,8 +82,6 @@ def render_page(report: Report) -> str:
 
 def _require_run(path: Path) -> RunDirectory:
     directory = require_run_directory(path)
-    if not directory.summary.exists():
-        raise InputError(f"{path}: the run has not finished. Wait for it, or use `resume`.")
     if (path / RESULT_FILE).exists() and not directory.commit_log.exists():
         raise InputError(
             f"{path}: the grid deleted this run's commit log. Report on the grid's directory, or "

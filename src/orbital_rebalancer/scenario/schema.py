@@ -250,6 +250,9 @@ class TrainingSettings(Section, frozen=True):
     horizon_s: Annotated[
         float, Meta(gt=0, le=1e8), describe_key("Mission time at which the run stops regardless.")
     ] = 86400.0
+    stop_on_plateau: Annotated[
+        bool, describe_key("Stop below the target once the accuracy no longer improves.")
+    ] = True
     energy_budget_wh: Annotated[
         Positive | None, describe_key("The most that the job may spend, over all satellites.")
     ] = None
@@ -310,6 +313,9 @@ class ClusterSettings(Section, frozen=True):
     stall_timeout_s: Annotated[
         Positive, describe_key("Wall-clock time without progress before the run stops.")
     ] = 300.0
+    restoration_timeout_s: Annotated[
+        NonNegative, describe_key("Wall-clock time for restoring lost tiles after the target.")
+    ] = 600.0
 
 
 class Scenario(Section, frozen=True):

@@ -13,6 +13,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 VERSION_1_VALUES: dict[str, Any] = {
     "training.algorithm": "fedavgm",
     "training.update_bits": 64,
+    "training.stop_on_plateau": False,
     "ground.round_overhead_s": 0.0,
     "ground.flops": 1e18,
 }

@@ -1,0 +1,77 @@
+"""Plans the epochs after the target, which only poll the satellites and restore lost tiles."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.routing.router import Router
+from orbital_rebalancer.planning.routing.state import RoutingState
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
+from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
+from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
+
+SPENDABLE_ENERGY_SHARE = 0.9
+"""The rest of the margin above the reserve keeps a satellite in the next forest."""
+MIN_EPOCH_S = 30.0
+MAX_EPOCH_S = 150.0
+MIN_EPOCH_TILE_COUNT = 4
+"""An epoch is long enough for this many tiles on a ground link, even beyond MAX_EPOCH_S."""
+
+
+class RestorationPlanner:
+    """Gives the restorations all link time and nearly all energy."""
+
+    def __init__(self, scenario: Scenario, world: World) -> None:
+        self._scenario, self._world = scenario, world
+        self._budget = EnergyBudget(world, scenario.training)
+        self._router = Router(world, scenario.data.tile_bytes)
+
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
+        """Plan the next epoch. Raise InfeasibleError if the contact plan is exhausted."""
+        world, count = self._world, self._world.satellite_count
+        require_feasibility(world, snapshot)
+        draft = draft_control_epoch(world, self._budget, snapshot, self._choose_duration(snapshot))
+        forest = draft.forest
+        probe_hops = build_probe_hops(world, snapshot, forest, draft.margins_wh)
+        margins_wh = draft.margins_wh - compute_radio_energy(world, probe_hops)
+        is_member = np.isfinite(forest.arrivals_s[:count])
+        state = RoutingState(
+            start_s=snapshot.time_s,
+            end_s=forest.deadline_s,
+            window_start_s=np.where(is_member, forest.arrivals_s[:count], snapshot.time_s),
+            window_end_s=np.where(is_member, forest.departures_s[:count], snapshot.time_s),
+            reserved_hops=draft.hops,
+            held_counts=snapshot.held_counts,
+            missing_counts=snapshot.missing_counts,
+            free_tile_counts=np.zeros(count, np.int64),
+            energy_budgets_wh=np.maximum(SPENDABLE_ENERGY_SHARE * margins_wh, 0),
+            energy_prices_s_per_wh=np.zeros(count),
+            failed_links=snapshot.failed_links,
+            remaining_s=forest.deadline_s - snapshot.time_s,
+        )
+        packed = self._router.pack(FlowPlan(), state)
+        return Schedule(
+            start_s=snapshot.time_s,
+            deadline_s=forest.deadline_s,
+            hops=np.concatenate([draft.hops, probe_hops, packed.hops]),
+            training=draft.training,
+            sample_counts=np.zeros_like(snapshot.held_counts),
+            eligible=draft.eligible,
+            transfers=packed.transfers,
+            is_restoration=True,
+        )
+
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
+        """An epoch without a round has no updates to collect again."""
+
+    def _choose_duration(self, snapshot: PlannerInput) -> float:
+        scenario = self._scenario
+        rate_bps = scenario.ground.uplink_rate_bps or scenario.ground.rate_bps
+        tile_s = 8 * scenario.data.tile_bytes / rate_bps
+        duration_s = min(MIN_EPOCH_S + tile_s * int(snapshot.missing_counts.sum()), MAX_EPOCH_S)
+        duration_s = max(duration_s, MIN_EPOCH_TILE_COUNT * tile_s)
+        return min(duration_s, scenario.training.horizon_s - snapshot.time_s)

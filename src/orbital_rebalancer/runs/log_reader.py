@@ -1,0 +1,63 @@
+"""Replays a run's commit log epoch by epoch, so that it is never in memory as a whole."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.stopping import StoppingRule
+from orbital_rebalancer.records.log import Commit, Finish, Genesis, Plan, decode_log_record
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.scenario.stored import read_stored_scenario
+
+
+class LoggedEpoch(NamedTuple):
+    """A committed epoch, with the states before and after it."""
+
+    plans: list[Plan]
+    commit: Commit
+    previous: CommittedState
+    committed: CommittedState
+    is_in_results: bool
+    """False for a commit after the target or the horizon."""
+
+
+def read_genesis(directory: RunDirectory) -> Genesis:
+    """Return the first entry of the commit log."""
+    with open_log(directory) as (entries, _):
+        for _, _, payload in entries:
+            if isinstance(genesis := decode_log_record(payload), Genesis):
+                return genesis
+    raise InputError(f"{directory.commit_log} is empty: the run stopped before its first epoch.")
+
+
+class LogReader:
+    """Reads a finished, stopped or running run, and changes no file."""
+
+    def __init__(self, directory: RunDirectory) -> None:
+        self.directory = directory
+        self.scenario = read_stored_scenario(directory.scenario)
+        self.genesis = read_genesis(directory)
+        self.term_count = 0
+        self.target_epoch: int | None = None
+        self.finish: Finish | None = None
+        """None unless it is the last entry. read_epochs sets these three attributes."""
+
+    def read_epochs(self) -> Iterator[LoggedEpoch]:
+        committed, plans = CommittedState.from_genesis(self.genesis), []
+        rule, horizon_s = StoppingRule(self.scenario, committed), self.scenario.training.horizon_s
+        with open_log(self.directory) as (entries, terms):
+            self.term_count = len(terms)
+            for _, _, payload in entries:
+                record = decode_log_record(payload)
+                self.finish = record if isinstance(record, Finish) else None
+                if isinstance(record, Plan):
+                    plans.append(record)
+                elif isinstance(record, Commit):
+                    previous, committed = committed, committed.apply_commit(plans[0], record)
+                    is_in_results = not rule.is_restoring and record.time_s <= horizon_s
+                    rule.add_commit(plans[0], record, committed)
+                    yield LoggedEpoch(plans, record, previous, committed, is_in_results)
+                    plans = []
+        self.target_epoch = rule.target_epoch

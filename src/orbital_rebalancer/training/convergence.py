@@ -1,0 +1,43 @@
+"""Whether a sequence of validation results has reached a target, or can no longer reach it.
+
+journal/stopping-rule.md has the curves on which the constants were chosen.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+TARGET_STREAK = 3
+"""Consecutive model versions that must meet the target."""
+MIN_PLATEAU_ROUND_COUNT = 200
+MAX_PLATEAU_GAIN = 0.005
+"""The most that a plateau gains when its number of rounds doubles."""
+STANDARD_ERROR_COUNT = 2
+BLOCK_COUNT = 5
+"""Blocks per window. The spread of their means estimates the error of correlated rounds."""
+
+
+def find_target_round(meets_target: Iterable[bool]) -> int | None:
+    """Return the number, from 1, of the first round that completes TARGET_STREAK."""
+    streak = 0
+    for number, is_met in enumerate(meets_target, 1):
+        streak = streak + 1 if is_met else 0
+        if streak == TARGET_STREAK:
+            return number
+    return None
+
+
+def is_stationary(values: Sequence[float]) -> bool:
+    """Whether the second half of values is demonstrably no better than the quarter before it."""
+    count = len(values)
+    if count < MIN_PLATEAU_ROUND_COUNT:
+        return False
+    earlier, later = np.array(values[count // 4 : count // 2]), np.array(values[count // 2 :])
+    variance = sum(
+        np.var([block.mean() for block in np.array_split(window, BLOCK_COUNT)], ddof=1)
+        for window in (earlier, later)
+    )
+    gain = later.mean() - earlier.mean()
+    gain += STANDARD_ERROR_COUNT * math.sqrt(variance / BLOCK_COUNT)
+    return bool(max(gain, later.max() - max(values[: count // 2])) <= MAX_PLATEAU_GAIN)
