@@ -9,9 +9,10 @@ from PIL import Image
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets import dataset as dataset_module
 from orbital_rebalancer.datasets import images as images_module
-from orbital_rebalancer.datasets import sources
+from orbital_rebalancer.datasets import source_image, sources
 from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.datasets.images import decode_image, load_tiles, resize_image
+from orbital_rebalancer.datasets.decoding import decode_image
+from orbital_rebalancer.datasets.images import load_tiles, resize_image
 from orbital_rebalancer.datasets.sources import find_images
 from orbital_rebalancer.datasets.spec import TileSpec
 
@@ -121,7 +122,7 @@ def test_mixed_sizes_and_modes_become_rgb(build_scenario, image_directory, mode,
 def test_resizing_averages_by_area():
     pixels = np.random.default_rng(0).integers(0, 60000, (40, 60, 5), np.uint16)
     expected = pixels[..., [4, 0]].reshape(20, 2, 20, 3, 2).mean(axis=(1, 3))
-    np.testing.assert_allclose(resize_image(pixels, 20, [4, 0]), expected, rtol=1e-5)
+    np.testing.assert_allclose(resize_image(pixels[..., [4, 0]], None, 20), expected, rtol=1e-5)
 
 
 @pytest.mark.parametrize("compression", [None, "lzw", "zlib"])
@@ -136,14 +137,14 @@ def test_multiband_tiff_layouts_decode_alike(tmp_path, layout, compression):
         planarconfig=layout,
         compression=compression,
     )
-    assert np.array_equal(decode_image((tmp_path / "a.tif").read_bytes()), pixels)
+    assert np.array_equal(decode_image((tmp_path / "a.tif").read_bytes()).pixels, pixels)
 
 
 @pytest.mark.parametrize("band_axis", [0, 2])
 def test_tiffs_written_without_a_layout_decode_alike(tmp_path, band_axis):
     pixels = np.random.default_rng(0).integers(0, 20000, (32, 24, 13), np.uint16)
     tifffile.imwrite(tmp_path / "a.tif", np.moveaxis(pixels, 2, band_axis))
-    assert np.array_equal(decode_image((tmp_path / "a.tif").read_bytes()), pixels)
+    assert np.array_equal(decode_image((tmp_path / "a.tif").read_bytes()).pixels, pixels)
 
 
 def test_scaling_is_fitted_on_the_training_split_only(build_scenario, tmp_path):
@@ -174,13 +175,13 @@ def test_real_geotiffs_load_and_predict_reuses_their_scaling(
 def test_unreadable_images_are_all_named(build_scenario, image_directory, source_images):
     Image.fromarray(source_images["A"][0]).save(image_directory / "A/cut.jpg")
     tifffile.imwrite(image_directory / "A/cut.tif", source_images["A"][0])
-    tifffile.imwrite(image_directory / "C/nan.tif", np.full((8, 8), np.nan))
+    tifffile.imwrite(image_directory / "C/complex.tif", np.ones((8, 8), np.complex64))
     for name in ("A/cut.jpg", "A/cut.tif", "B/3.png"):
         (image_directory / name).write_bytes((image_directory / name).read_bytes()[:-100])
     (image_directory / "A/0.png").write_bytes(b"")
     with pytest.raises(InputError, match="5 of 63") as error:
         load_dataset(build_scenario(source=image_directory))
-    for name in ("A/cut.jpg", "A/cut.tif", "B/3.png", "A/0.png", "C/nan.tif"):
+    for name in ("A/cut.jpg", "A/cut.tif", "B/3.png", "A/0.png", "C/complex.tif"):
         assert name in str(error.value)
 
 
@@ -201,7 +202,7 @@ def test_incompatible_images_are_refused(build_scenario, image_directory, pixels
     ("arrays", "message"),
     [
         ({"x": np.zeros(3)}, "no array 'images'"),
-        ({"images": np.zeros((4, 3, 8, 8)), "labels": [0, 0, 1, 1]}, "row, column, band"),
+        ({"images": np.zeros((4, 192)), "labels": [0, 0, 1, 1]}, "row, column, band"),
         ({"images": np.zeros((4, 8, 8)), "labels": [0, 1]}, "expected 4 integers"),
         ({"images": np.zeros((2, 8, 8)), "labels": [0, -1], "class_names": ["a"]}, r"labels\[1\]"),
         ({"images": np.zeros((2, 8, 8)), "labels": [0, 0]}, "found 1 classes"),
@@ -233,8 +234,8 @@ def test_bad_sources_and_bands_are_refused(build_scenario, image_directory):
     [
         (sources, "MAX_UNPACKED_ZIP_BYTES"),
         (sources, "MAX_FILE_COUNT"),
-        (images_module, "MAX_IMAGE_BYTES"),
-        (images_module, "MAX_IMAGE_PIXEL_COUNT"),
+        (source_image, "MAX_IMAGE_BYTES"),
+        (source_image, "MAX_IMAGE_PIXEL_COUNT"),
     ],
 )
 def test_input_beyond_a_limit_is_refused(

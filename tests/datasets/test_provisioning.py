@@ -130,6 +130,20 @@ def test_a_write_through_a_link_does_not_reach_later_runs(build_archive, tmp_pat
     assert_segments_intact(archive, tmp_path / "second")
 
 
+def test_damage_that_keeps_the_size_and_time_does_not_reach_later_runs(build_archive, tmp_path):
+    archive = build_archive()
+    provision(archive, tmp_path / "first")
+    path = tmp_path / "first/2/tiles"
+    stat, content = path.stat(), bytearray(path.read_bytes())
+    content[-1000] ^= 1
+    path.chmod(0o644)
+    path.write_bytes(content)
+    os.utime(path, ns=(stat.st_atime_ns, stat.st_mtime_ns))
+    assert not provision(archive, tmp_path / "second").was_cached
+    assert_segments_intact(archive, tmp_path / "second")
+    assert provision(archive, tmp_path / "third").was_cached
+
+
 def test_segments_are_synced_before_the_manifest(build_archive, tmp_path, monkeypatch):
     archive = build_archive()
     inodes = []

@@ -1,9 +1,11 @@
 """A decoded, resized and split image set, and its cache entry."""
 
 import os
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,19 +18,22 @@ from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 from orbital_rebalancer.datasets.images import (
-    Pixels,
+    LoadedImage,
+    choose_bands,
     crop_center_tiles,
     get_image_size,
     load_images,
     scale_images,
     stack_images,
 )
+from orbital_rebalancer.datasets.layout import summarize_names
+from orbital_rebalancer.datasets.source_image import Pixels
 from orbital_rebalancer.datasets.sources import list_directory, open_source
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import split_images
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -120,7 +125,7 @@ def _decode_dataset(payload: memoryview) -> Dataset:
 
 
 def _build_cache_record(data: DataSettings) -> bytes:
-    images, labels, class_names, notices = (
+    images, labels, class_names, bands, notices = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
     split = split_images(images, labels, class_names, data.split_seed)
@@ -133,7 +138,7 @@ def _build_cache_record(data: DataSettings) -> bytes:
     training_images = images[split.training]
     means, scales = _fit_normalization(training_images)
     spec = TileSpec(
-        class_names, data.tile_size, images.shape[3], means, scales, data.bands, source_ranges
+        class_names, data.tile_size, images.shape[3], means, scales, bands, source_ranges
     )
     held_out = [crop_center_tiles(images[indices], spec) for indices in split[1:3]]
     content = {
@@ -156,8 +161,14 @@ def _fit_normalization(images: ByteArray) -> tuple[tuple[float, ...], tuple[floa
     return means, (max(1.0, round(deviation, 2)),) * len(bands)
 
 
-_Source = tuple[Pixels, IntArray, tuple[str, ...], tuple[str, ...]]
-"""Resized images, their labels, the class names and the notices."""
+class _Source(NamedTuple):
+    """The resized images of a source. bands lists the source bands that they hold."""
+
+    images: Pixels
+    labels: IntArray
+    class_names: tuple[str, ...]
+    bands: tuple[int, ...] | None
+    notices: tuple[str, ...]
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -168,34 +179,61 @@ def _generate_source(data: DataSettings) -> _Source:
             f"data.bands selects index {max(data.bands)}, but synthetic images have 3 bands"
         )
     images, labels = synthetic.generate_images(size)
-    return images.take(data.bands or range(3), axis=3), labels, synthetic.CLASS_NAMES, ()
+    return _Source(
+        images.take(data.bands or range(3), axis=3), labels, synthetic.CLASS_NAMES, data.bands, ()
+    )
 
 
 def _read_source(data: DataSettings) -> _Source:
     size = get_image_size(data.tile_size)
     with open_source(Path(data.source)) as listing:
-        # Numeric names sort by value, so that label 10 follows label 9.
-        class_names = sorted(
-            set(listing.labels), key=lambda name: (len(name) if name.isdecimal() else 0, name)
-        )
-        if not 2 <= len(class_names) <= MAX_CLASS_COUNT:
-            raise InputError(
-                f"{data.source}: found {len(class_names)} classes with images; expected 2 to "
-                f"{MAX_CLASS_COUNT}, laid out as CLASS/IMAGE"
-            )
+        notices = list(listing.notices)
+        _list_classes(data.source, listing.labels, notices)  # Refuse before decoding.
+        bands = data.bands or choose_bands(listing.readers, notices)
         first_image_bytes = size * size
         with suppress(InputError):  # reported with the other unreadable images below
-            first_image_bytes = load_images(listing.readers[:1], size, data.bands)[0].nbytes
+            first_image_bytes = load_images(listing.readers[:1], size, bands)[0].pixels.nbytes
         _check_memory(first_image_bytes * len(listing.readers))
-        images = load_images(listing.readers, size, data.bands)
-    names = [reader.name for reader in listing.readers]
-    widest = int(np.argmax([image.shape[2] for image in images]))
-    stacked = stack_images(
-        images, names, images[widest].shape[2], images[widest].dtype == np.uint8, names[widest]
-    )
+        images = load_images(listing.readers, size, bands)
+    notices += _describe_images(images)
+    pairs = zip(listing.labels, images, strict=True)
+    label_names = [name for name, image in pairs if image.missing_share < 1]
+    images = [image for image in images if image.missing_share < 1]
+    class_names = _list_classes(data.source, label_names, notices)
+    name, widest, *_ = max(images, key=lambda image: image.pixels.shape[2])
+    stacked = stack_images(images, widest.shape[2], widest.dtype == np.uint8, name)
     class_indices = {name: index for index, name in enumerate(class_names)}
-    labels = np.array([class_indices[name] for name in listing.labels], np.int64)
-    return stacked, labels, tuple(class_names), tuple(listing.notices)
+    labels = np.array([class_indices[name] for name in label_names], np.int64)
+    return _Source(stacked, labels, class_names, bands, tuple(notices))
+
+
+def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tuple[str, ...]:
+    # Numeric names sort by value, so that label 10 follows label 9.
+    names = sorted(set(labels), key=lambda name: (len(name) if name.isdecimal() else 0, name))
+    if not 2 <= len(names) <= MAX_CLASS_COUNT:
+        cause = (
+            f"{source}: found {len(names)} classes with images; expected 2 to "
+            f"{MAX_CLASS_COUNT}, laid out as CLASS/IMAGE"
+        )
+        raise InputError("\n  ".join([cause, *notices]))
+    return tuple(names)
+
+
+def _describe_images(images: Sequence[LoadedImage]) -> list[str]:
+    """Return notices about no-data pixels and mixed sample types."""
+    float_names = [image.name for image in images if image.is_float]
+    names_by_subject = {
+        "masked the no-data pixels of": [i.name for i in images if 0 < i.missing_share < 1],
+        "every pixel is no-data, so skipped": [i.name for i in images if i.missing_share == 1],
+        "integer images share one scale with the floating-point values of": (
+            float_names if len(float_names) < len(images) else []
+        ),
+    }
+    return [
+        f"data.source: {subject} {len(names):,} images: {summarize_names(names)}"
+        for subject, names in names_by_subject.items()
+        if names
+    ]
 
 
 def _check_memory(image_bytes: int) -> None:

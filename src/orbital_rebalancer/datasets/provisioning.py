@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_64
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.files import publish_file, sync_path
@@ -21,6 +22,8 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
 _BYTES_PER_WORKER = 1 << 24
+_VERIFIED_BYTES_PER_WORKER = 1 << 27
+_VERIFY_BUFFER_BYTES = 1 << 18  # stays in the L2 cache between the copy and the hash
 _COPY_BUFFER_BYTES = 1 << 22
 
 
@@ -33,11 +36,12 @@ class ProvisioningResult:
 
 
 class _Segment(msgspec.Struct, array_like=True):
-    """A manifest row. The size and time reveal a write through one of the segment's hard links."""
+    """A manifest row. The digest reveals damage that leaves the size and time unchanged."""
 
     byte_count: int
     mtime_ns: int
     checksum_sums: list[int]
+    digest: int
 
 
 def estimate_provisioning_bytes(spec: TileSpec, label_counts: IntArray) -> int:
@@ -52,17 +56,13 @@ def provision_segments(
 
     A destination is a hard link into the cache where possible, so never write to it: replace it.
     Parent directories are created, and existing destinations are replaced. Forks worker processes
-    if segments are missing from the cache.
+    to verify the cached segments and to write the missing ones.
     """
     start_s = time.perf_counter()
     satellites = [int(satellite) for satellite in satellites]
     with lock_entry(archive.fingerprint) as entry:
         manifest = _read_manifest(entry)
-        missing = [
-            satellite
-            for satellite in dict.fromkeys(satellites)
-            if not _is_intact(_get_segment_path(entry, satellite), manifest.get(satellite))
-        ]
+        missing = _find_missing_segments(entry, manifest, list(dict.fromkeys(satellites)))
         if missing:
             byte_count = estimate_provisioning_bytes(archive.spec, archive.label_counts[missing])
             reserve_space(entry, byte_count)
@@ -89,26 +89,48 @@ def _read_manifest(entry: Path) -> dict[int, _Segment]:
     return {}
 
 
+def _find_missing_segments(
+    entry: Path, manifest: dict[int, _Segment], satellites: list[int]
+) -> list[int]:
+    """Return the satellites whose cached segment is absent or differs from what was written."""
+    byte_count = sum(manifest[index].byte_count for index in satellites if index in manifest)
+    results = map_in_workers(
+        lambda index: _is_intact(_get_segment_path(entry, index), manifest.get(index)),
+        satellites,
+        byte_count // _VERIFIED_BYTES_PER_WORKER,
+    )
+    return [index for index, is_intact in zip(satellites, results, strict=True) if not is_intact]
+
+
 def _is_intact(path: Path, segment: _Segment | None) -> bool:
-    if segment is None or not path.exists():
+    if segment is None:
         return False
-    stat = path.stat()
-    return (stat.st_size, stat.st_mtime_ns) == (segment.byte_count, segment.mtime_ns)
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        stat = os.fstat(file.fileno())
+        if (stat.st_size, stat.st_mtime_ns) == (segment.byte_count, segment.mtime_ns):
+            digest, buffer = xxh3_64(), memoryview(bytearray(_VERIFY_BUFFER_BYTES))
+            while byte_count := file.readinto(buffer):
+                digest.update(buffer[:byte_count])
+            return digest.intdigest() == segment.digest
+    return False
 
 
 def _write_segment(archive: TileArchive, entry: Path, satellite: int) -> _Segment:
     checksums = [np.zeros(0, np.uint64)]
+    digest = xxh3_64()
 
     def render_chunks() -> Iterator[memoryview]:
         for records in archive.render_segment(satellite):
             checksums.append(get_stored_checksums(records).copy())
+            digest.update(records.data)
             yield records.data
 
     path = _get_segment_path(entry, satellite)
     publish_file(path, render_chunks())
     by_class = np.split(np.concatenate(checksums), archive.label_counts[satellite].cumsum()[:-1])
     stat = path.stat()
-    return _Segment(stat.st_size, stat.st_mtime_ns, [int(part.sum()) for part in by_class])
+    sums = [int(part.sum()) for part in by_class]
+    return _Segment(stat.st_size, stat.st_mtime_ns, sums, digest.intdigest())
 
 
 def _link_segments(sources: Sequence[Path], destinations: Sequence[Path]) -> None:

@@ -8,7 +8,7 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.landcover import compute_track_mixes
-from orbital_rebalancer.datasets.sources import summarize_names
+from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 from orbital_rebalancer.scenario.tables import find_names, normalize_name, read_table
 

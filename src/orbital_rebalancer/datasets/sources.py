@@ -1,6 +1,7 @@
 """Listing of labelled images in class directories, zip archives and NPZ files."""
 
 import os
+import posixpath
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -12,13 +13,15 @@ from pathlib import Path, PurePosixPath
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.datasets.images import (
-    ImageReader,
+from orbital_rebalancer.datasets.decoding import decode_image, read_image
+from orbital_rebalancer.datasets.images import ImageReader
+from orbital_rebalancer.datasets.layout import find_classes, summarize_names
+from orbital_rebalancer.datasets.source_image import (
     Pixels,
+    SourceImage,
     check_byte_count,
     check_image_shape,
-    decode_image,
-    read_image,
+    find_band_axis,
 )
 
 MAX_UNPACKED_ZIP_BYTES = 64 * 10**9
@@ -26,8 +29,8 @@ MAX_UNPACKED_NPZ_BYTES = 8 * 10**9
 MAX_FILE_COUNT = 2_000_000
 IMAGE_SUFFIXES = (
     ".jpg", ".jpeg", ".png", ".tif", ".tiff", ".bmp", ".gif", ".webp", ".ppm", ".pgm", ".jp2",
+    ".j2k", ".jfif", ".pnm", ".gtiff", ".geotiff",
 )  # fmt: skip
-_SPLIT_NAMES = {"train", "training", "val", "valid", "validation", "test", "testing"}
 
 
 @dataclass(frozen=True)
@@ -39,16 +42,14 @@ class ImageListing:
     notices: Sequence[str] = ()
 
 
-def summarize_names(names: Sequence[str]) -> str:
-    return ", ".join(names[:5]) + (f" and {len(names) - 5} more" if len(names) > 5 else "")
-
-
 def _is_hidden(name: str) -> bool:
     return name.startswith(".") or name == "__MACOSX"
 
 
-def _is_image(name: str) -> bool:
-    return name.lower().endswith(IMAGE_SUFFIXES)
+def _select_images(names: Sequence[str]) -> list[str]:
+    """Return the names of image files or, if there are none, of NumPy arrays."""
+    image_names = [name for name in names if name.lower().endswith(IMAGE_SUFFIXES)]
+    return image_names or [name for name in names if name.lower().endswith(".npy")]
 
 
 def list_directory(root: Path) -> list[str]:
@@ -75,7 +76,7 @@ def list_directory(root: Path) -> list[str]:
 
 def find_images(directory: Path) -> list[Path]:
     """Return the visible image files at any depth below directory, sorted."""
-    return [directory / name for name in list_directory(directory) if _is_image(name)]
+    return [directory / name for name in _select_images(list_directory(directory))]
 
 
 def _check_file_count(source: Path, file_count: int) -> None:
@@ -104,7 +105,7 @@ def open_source(source: Path) -> Iterator[ImageListing]:
                 """Give each forked worker its own file offset."""
                 return archive if pid == parent_pid else zipfile.ZipFile(source)
 
-            def read_member(name: str) -> Pixels:
+            def read_member(name: str) -> SourceImage:
                 check_byte_count(members[name].file_size)
                 with get_archive(os.getpid()).open(members[name]) as file:
                     return decode_image(file.read(members[name].file_size))
@@ -127,25 +128,19 @@ def _open_zip(source: Path, max_unpacked_bytes: int) -> zipfile.ZipFile:
 
 
 def _label_entries(
-    source: Path, names: Sequence[str], read_pixels: Callable[[str], Pixels]
+    source: Path, names: Sequence[str], read_entry: Callable[[str], SourceImage]
 ) -> ImageListing:
-    """Take class names from the first directory level that is not a wrapper or a split."""
+    """List the images in class directories, with notices that name the other entries."""
     _check_file_count(source, len(names))
-    image_parts = {name: PurePosixPath(name).parts for name in names if _is_image(name)}
-    notices = []
-    depth = 0
-    while True:
-        level = {parts[depth] for parts in image_parts.values() if len(parts) > depth + 1}
-        has_subdirectories = any(len(parts) > depth + 2 for parts in image_parts.values())
-        is_split_level = {name.lower() for name in level} <= _SPLIT_NAMES
-        if not has_subdirectories or not (len(level) == 1 or is_split_level):
-            break
-        if len(level) > 1:
-            notices.append(f"{source}: merged and split again: {', '.join(sorted(level))}")
-        depth += 1
-    labels = {name: parts[depth] for name, parts in image_parts.items() if len(parts) > depth + 1}
-    directories = (PurePosixPath(name).parts for name in names if name.endswith("/"))
-    empty_names = {parts[depth] for parts in directories if len(parts) == depth + 1} - level
+    notices: list[str] = []
+    image_names = _select_images(names)
+    labels = find_classes(source, image_names, notices)
+    leaves = {PurePosixPath(parent) for parent in set(map(posixpath.dirname, image_names))}
+    occupied = leaves.union(*(leaf.parents for leaf in leaves))
+    directories = (PurePosixPath(name) for name in names if name.endswith("/"))
+    empty_names = [
+        str(path) for path in directories if path not in occupied and path.parent in occupied
+    ]
     if empty_names:
         notices.append(
             f"{source}: skipped directories without images: {summarize_names(sorted(empty_names))}"
@@ -155,7 +150,7 @@ def _label_entries(
             f"{source}: skipped files that are not images in a class directory: "
             + summarize_names(skipped)
         )
-    readers = [ImageReader(f"{source}/{name}", partial(read_pixels, name)) for name in labels]
+    readers = [ImageReader(f"{source}/{name}", partial(read_entry, name)) for name in labels]
     return ImageListing(readers, list(labels.values()), notices)
 
 
@@ -173,16 +168,34 @@ def read_npz(source: Path, required_keys: Sequence[str]) -> dict[str, Pixels]:
     return arrays
 
 
+def _convert_labels(labels: Pixels) -> Pixels:
+    """Convert bytes to text, and whole floats, Booleans and one-hot rows to integers."""
+    labels = np.atleast_1d(labels.squeeze())
+    if labels.dtype.kind == "S":
+        return np.strings.decode(labels, "utf-8", "backslashreplace")
+    if labels.dtype.kind in "bf" and np.all((labels == np.rint(labels)) & np.isfinite(labels)):
+        labels = labels.astype(np.int64)
+    if labels.ndim == 2 and labels.size and labels.dtype.kind in "iu":
+        indices: Pixels = labels.argmax(axis=1)
+        if np.array_equal(labels, indices[:, np.newaxis] == np.arange(labels.shape[1])):
+            return indices
+    return labels
+
+
 def _list_npz(source: Path) -> ImageListing:
     arrays = read_npz(source, ("images", "labels"))
-    images, labels = arrays["images"], np.atleast_1d(arrays["labels"].squeeze())
-    if images.ndim == 3:
-        images = images[..., np.newaxis]
-    if images.ndim != 4 or images.shape[1] < images.shape[2] == images.shape[3]:
+    images, labels = arrays["images"], _convert_labels(arrays["labels"])
+    if images.ndim not in (3, 4):
         raise InputError(
             f"{source}: images has shape {images.shape}; expected (image, row, column, band)"
         )
-    if labels.shape != images.shape[:1] or labels.dtype.kind not in "iuSU":
+    notices = []
+    if images.ndim == 3:
+        images = images[..., np.newaxis]
+    elif find_band_axis(images.shape[1:], default=2) == 0:
+        notices.append(f"{source}: read the shape {images.shape} as (image, band, row, column)")
+        images = np.moveaxis(images, 1, 3)
+    if labels.shape != images.shape[:1] or labels.dtype.kind not in "iuU":
         raise InputError(
             f"{source}: labels is {labels.dtype} with shape {labels.shape}; "
             f"expected {len(images)} integers or strings"
@@ -192,9 +205,8 @@ def _list_npz(source: Path) -> ImageListing:
         check_image_shape(images.shape[1:], images.itemsize)
     except ValueError as error:
         raise InputError(f"{source}: images: {error}") from error
-    notices = []
     if "class_names" in arrays and labels.dtype.kind in "iu":
-        class_names = arrays["class_names"].astype(str).ravel()
+        class_names = _convert_labels(arrays["class_names"].ravel()).astype(str)
         if len(invalid := np.flatnonzero((labels < 0) | (labels >= len(class_names)))):
             raise InputError(
                 f"{source}: labels[{invalid[0]}] = {labels[invalid[0]]} is not an index "
@@ -204,7 +216,7 @@ def _list_npz(source: Path) -> ImageListing:
         if unused := np.setdiff1d(class_names, labels).tolist():
             notices.append(f"{source}: skipped classes without images: {summarize_names(unused)}")
     readers = [
-        ImageReader(f"{source}: images[{index}]", partial(images.__getitem__, index))
+        ImageReader(f"{source}: images[{index}]", partial(SourceImage, images[index]))
         for index in range(len(images))
     ]
     return ImageListing(readers, labels.astype(str).tolist(), notices)

@@ -8,8 +8,8 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.datasets.images import Pixels
-from orbital_rebalancer.datasets.sources import summarize_names
+from orbital_rebalancer.datasets.layout import summarize_names
+from orbital_rebalancer.datasets.source_image import Pixels
 
 VALIDATION_SHARE = 0.1
 TEST_SHARE = 0.2

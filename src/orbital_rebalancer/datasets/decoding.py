@@ -1,0 +1,176 @@
+"""Decodes image files to their stored samples. The content selects the format, not the name."""
+
+import io
+import re
+import warnings
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+from PIL import Image, UnidentifiedImageError
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.datasets.source_image import (
+    Alpha,
+    Pixels,
+    SourceImage,
+    check_byte_count,
+    check_image_shape,
+    find_band_axis,
+)
+
+if TYPE_CHECKING:
+    from tifffile import TiffFile, TiffPageSeries
+
+_TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
+_JPEG_2000_CODESTREAM = b"\xff\x4f\xff\x51"
+_JPEG_2000_SIGNATURES = (b"\0\0\0\x0cjP  ", _JPEG_2000_CODESTREAM)
+_PNG_DEPTH_OFFSET = 24
+_NETPBM_HEADER = re.compile(rb"P([2356])(?:(?:\s|#[^\r\n]*+)++(\d+)){3}\s")
+"""The groups are the variant and the last number, which is the maximum sample value."""
+_PILLOW_FORMATS = ("JPEG", "PNG", "BMP", "GIF", "WEBP", "PPM", "TIFF")
+
+
+def read_image(path: Path) -> SourceImage:
+    if not path.is_file():
+        raise ValueError("not a regular file")
+    check_byte_count(path.stat().st_size)
+    return decode_image(path.read_bytes())
+
+
+def decode_image(content: bytes) -> SourceImage:
+    """Decode an image file. Palettes and other color spaces become RGB."""
+    if content.startswith(_TIFF_SIGNATURES):
+        return _decode_tiff(content)
+    if content.startswith(_JPEG_2000_SIGNATURES):
+        return _decode_jpeg_2000(content)
+    if content.startswith(np.lib.format.MAGIC_PREFIX):
+        return _decode_npy(content)
+    return _decode_with_pillow(content)
+
+
+def _decode_with_pillow(content: bytes) -> SourceImage:
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # about the size, which is checked below
+        try:
+            image = Image.open(io.BytesIO(content), formats=_PILLOW_FORMATS)
+        except UnidentifiedImageError as error:
+            raise ValueError("not a recognized image format") from error
+        check_image_shape((image.height, image.width, 1), 1)
+        # Pillow reduces color images to 8 bits a sample.
+        if image.format == "PNG" and content[_PNG_DEPTH_OFFSET] == 16:
+            return _decode_16_bit_png(content)
+        if (header := _NETPBM_HEADER.match(content)) and int(header[2]) > 255:
+            shape = image.height, image.width, len(image.getbands())
+            return _decode_16_bit_netpbm(content[header.end() :], header[1] in b"23", shape)
+        if image.mode.startswith(("I", "F")):
+            return SourceImage(np.atleast_3d(np.asarray(image)))
+        mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
+        if not image.has_transparency_data:
+            return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))))
+        return SourceImage(np.asarray(image.convert(mode + "A")), Alpha.DEFINED)
+
+
+def _decode_16_bit_png(content: bytes) -> SourceImage:
+    import imagecodecs
+
+    pixels = np.atleast_3d(imagecodecs.png_decode(content))
+    return SourceImage(pixels, Alpha.DEFINED if pixels.shape[2] in (2, 4) else Alpha.ABSENT)
+
+
+def _decode_16_bit_netpbm(raster: bytes, is_text: bool, shape: tuple[int, int, int]) -> SourceImage:
+    if is_text:
+        samples = np.array(raster.split(), np.uint16)
+    else:
+        samples = np.frombuffer(raster, ">u2", np.prod(shape)).astype(np.uint16)
+    return SourceImage(samples.reshape(shape))
+
+
+def _decode_jpeg_2000(content: bytes) -> SourceImage:
+    import imagecodecs
+
+    start = content.index(_JPEG_2000_CODESTREAM)  # Its SIZ segment follows.
+    right, bottom, left, top = np.frombuffer(content, ">u4", 4, start + 8).tolist()
+    band_count = int.from_bytes(content[start + 40 : start + 42])
+    check_image_shape((bottom - top, right - left, band_count), content[start + 42] % 128 // 8 + 1)
+    has_alpha = band_count in (2, 4) and b"cdef" in content[:start]
+    pixels = np.atleast_3d(imagecodecs.jpeg2k_decode(content, planar=False))
+    return SourceImage(pixels, Alpha.TAGGED if has_alpha else Alpha.ABSENT)
+
+
+def _decode_npy(content: bytes) -> SourceImage:
+    pixels = np.load(io.BytesIO(content), allow_pickle=False)
+    if pixels.ndim not in (2, 3):
+        raise ValueError(f"has shape {pixels.shape}; expected (row, column, band)")
+    if pixels.ndim == 3:
+        pixels = np.moveaxis(pixels, find_band_axis(pixels.shape), 2)
+    pixels = np.atleast_3d(pixels)
+    check_image_shape(pixels.shape, pixels.itemsize)
+    return SourceImage(pixels)
+
+
+def _decode_tiff(content: bytes) -> SourceImage:
+    import tifffile
+    from tifffile import COMPRESSION, EXTRASAMPLE, PHOTOMETRIC
+
+    with tifffile.TiffFile(io.BytesIO(content)) as tiff:
+        full_size = [series for series in tiff.series if not series.keyframe.is_reduced]
+        images = [series for series in full_size if not series.keyframe.is_mask]
+        if not images:
+            raise ValueError("the TIFF file has no image")
+        if len({(series.shape, series.dtype) for series in images}) > 1:
+            raise ValueError(f"holds {len(images)} images that differ in size or sample type")
+        check_byte_count(sum(series.nbytes for series in full_size))
+        page = images[0].keyframe
+        is_jpeg = page.photometric == PHOTOMETRIC.YCBCR and page.compression == COMPRESSION.JPEG
+        if page.photometric > PHOTOMETRIC.PALETTE and not is_jpeg:  # CMYK, YCbCr or L*a*b*
+            return _decode_with_pillow(content)
+        if page.compression == COMPRESSION.LERC:
+            _refuse_lerc_masks(tiff)
+        pixels = np.dstack([_read_tiff_series(series) for series in images])
+        check_image_shape(pixels.shape, pixels.itemsize)
+        is_missing = _match_nodata(pixels, page.tags.valueof("GDAL_NODATA"))
+        for series in full_size:
+            if series.keyframe.is_mask:
+                is_missing |= _read_tiff_series(series) == 0
+        if page.photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
+            colors = page.colormap.T >> (8 if page.colormap.max() > 255 else 0)
+            expanded = colors.astype(np.uint8).take(pixels[..., 0], axis=0)
+            pixels = np.dstack((expanded, pixels[..., 1:])) if page.extrasamples else expanded
+            is_missing = is_missing[..., :1]
+        elif pixels.dtype == bool:
+            pixels = pixels * np.uint8(255)
+        has_alpha = {EXTRASAMPLE.ASSOCALPHA, EXTRASAMPLE.UNASSALPHA} & set(page.extrasamples[-1:])
+        return SourceImage(pixels, Alpha.TAGGED if has_alpha else Alpha.ABSENT, is_missing)
+
+
+def _read_tiff_series(series: "TiffPageSeries") -> Pixels:
+    """Return the series as (row, column, band). Pages count as bands."""
+    spatial_axes = [series.axes.index("Y"), series.axes.index("X")]
+    if series.axes == "QYX" and find_band_axis(series.shape) == 2:
+        spatial_axes = [0, 1]  # tifffile.imwrite stores (row, column, band) as a page per row
+    height, width = (series.shape[axis] for axis in spatial_axes)
+    shape = (height, width, series.size // (height * width))
+    check_image_shape(shape, series.dtype.itemsize)
+    return np.moveaxis(series.asarray(maxworkers=1), spatial_axes, [0, 1]).reshape(shape)
+
+
+def _refuse_lerc_masks(tiff: "TiffFile") -> None:
+    """LERC stores NaN in a mask, which tifffile drops, so those samples would read as 0."""
+    import imagecodecs
+
+    page = tiff.pages.first
+    for segment, _ in tiff.filehandle.read_segments(page.dataoffsets, page.databytecounts):
+        masks = (
+            imagecodecs.lerc_decode(segment, masks=True)[1] if isinstance(segment, bytes) else None
+        )
+        if masks is not None and not masks.all():
+            raise ValueError("LERC compression with NaN pixels is not supported. Use Deflate")
+
+
+def _match_nodata(pixels: Pixels, nodata_text: str | None) -> BoolArray:
+    """Compare each sample with GDAL's no-data value, rounded to the samples' precision."""
+    if not nodata_text:
+        return np.zeros(pixels.shape, bool)
+    with np.errstate(over="ignore"):
+        return np.asarray(pixels == float(nodata_text.replace(",", ".")))

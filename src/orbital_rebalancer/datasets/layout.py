@@ -1,0 +1,126 @@
+"""Finds each image's class in a directory tree that may have wrapper and split directories."""
+
+import re
+import unicodedata
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path, PurePosixPath
+from typing import TypeAlias
+
+from orbital_rebalancer.base.errors import InputError
+
+_SPLIT_WORD = re.compile(
+    r"(train(ing|val)?|val(id(ation|ate)?)?|test(ing)?|dev|eval(uation)?|holdout|pred(ict(ion)?s?)?"
+    r"|unlabell?ed|fold|split|part|batch)(set|data|dataset|images)?"
+)
+_CONTENT_NAMES = {"image", "img", "mask", "label", "annotation"}
+
+_Tree: TypeAlias = dict[str, tuple[str, ...]]
+"""For each image's name, its directories below some root."""
+
+
+def summarize_names(names: Sequence[str]) -> str:
+    return ", ".join(names[:5]) + (f" and {len(names) - 5} more" if len(names) > 5 else "")
+
+
+def find_classes(source: Path, image_names: Iterable[str], notices: list[str]) -> dict[str, str]:
+    """Return the class of each image that is in a class directory."""
+    tree = {name: PurePosixPath(name).parts[:-1] for name in image_names}
+    remarks: list[str] = []
+    labels = _label_tree(tree, remarks)
+    if not labels and (directories := sorted(_strip_wrappers(tree))):
+        raise InputError(
+            f"{source}: the directories {summarize_names(directories)} are not classes, and hold "
+            "no class directories. Expected CLASS/IMAGE or SPLIT/CLASS/IMAGE"
+        )
+    notices += [f"{source}: {remark}" for remark in dict.fromkeys(remarks)]
+    return {name: labels[name] for name in tree if name in labels}
+
+
+def _is_split_name(name: str) -> bool:
+    """Whether a word of name denotes a split, as in train_set, seg_test or ValData."""
+    words = re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)
+    return any(_SPLIT_WORD.fullmatch(word.lower()) for word in words)
+
+
+def _fold_class_name(name: str) -> str:
+    return re.sub(r"(?<!\d)[\s_-]+(?!\d)", "", unicodedata.normalize("NFC", name)).casefold()
+
+
+def _group_by_directory(tree: _Tree) -> dict[str, _Tree]:
+    subtrees: dict[str, _Tree] = defaultdict(dict)
+    for name, directories in tree.items():
+        if directories:
+            subtrees[directories[0]][name] = directories[1:]
+    return subtrees
+
+
+def _strip_wrappers(tree: _Tree) -> dict[str, _Tree]:
+    """Return the first level that has several directories, or else the last level."""
+    subtrees = _group_by_directory(tree)
+    while len(subtrees) == 1 and (children := _group_by_directory(*subtrees.values())):
+        subtrees = children
+    return subtrees
+
+
+def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
+    subtrees = _strip_wrappers(tree)
+    children = {name: sorted(_strip_wrappers(subtree)) for name, subtree in subtrees.items()}
+    splits = [name for name in subtrees if _is_split_name(name)]
+    # A class may have such a name too (train_station), so splits must also share a class.
+    child_counts = Counter(
+        child
+        for name in splits
+        if len(children[name]) > 1
+        for child in set(map(_fold_class_name, children[name]))
+        if not _is_split_name(child)
+    )
+    has_shared_class = max(child_counts.values(), default=0) > 1
+    is_split_level = len(splits) == len(subtrees) or (
+        bool(child_counts)
+        and 2 * len(splits) >= len(subtrees)
+        and (has_shared_class or all(name in splits or not children[name] for name in subtrees))
+    )
+    if splits and is_split_level:
+        return _merge_splits({name: subtrees[name] for name in splits}, remarks)
+    if all(name.lower().removesuffix("s") in _CONTENT_NAMES for name in subtrees):
+        return {}
+    first, *others = children.values()
+    is_repeated = len(first) > 1 and all(other == first for other in others)
+    if is_repeated and not all(map(_is_split_name, first)):
+        remarks.append(
+            f"the classes are {summarize_names(sorted(subtrees))}, each with the subdirectories "
+            f"{summarize_names(first)}. If those are the classes, move them to the top level"
+        )
+    return {name: directory for directory, subtree in subtrees.items() for name in subtree}
+
+
+def _merge_splits(splits: dict[str, _Tree], remarks: list[str]) -> dict[str, str]:
+    """Label each split. A split with one directory, such as val/images, defines no class."""
+    labels = {split: _label_tree(subtree, remarks) for split, subtree in splits.items()}
+    class_sets = [set(split_labels.values()) for split_labels in labels.values()]
+    keys = {name: _fold_class_name(name) for names in class_sets for name in names}
+    if any(len({keys[name] for name in names}) < len(names) for names in class_sets):
+        keys = {name: name for name in keys}  # One split has both spellings, so case matters.
+    defining_sets = [names for names in class_sets if len(names) > 1] or class_sets
+    class_keys = {keys[name] for names in defining_sets for name in names}
+    image_counts = Counter(name for each in labels.values() for name in each.values())
+    spellings = {keys[name]: name for name, _ in reversed(image_counts.most_common())}
+    merged: dict[str, str] = {}
+    merged_splits = []
+    for split, split_labels in labels.items():
+        kept = {
+            image: spellings[keys[name]]
+            for image, name in split_labels.items()
+            if keys[name] in class_keys
+        }
+        merged |= kept
+        if kept:
+            merged_splits.append(split)
+    if len(merged_splits) > 1:
+        remarks.append(f"merged and split again: {', '.join(sorted(merged_splits))}")
+    if renamed := sorted(
+        f"{n} as {spellings[key]}" for n, key in keys.items() if spellings[key] != n
+    ):
+        remarks.append(f"read class directories under one name: {summarize_names(renamed)}")
+    return merged

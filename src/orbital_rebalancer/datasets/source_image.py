@@ -1,0 +1,118 @@
+"""A decoded image before resizing: its samples, its limits, and which samples hold no data."""
+
+import math
+from collections.abc import Sequence
+from enum import Enum, auto
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbital_rebalancer.base.arrays import BoolArray
+
+MAX_IMAGE_PIXEL_COUNT = 8192 * 8192
+MAX_IMAGE_BYTES = 2**30
+MAX_BAND_COUNT = 256
+FILL_VALUES = (-9999, -32767, -32768, -99999)
+"""Conventional no-data values, which arrays and many TIFF writers cannot declare."""
+MAX_MAGNITUDE = 1e30
+"""Larger samples are fill values, such as the lowest float32 or netCDF's 9.97e36."""
+_MAX_COLOR_BAND_COUNT = 4
+
+Pixels: TypeAlias = NDArray[Any]
+"""An array whose last axes are (row, column, band)."""
+
+
+class Alpha(Enum):
+    """What a file says about its last band."""
+
+    ABSENT = auto()
+    DEFINED = auto()
+    """The format defines the band as opacity, as PNG does."""
+    TAGGED = auto()
+    """A tag calls it opacity, but GDAL and tifffile tag any fourth 8-bit band so by default."""
+
+
+class SourceImage(NamedTuple):
+    """Every stored band of an image, with the stored values."""
+
+    pixels: Pixels
+    alpha: Alpha = Alpha.ABSENT
+    is_missing: BoolArray | None = None
+    """The samples that the file declares as no-data. It broadcasts to pixels."""
+
+
+def check_image_shape(shape: Sequence[int], item_bytes: int) -> None:
+    """Raise ValueError if an image of shape (rows, columns, bands) exceeds a limit."""
+    if not 0 < shape[0] * shape[1] <= MAX_IMAGE_PIXEL_COUNT:
+        raise ValueError(
+            f"{shape[1]} x {shape[0]} pixels is outside the limit of 1 to {MAX_IMAGE_PIXEL_COUNT:,}"
+        )
+    if not 0 < shape[2] <= MAX_BAND_COUNT:
+        raise ValueError(f"{shape[2]} bands is outside the limit of 1 to {MAX_BAND_COUNT}")
+    check_byte_count(math.prod(shape) * item_bytes)
+
+
+def check_byte_count(byte_count: int) -> None:
+    if byte_count > MAX_IMAGE_BYTES:
+        raise ValueError(f"{byte_count:,} bytes exceeds the limit of {MAX_IMAGE_BYTES:,} an image")
+
+
+def find_band_axis(shape: Sequence[int], default: int | None = None) -> int:
+    """Return the band axis, 0 or 2, of three unnamed axes. If both are plausible, use default."""
+    first, middle, last = shape
+    if (first == middle) != (middle == last):
+        return 2 if first == middle else 0
+    has_color_axis = min(first, last) <= _MAX_COLOR_BAND_COUNT < max(first, last)
+    # True if removing the shorter of the two axes leaves the aspect ratio nearer to 1.
+    is_shorter_axis_outlier = middle**2 > first * last and first != last
+    if has_color_axis or is_shorter_axis_outlier:
+        return 0 if first < last else 2
+    if default is None:
+        raise ValueError(
+            f"ambiguous shape {tuple(shape)}: the bands may be the first or the last axis. "
+            "Save it as a TIFF with planarconfig set"
+        )
+    return default
+
+
+def select_bands(
+    image: SourceImage, bands: Sequence[int] | None
+) -> tuple[Pixels, BoolArray | None]:
+    """Return the selected bands, and which of their samples hold no data, or None if all do.
+
+    An alpha band is data if it is the highest of bands. Otherwise it is dropped, and if it is a
+    binary mask, its transparent pixels hold no data.
+    """
+    pixels, masks = image.pixels, [image.is_missing]
+    if image.alpha is not Alpha.ABSENT and (bands is None or max(bands) != pixels.shape[2] - 1):
+        pixels, opacity = pixels[..., :-1], pixels[..., -1:]
+        is_transparent = opacity != opacity.max()
+        masks.append(None if opacity[is_transparent].any() else is_transparent)
+    selection: slice | list[int] = slice(pixels.shape[2])
+    if bands is not None:
+        selection = [0] * len(bands) if pixels.shape[2] == 1 and max(bands) < 3 else list(bands)
+        if max(selection) >= pixels.shape[2]:
+            raise ValueError(
+                f"has {image.pixels.shape[2]} bands, but data.bands selects index {max(bands)}"
+            )
+    pixels = pixels[..., selection]
+    is_missing = _find_fill_values(pixels)
+    for mask in masks:
+        if mask is not None:
+            is_missing |= np.broadcast_to(mask, image.pixels.shape)[..., selection]
+    return pixels, is_missing if is_missing.any() else None
+
+
+def _find_fill_values(pixels: Pixels) -> BoolArray:
+    """Find NaN, huge values, and a FILL_VALUES member far below all other samples."""
+    is_missing = np.zeros(pixels.shape, bool)
+    if pixels.dtype.kind == "f":
+        is_missing = ~(np.abs(pixels) < np.float32(MAX_MAGNITUDE))
+    if pixels.dtype.kind in "if":
+        minimum = float(pixels.min(where=~is_missing, initial=0))
+        if minimum in FILL_VALUES and np.all(
+            pixels[~is_missing & (pixels < minimum / 2)] == minimum
+        ):
+            is_missing |= pixels == minimum
+    return is_missing

@@ -1,0 +1,66 @@
+from pathlib import Path
+
+import pytest
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.layout import find_classes
+
+CLASS_NAMES = ("Forest", "SeaLake", "train_station")
+
+
+def label_directories(directories):
+    notices = []
+    labels = find_classes(Path("source"), [f"{name}/0.png" for name in directories], notices)
+    return {name.removesuffix("/0.png"): label for name, label in labels.items()}, notices
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    [
+        "{}",
+        "EuroSAT/2750/{}",
+        "train/{}",
+        "train_set/{} test_set/{}",
+        "TrainData/{} VAL/{} testset/{}",
+        "train/{} test/{} pred",
+        "train/{} test/{} samples",
+        "train/{} samples",
+        "train/{} test",
+        "train/{}/images val/images test/images",
+        "seg_train/seg_train/{} seg_test/seg_test/{} seg_pred/seg_pred",
+        "train/images/{} val2017/{}",
+        "fold1/train/{} fold1/test/{} fold2/train/{}",
+        "{}/train {}/test",
+        "{}/2019 {}/2020",
+    ],
+)
+def test_classes_are_found_at_their_level(patterns):
+    directories = {p.format(name): name for p in patterns.split() for name in CLASS_NAMES}
+    expected = {path: name for path, name in directories.items() if name in path}
+    assert label_directories(directories)[0] == expected
+
+
+def test_spellings_of_a_class_are_merged_across_splits():
+    expected = {"train/Forest": "Forest", "val/Forest": "Forest", "test/forest": "Forest"}
+    expected |= {"train/SeaLake": "SeaLake", "test/sea_lake": "SeaLake"}
+    labels, notices = label_directories(expected)
+    assert labels == expected
+    assert notices[1].endswith("forest as Forest, sea_lake as SeaLake")
+
+
+def test_sibling_directories_that_differ_in_case_stay_apart():
+    expected = {"train/a": "a", "train/A": "A", "test/a": "a", "test/A": "A"}
+    assert label_directories(expected)[0] == expected
+
+
+def test_a_second_plausible_class_level_is_named():
+    notices = label_directories(["east/crop", "east/sea", "west/crop", "west/sea"])[1]
+    assert "classes are east, west, each with the subdirectories crop, sea" in notices[0]
+
+
+@pytest.mark.parametrize(
+    "directories", ["train test", "images masks", "train/images train/masks val/images val/masks"]
+)
+def test_layouts_without_classes_are_refused(directories):
+    with pytest.raises(InputError, match="are not classes"):
+        label_directories(directories.split())
