@@ -85,7 +85,7 @@ def test_repeated_numbers_and_names(create_world, write_file):
     world = create_world(elements=write_file("a.json", json.dumps(records)))
     assert world.node_names[:3] == ("DEMO-1 (90001)", "DEMO-1 (7)", "gs0")
     assert world.energy.period_s == pytest.approx(86400 / 13.16)
-    assert "older element sets of a satellite (2)" in world.notices[0]
+    assert "nearest to the start (2)" in world.notices[0]
 
 
 def test_decaying_satellite_is_skipped_by_name(create_world, write_file):

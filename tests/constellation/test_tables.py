@@ -118,6 +118,7 @@ def test_overrides_replace_only_filled_cells(load_tables):
         ({"contacts": CONTACTS + "b2,b10,9,0,1\n"}, "row 4: end_s"),
         ({"contacts": CONTACTS + "b2,B2,0,9,1\n"}, "row 4: .*same node"),
         ({"contacts": CONTACTS + ",b2,0,9,1\n"}, "row 4: source"),
+        ({"contacts": CONTACTS + "b2\u200b,b10,0,9,1\n"}, "row 4: source.*visible"),
         ({"contacts": HEADER}, "0 satellites"),
         ({"contacts": HEADER + "a,b,0,9,1\n"}, "no ground station"),
         ({"contacts": HEADER + "a,gs,0,9,0\n"}, "no contact with a ground station"),
@@ -150,3 +151,19 @@ def test_stored_contacts_of_format_1_get_a_light_time_of_zero():
     data = b"".join(struct.pack("<iiddd", *row) for row in rows) + b"torn"
     assert np.frombuffer(upgrade_contacts_v1(data), CONTACT).tolist() == [(*r, 0) for r in rows]
     assert upgrade_contacts_v1(b"") == b""
+
+
+def test_a_commented_row_adds_no_satellite(load_tables):
+    world = load_tables(contacts=WALKER_CONTACTS + "#sat2,sat3,0,9,1e9\n")
+    assert world.node_names == ("sat2", "sat30", "gs1")
+    assert world.orbits is not None
+    world = load_tables(contacts=WALKER_CONTACTS + "sta2,sat3,0,9,1e9\n")
+    assert "not in the Walker pattern (1): sta2" in world.notices[0]
+
+
+def test_satellite_series_that_start_with_gs_are_not_stations(load_tables):
+    text = HEADER.replace("\n", ",delay\n") + "GSAT-30,GS Athens,0,9,1,\ngsat0101,GSFC,0,9,1,\n"
+    world = load_tables(contacts=text)
+    assert world.node_names[: world.satellite_count] == ("GSAT-30", "gsat0101")
+    assert world.notices[0].endswith("start with 'gs' (1): GSFC.")
+    assert world.notices[1].endswith("skipped unknown columns (1): delay.")

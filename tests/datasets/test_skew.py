@@ -83,7 +83,7 @@ def test_table_is_read_by_name_with_empty_and_tiny_satellites(build_counts, tmp_
     ],
 )
 def test_bad_tables_are_refused(build_counts, tmp_path, header, last_row, message):
-    rows = [f"sat{index},0" for index in range(19)]
+    rows = [f"sat{index}" + ",0" * header.count(",") for index in range(19)]
     (tmp_path / "counts.csv").write_text("\n".join([header, *rows, last_row]))
     with pytest.raises(InputError, match=message):
         build_counts(("A", "B"), label_counts=tmp_path / "counts.csv")

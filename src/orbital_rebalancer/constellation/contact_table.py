@@ -31,6 +31,8 @@ from orbital_rebalancer.scenario.tables import fold_name
 
 FORMATS_BY_SUFFIX = {".json": "hdtn", ".ionrc": "ion", ".rc": "ion"}
 """Any other suffix means CSV."""
+_STATION_PATTERN = re.compile(r"gs(?!(at|tar|sap)(?![a-z]))")
+"""Folded ids that start with gs, except those of the satellite series GSAT, GStar and GSSAP."""
 
 
 def get_contact_format(path: Path) -> str:
@@ -54,9 +56,12 @@ class TableNodes:
 
 
 def classify_nodes(
-    contacts: ContactList, ground_nodes: Sequence[str], known_satellites: Sequence[str]
+    contacts: ContactList,
+    ground_nodes: Sequence[str],
+    known_satellites: Sequence[str],
+    notices: list[str],
 ) -> TableNodes:
-    """Split the file's ids. An id in known_satellites, such as GSAT0101, is not a station."""
+    """Split the file's ids. An id in known_satellites is a station only if in ground_nodes."""
     path = contacts.path
     spellings = {fold_name(name): name for name in sorted({*contacts.sources, *contacts.targets})}
     listed = set(map(fold_name, ground_nodes))
@@ -67,7 +72,7 @@ def classify_nodes(
     known = set(map(fold_name, known_satellites))
     nodes = TableNodes([], [])
     for key in sorted(spellings, key=_build_sort_key):
-        is_station = key in listed or (key.startswith("gs") and key not in known)
+        is_station = key in listed or (_STATION_PATTERN.match(key) and key not in known)
         (nodes.stations if is_station else nodes.satellites).append(spellings[key])
     if not 0 < len(nodes.satellites) <= MAX_SATELLITE_COUNT:
         raise InputError(
@@ -78,6 +83,10 @@ def classify_nodes(
             f"{path}: no ground station. Start their ids with 'gs', or list them in ground.nodes. "
             f"The ids include {', '.join(nodes.satellites[:20])}."
         )
+    notices += format_notice(
+        f"{path}: ids that are not in ground.nodes, but are stations because they start with 'gs'",
+        [n for n in nodes.stations if re.match("(?i)gs[a-z]{2}", n) and fold_name(n) not in listed],
+    )
     return nodes
 
 

@@ -1,7 +1,9 @@
 """Orbits from TLE and OMM files, propagated with SGP4."""
 
 import math
+import re
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from functools import cached_property
@@ -15,7 +17,12 @@ from sgp4.api import WGS72, Satrec, SatrecArray
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
-from orbital_rebalancer.constellation.formats.omm import read_omm_csv, read_omm_json
+from orbital_rebalancer.constellation.formats.omm import (
+    read_omm_csv,
+    read_omm_json,
+    read_omm_kvn,
+    read_omm_xml,
+)
 from orbital_rebalancer.constellation.formats.tle import read_tle
 from orbital_rebalancer.constellation.geometry import (
     DAY_S,
@@ -26,7 +33,8 @@ from orbital_rebalancer.constellation.geometry import (
 )
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT
-from orbital_rebalancer.scenario.tables import fold_name
+from orbital_rebalancer.scenario.tables import fold_name, read_text
+from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES
 
 PLANE_TOLERANCE_DEG = 2.5
 STALE_AGE_DAYS = 30
@@ -115,10 +123,25 @@ def _initialize_record(elements: ElementSet) -> Satrec:
     return record
 
 
+def _select_reader(path: Path) -> Callable[[Path], list[ElementSet]]:
+    """Select by content, since a download is often named gp.php or elements.txt."""
+    if path.suffix.lower() in WORKBOOK_SUFFIXES:
+        return read_omm_csv
+    start = read_text(path).lstrip()[: 2**16]
+    for pattern, read in (
+        (r"\A<[?!a-z]", read_omm_xml),
+        (r"\A(\[\s*)?{", read_omm_json),
+        (r"MEAN_MOTION\W.*ECCENTRICITY", read_omm_csv),
+        (r"(?m)^ *(CCSDS_OMM_VERS|MEAN_MOTION) *=", read_omm_kvn),
+    ):
+        if re.search(pattern, start):
+            return read
+    return {".json": read_omm_json, ".csv": read_omm_csv}.get(path.suffix.lower(), read_tle)
+
+
 def read_element_sets(path: Path) -> list[ElementSet]:
-    """Read OMM from a .json or .csv file, and TLE from any other."""
-    read = {".json": read_omm_json, ".csv": read_omm_csv}.get(path.suffix.lower(), read_tle)
-    element_sets = read(path)
+    """Read TLE, or OMM as JSON, CSV, XML or KVN."""
+    element_sets = _select_reader(path)(path)
     if not 0 < len(element_sets) <= MAX_SATELLITE_COUNT:
         raise InputError(
             f"{path}: {len(element_sets)} element sets; expected 1 to {MAX_SATELLITE_COUNT}."
@@ -135,35 +158,41 @@ def find_newest_epoch(element_sets: list[ElementSet]) -> datetime:
 def build_sgp4_orbits(
     path: Path, element_sets: list[ElementSet], start_time: datetime, notices: list[str]
 ) -> Sgp4Orbits:
-    """Return one orbit per catalogue number, from its newest element set, with a unique name."""
-    newest: dict[int, ElementSet] = {}
+    """Return one orbit per catalogue number, from the epoch nearest to start_time."""
+    start_day = convert_to_days(start_time)
+
+    def compute_age_days(elements: ElementSet) -> float:
+        return abs(convert_to_days(elements.epoch) - start_day)
+
+    nearest: dict[int, ElementSet] = {}
     superseded = []
     for index, elements in enumerate(element_sets):
         number = elements.norad_cat_id or -1 - index
-        if number in newest:
+        if number in nearest:
             superseded.append(elements.object_name or str(number))
-            elements = max(newest[number], elements, key=lambda each: convert_to_days(each.epoch))
-        newest[number] = elements
-    identifiers = [str(number) if number > 0 else f"sat{-1 - number}" for number in newest]
+            elements = min(nearest[number], elements, key=compute_age_days)
+        nearest[number] = elements
+    identifiers = [str(number) if number > 0 else f"sat{-1 - number}" for number in nearest]
     names = [
         (elements.object_name or "").strip() or identifier
-        for elements, identifier in zip(newest.values(), identifiers, strict=True)
+        for elements, identifier in zip(nearest.values(), identifiers, strict=True)
     ]
     name_counts = Counter(map(fold_name, names))
     names = [
         name if name_counts[fold_name(name)] == 1 else f"{name} ({identifier})"
         for name, identifier in zip(names, identifiers, strict=True)
     ]
-    start_day = convert_to_days(start_time)
     stale = [
         name
-        for name, elements in zip(names, newest.values(), strict=True)
-        if abs(convert_to_days(elements.epoch) - start_day) > STALE_AGE_DAYS
+        for name, elements in zip(names, nearest.values(), strict=True)
+        if compute_age_days(elements) > STALE_AGE_DAYS
     ]
-    notices += format_notice(f"{path}: skipped older element sets of a satellite", superseded)
+    notices += format_notice(
+        f"{path}: skipped element sets other than a satellite's nearest to the start", superseded
+    )
     notices += format_notice(
         f"{path}: positions are unreliable where the epoch is over {STALE_AGE_DAYS} days from "
         "constellation.start_time",
         stale,
     )
-    return Sgp4Orbits(tuple(names), start_day, tuple(newest.values()))
+    return Sgp4Orbits(tuple(names), start_day, tuple(nearest.values()))

@@ -81,10 +81,15 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
         return Topology(orbits.names, _name_stations(scenario), orbits, None)
 
     contacts = read_contact_list(Path(settings.contacts), start_time)
-    nodes = classify_nodes(contacts, scenario.ground.nodes, orbits.names)
+    nodes = classify_nodes(contacts, scenario.ground.nodes, orbits.names, notices)
     indices = _match_orbits(contacts, nodes.satellites, orbits)
     if settings.elements is None and (settings.sunlight is not None or np.any(indices < 0)):
         orbits = None
+        if settings.sunlight is None and np.any(indices >= 0):
+            notices += format_notice(
+                f"{contacts.path}: no orbit is used, as some ids are not in the Walker pattern",
+                [nodes.satellites[index] for index in np.flatnonzero(indices < 0)],
+            )
     else:
         unused = np.setdiff1d(np.arange(len(orbits.names)), indices)
         notices += format_notice(

@@ -11,6 +11,16 @@ from msgspec import inspect
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario, Section
 
+_MIN_KEY_SIMILARITY = 0.8
+_SYNONYMS = {
+    **dict.fromkeys(("optimizer", "optimiser", "server_optimizer", "aggregator"), "algorithm"),
+    **dict.fromkeys(("dataset", "path", "images"), "source"),
+    **dict.fromkeys(("architecture", "network"), "model"),
+    "lr": "learning_rate",
+    "partition": "skew",
+}
+"""What other federated learning tools call a key."""
+
 
 class Key(NamedTuple):
     """One scenario key."""
@@ -78,15 +88,23 @@ def suggest_name(name: str, candidates: Iterable[str]) -> str:
 
 
 def suggest_key(name: str) -> str:
-    """Like suggest_name, but also finds a key that is in the wrong section."""
+    """Like suggest_name, but also finds a synonym, or a key that is in the wrong section."""
     section, _, field = name.casefold().rpartition(".")
+    field = _SYNONYMS.get(field, field)
 
     def compute_similarity(key: str) -> float:
         key_section, _, key_field = key.rpartition(".")
-        field_ratio = difflib.SequenceMatcher(None, field, key_field).ratio()
-        return field_ratio + 0.2 * difflib.SequenceMatcher(None, section, key_section).ratio()
+        ratio = difflib.SequenceMatcher(None, field, key_field).ratio()
+        if set(field.split("_")) <= set(key_field.split("_")):
+            ratio = max(ratio, _MIN_KEY_SIMILARITY)
+        return ratio + 0.2 * (difflib.SequenceMatcher(None, section, key_section).ratio() > 0.7)
 
-    return f" Did you mean {max(get_keys(), key=compute_similarity)!r}?"
+    nearest = max(get_keys(), key=compute_similarity)
+    if compute_similarity(nearest) >= _MIN_KEY_SIMILARITY:
+        return f" Did you mean {nearest!r}?"
+    if fields := [key.rpartition(".")[2] for key in get_keys() if key.startswith(f"{section}.")]:
+        return f" The keys of [{section}] are {', '.join(fields)}."
+    return " docs/scenario.md lists the keys."
 
 
 def describe_type(key: Key) -> str:

@@ -2,7 +2,11 @@
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+import numpy as np
+from numpy.typing import NDArray
 
 _GROUP_MARKS = {".": ",", ",": "."}
 _NEUTRAL_GROUP_MARKS = "' \u00a0\u2009\u202f\u2019"
@@ -10,7 +14,7 @@ _NEUTRAL_GROUP_MARKS = "' \u00a0\u2009\u202f\u2019"
 
 def _compile_pattern(decimal_mark: str) -> re.Pattern[str]:
     group_marks = _GROUP_MARKS[decimal_mark] + _NEUTRAL_GROUP_MARKS
-    integer = rf"(?:[1-9]\d{{0,2}}(?:[{group_marks}]\d{{3}})+|\d*)"
+    integer = rf"(?:[1-9]\d{{0,2}}([{group_marks}])\d{{3}}(?:\1\d{{3}})*(?![eE])|\d*)"
     return re.compile(rf"[+\-\u2212]?{integer}(?:[{decimal_mark}]\d*)?(?:[eE][+-]?\d+)?", re.ASCII)
 
 
@@ -31,11 +35,19 @@ def parse_number(text: str, decimal_mark: str) -> float:
         return math.nan
 
 
-def find_decimal_mark(cells: Iterable[str]) -> str | None:
-    """Return the decimal mark of the first cell that is a number with only one of the two."""
+def parse_numbers(cells: list[str], decimal_mark: str) -> NDArray[np.float64]:
+    """Return the value of each cell. The value of a cell that is not a number is not finite."""
+    if decimal_mark == "." and "_" not in "".join(cells):
+        with suppress(ValueError):  # The slower path handles the other forms.
+            return np.array(cells, np.float64)
+    return np.array([parse_number(cell, decimal_mark) for cell in cells], np.float64)
+
+
+def find_decimal_mark(cells: Iterable[str], is_valid: Callable[[float], bool]) -> str | None:
+    """Return the decimal mark of the first cell that is valid with only one of the two."""
     for cell in cells:
         if "," in cell or "." in cell:
-            marks = [mark for mark in _PATTERNS if not math.isnan(parse_number(cell, mark))]
+            marks = [mark for mark in _PATTERNS if is_valid(parse_number(cell, mark))]
             if len(marks) == 1:
                 return marks[0]
     return None

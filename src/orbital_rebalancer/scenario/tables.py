@@ -1,13 +1,13 @@
-"""The CSV reader and writer behind every table. docs/tables.md lists the accepted forms."""
+"""The reader and writer behind every table. docs/tables.md lists the accepted forms."""
 
 import contextlib
 import csv
 import functools
-import io
 import itertools
 import math
 import re
 from collections.abc import Callable, Iterable, Sequence
+from decimal import Decimal
 from pathlib import Path
 from typing import NoReturn
 
@@ -16,20 +16,24 @@ from numpy.typing import NDArray
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.keys import suggest_name
-from orbital_rebalancer.scenario.number_formats import find_decimal_mark, parse_number
+from orbital_rebalancer.scenario.number_formats import find_decimal_mark, parse_numbers
+from orbital_rebalancer.scenario.table_headers import (
+    compute_unit_factor,
+    is_note_column,
+    is_total_label,
+    names_column,
+)
+from orbital_rebalancer.scenario.table_headers import normalize_name as normalize_name
+from orbital_rebalancer.scenario.table_rows import Header, Rows, find_header, split_rows
+from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES, read_sheets
 
 MAX_TABLE_BYTES = 256 * 2**20
-MAX_TITLE_LINE_COUNT = 50
 MAX_INTEGER = 2**53
-NOTE_COLUMNS = ("comment", "description", "note", "remark")
-DELIMITERS = ",;\t|"
+MISSING_VALUES = frozenset(("", "na", "n/a", "nan", "<na>", "null", "none"))
+"""In lower case, what R, pandas and databases write for an empty cell."""
 UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite needs a row there."
-_FORMULA_PATTERN = re.compile(r"'*[=+\-@\t\r]")
-
-
-def normalize_name(name: str) -> str:
-    """Drop letter case, spaces and punctuation, so that 'Start (s)' equals 'start_s'."""
-    return re.sub(r"[\W_]+", "", name).casefold()
+_BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
+_FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
 
 
 def fold_name(name: str) -> str:
@@ -38,12 +42,14 @@ def fold_name(name: str) -> str:
 
 
 def escape_text(text: str) -> str:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate as a formula."""
+    """Prefix an apostrophe to text that would be read as a formula or a comment."""
     return "'" + text if _FORMULA_PATTERN.match(text) else text
 
 
 def write_table(path: Path, column_names: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
     """Write a CSV in which text stays text. read_table removes the escapes."""
+    if path.suffix.lower() in WORKBOOK_SUFFIXES:
+        raise InputError(f"{path}: tables are written as CSV. Choose a name that ends in .csv.")
     with path.open("w", encoding="utf-8", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows(
             [escape_text(cell) if isinstance(cell, str) else cell for cell in row]
@@ -57,17 +63,26 @@ def unescape_text(cell: str) -> str:
 
 
 class CsvTable:
-    """The cells of a table by column. Column names match as in normalize_name."""
+    """The cells of a table by column. Column names match as in table_headers.names_column."""
 
-    def __init__(
-        self, path: Path, delimiter: str, columns: dict[str, list[str]], row_numbers: list[int]
-    ) -> None:
+    def __init__(self, path: Path, header: Header, rows: Rows) -> None:
         self.path = path
-        self.column_names = tuple(columns)
-        self.row_numbers = row_numbers
+        self.row_numbers = rows.line_numbers
         """The line of the file on which each data row ends."""
-        self._delimiter = delimiter
-        self._columns = columns
+        self._header = header._replace(names=list(map(unescape_text, header.names)))
+        self._first_short_rows = rows.first_short_rows
+        self._columns: dict[str, list[str]] = {}
+        location = f"{path}, row {header.line_number}"
+        for index, name in enumerate(self._header.names):
+            cells = list(map(str.strip, rows.cells[index :: len(header.names)]))
+            if name in self._columns:
+                raise InputError(f"{location}: column {name!r} appears twice.")
+            if name:
+                has_escapes = "'" in "".join(cells)
+                self._columns[name] = list(map(unescape_text, cells)) if has_escapes else cells
+            elif index > 0 and any(cells):  # An unnamed first column is a pandas or R index.
+                raise InputError(f"{location}: column {index + 1} has no name.")
+        self.column_names = tuple(self._columns)
         self._matched_columns: dict[str, str] = {}
 
     def __len__(self) -> int:
@@ -83,12 +98,15 @@ class CsvTable:
             self.reject_row(row_index, f"{column} = {self.get_text(column)[row_index]!r}: {cause}")
 
     def match_columns(self, names: Sequence[str]) -> list[str]:
-        """Return those of names that are columns. Any other is an error, except for notes."""
+        """Return those of names that are columns. Any other but notes and totals is an error."""
         indices = find_names(self.column_names, names, normalize_name)
         matches: dict[str, str] = {}
         for column, index in zip(self.column_names, indices.tolist(), strict=True):
-            if index < 0 and normalize_name(column).removesuffix("s") in NOTE_COLUMNS:
+            if index < 0 and (is_note_column(column) or is_total_label(column) or column == "All"):
                 continue
+            if index < 0:
+                found = [i for i, name in enumerate(names) if names_column(column, name)]
+                index = found[0] if len(found) == 1 else -1
             if index < 0:
                 suggestion = suggest_name(column, names) or f" Expected: {', '.join(names)}."
                 raise InputError(f"{self.path}: unknown column {column!r}.{suggestion}")
@@ -98,36 +116,37 @@ class CsvTable:
         return [name for name in names if name in matches]
 
     def has_column(self, column: str) -> bool:
-        return normalize_name(column) in map(normalize_name, self._columns)
+        return any(names_column(name, column) for name in self._columns)
 
     def get_text(self, column: str) -> list[str]:
-        """Return the column's cells without surrounding spaces."""
-        if column in self._matched_columns:
-            return self._columns[self._matched_columns[column]]
-        matches = [name for name in self._columns if normalize_name(name) == normalize_name(column)]
-        if len(matches) != 1:
-            cause = "appears twice" if matches else "is missing"
-            raise InputError(f"{self.path}: column {column!r} {cause}.")
-        return self._columns[matches[0]]
+        """Return the column's cells without surrounding spaces. Every row must reach it."""
+        name, names = self._find_column(column), self._header.names
+        for cell_count, row_index in self._first_short_rows.items():
+            if cell_count <= names.index(name) and row_index < len(self):
+                self.reject_row(
+                    row_index,
+                    f"{column} = '': the row ends after {cell_count} of {len(names)} cells. "
+                    "An empty cell needs its delimiter.",
+                )
+        return self._columns[name]
 
     def get_numbers(
         self, column: str, minimum: float = -math.inf, allow_empty: bool = False
     ) -> NDArray[np.float64]:
-        """Return finite numbers >= minimum. With allow_empty, an empty cell gives NaN."""
-        cells = self.get_text(column)
-        values = self._parse_numbers(column, cells)
-        is_valid = np.isfinite(values)
-        if allow_empty:
-            is_valid |= np.array([not cell for cell in cells], bool)
-        self.require(is_valid, column, "expected a finite number.")
-        self.require(~(values < minimum), column, f"expected a number >= {minimum:g}.")
-        return values
+        """Return finite numbers >= minimum, in the unit of column whichever the header states.
+
+        With allow_empty, an empty cell gives NaN.
+        """
+        return self._parse_numbers(column, self._list_decimal_marks(column), minimum, allow_empty)
 
     def get_integers(
         self, column: str, minimum: int = 0, default: int | None = None
     ) -> NDArray[np.int64]:
         """Return integers >= minimum. An empty cell gives default, if there is one."""
-        values = self.get_numbers(column, minimum, allow_empty=default is not None)
+        marks = self._list_decimal_marks(column)
+        if len(marks) > 1:
+            marks = self._decimal_mark or self._integer_decimal_mark or marks
+        values = self._parse_numbers(column, marks, minimum, allow_empty=default is not None)
         values = np.nan_to_num(values, nan=default or 0)
         self.require(values == np.rint(values), column, "expected an integer.")
         self.require(np.abs(values) <= MAX_INTEGER, column, f"above the limit of {MAX_INTEGER}.")
@@ -153,27 +172,74 @@ class CsvTable:
             self.require(is_first, column, "an earlier row has the same value.")
         return indices
 
+    def _find_column(self, column: str) -> str:
+        if column in self._matched_columns:
+            return self._matched_columns[column]
+        matches = [name for name in self._columns if normalize_name(name) == normalize_name(column)]
+        matches = matches or [name for name in self._columns if names_column(name, column)]
+        if len(matches) != 1:
+            cause = "appears twice" if matches else "is missing"
+            raise InputError(f"{self.path}: column {column!r} {cause}.")
+        return matches[0]
+
+    def _iterate_values(self) -> Iterable[str]:
+        columns = (cells for name, cells in self._columns.items() if not is_note_column(name))
+        return itertools.chain.from_iterable(columns)
+
+    @functools.cached_property
+    def _has_commas(self) -> bool:
+        return "," in "".join(self._iterate_values())
+
     @functools.cached_property
     def _decimal_mark(self) -> str | None:
-        return find_decimal_mark(itertools.chain.from_iterable(self._columns.values()))
+        return find_decimal_mark(self._iterate_values(), math.isfinite)
 
-    def _parse_numbers(self, column: str, cells: list[str]) -> NDArray[np.float64]:
-        text = "".join(cells)
-        if "," not in text and ("." not in text or self._delimiter == ","):
-            marks = "."
-        else:
-            marks = self._decimal_mark or (".," if "," in text or self._delimiter == ";" else ".")
-        if marks == "." and "_" not in text:
-            with contextlib.suppress(ValueError):  # The slower path handles the other forms.
-                return np.array(cells, np.float64)
-        readings = [np.array([parse_number(cell, mark) for cell in cells]) for mark in marks]
+    @functools.cached_property
+    def _integer_decimal_mark(self) -> str | None:
+        """The decimal mark if the numbers are counts, where 1,250 can only be 1250."""
+        if self._header.delimiter == ",":
+            return "."
+        return find_decimal_mark(self._iterate_values(), float.is_integer)
+
+    def _list_decimal_marks(self, column: str) -> str:
+        """Return the one or two decimal marks that the column may have."""
+        text = "".join(self.get_text(column))
+        if "," not in text and "." not in text:
+            return "."
+        if "," not in text and self._header.delimiter == ",":
+            return ".," if self._has_commas and self._decimal_mark == "," else "."
+        return self._decimal_mark or ".,"
+
+    def _parse_numbers(
+        self, column: str, marks: str, minimum: float, allow_empty: bool
+    ) -> NDArray[np.float64]:
+        cells = self.get_text(column)
+        readings = [parse_numbers(cells, mark) for mark in marks]
         self.require(
-            (readings[0] == readings[-1]) | np.isnan(readings[0]),
+            (readings[0] == readings[-1]) | np.isnan(readings[0]) | np.isnan(readings[-1]),
             column,
             "ambiguous: the mark may be a decimal mark or a thousands separator. Write the "
             "number without thousands separators, or with another number of decimals.",
         )
-        return readings[0]
+        values = self._convert_unit(column, readings[0])
+        is_valid = np.isfinite(values)
+        if allow_empty and not is_valid.all():
+            is_valid |= np.array([cell.lower() in MISSING_VALUES for cell in cells], bool)
+        self.require(is_valid, column, "expected a finite number.")
+        self.require(~(values < minimum), column, f"expected a number >= {minimum:g}.")
+        return values
+
+    def _convert_unit(self, column: str, values: NDArray[np.float64]) -> NDArray[np.float64]:
+        name = self._find_column(column)
+        is_title_case = any(re.search(r"[\W_]S(ec)?\W?$", other) for other in self._columns)
+        try:
+            factor = compute_unit_factor(name, column, is_title_case)
+        except ValueError as error:
+            raise InputError(f"{self.path}: column {name!r}: {error}.") from error
+        if factor == 1:
+            return values
+        # Decimal arithmetic makes 1.1 Gbps the same float as 1.1e9.
+        return np.array([Decimal(repr(value)) * factor for value in values.tolist()], np.float64)
 
 
 def find_names(
@@ -197,68 +263,35 @@ def read_text(path: Path | str, max_bytes: int = MAX_TABLE_BYTES) -> str:
     except OSError as error:
         raise InputError(f"{path}: cannot read the file: {error.strerror}.") from error
     except UnicodeDecodeError as error:
+        if (suffix := Path(path).suffix.lower()) in _BINARY_SUFFIXES:
+            raise InputError(
+                f"{path}: {suffix} files are not supported here. Save it as text; a table as CSV."
+            ) from error
         raise InputError(f"{path}: not UTF-8 text (byte {error.start}). Save as UTF-8.") from error
 
 
 def read_table(path: Path | str, required_columns: Sequence[str]) -> CsvTable:
     """Read the table whose header row has required_columns. Rows above that row are titles."""
     path = Path(path)
-    text = read_text(path)
-    header_number, delimiter = _find_header(path, text, required_columns)
-    lines = itertools.islice(io.StringIO(text), header_number - 1, None)
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    cells: list[str] = []
-    row_numbers = []
-    try:
-        header = next(reader)
-        column_count = len(header)
-        for row in reader:
-            if not (content := "".join(row).strip()) or row == header:
-                continue
-            if content[0] == "#" and not "".join(row[1:]).strip():
-                continue
-            if len(row) != column_count:
-                if "".join(row[column_count:]).strip():
-                    raise csv.Error(f"{len(row)} cells, but the header has {column_count}")
-                row = (row + [""] * column_count)[:column_count]
-            cells += row
-            row_numbers.append(reader.line_num + header_number - 1)
-    except csv.Error as error:
-        raise InputError(f"{path}, row {reader.line_num + header_number - 1}: {error}.") from error
-    columns: dict[str, list[str]] = {}
-    has_escapes = "'" in text
-    for index, name in enumerate(unescape_text(name.strip()) for name in header):
-        column = list(map(str.strip, cells[index::column_count]))
-        if name in columns:
-            raise InputError(f"{path}, row {header_number}: column {name!r} appears twice.")
-        if name:
-            columns[name] = list(map(unescape_text, column)) if has_escapes else column
-        elif index > 0 and any(column):  # An unnamed first column is a pandas or R index.
-            raise InputError(f"{path}, row {header_number}: column {index + 1} has no name.")
-    return CsvTable(path, delimiter, columns, row_numbers)
+    if path.suffix.lower() in WORKBOOK_SUFFIXES:
+        text = _select_sheet(path, required_columns)
+    else:
+        text = read_text(path)
+    header = find_header(path, text, required_columns)
+    return CsvTable(path, header, split_rows(path, text, header))
 
 
-def _find_header(path: Path, text: str, required_columns: Sequence[str]) -> tuple[int, str]:
-    """Return the header's line number and delimiter, or name the columns that it lacks."""
-    required = {normalize_name(name): name for name in required_columns}
-    fewest_missing = list(required_columns)
-    candidates = []
-    lines = text[: 2**22].split("\n", MAX_TITLE_LINE_COUNT + 1)[: MAX_TITLE_LINE_COUNT + 1]
-    for (number, line), delimiter in itertools.product(enumerate(lines, 1), DELIMITERS):
-        try:
-            row = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
-        except csv.Error:
-            continue
-        names = set(map(normalize_name, row)) - {""}
-        missing = [name for normalized, name in required.items() if normalized not in names]
-        fewest_missing = min(fewest_missing, missing, key=len)
-        if not missing:
-            if len(names) > 1:
-                return number, delimiter
-            candidates.append((number, delimiter))  # A one-column table, or else a title.
-    if candidates:
-        return candidates[0]
-    raise InputError(
-        f"{path}: no header row with the columns {', '.join(required_columns)} "
-        f"(missing: {', '.join(fewest_missing)})."
-    )
+def _select_sheet(path: Path, required_columns: Sequence[str]) -> str:
+    """Return the text of the one sheet that has required_columns, or else of the first."""
+    sheets = read_sheets(path)
+    titles = []
+    for title, text in sheets.items():
+        with contextlib.suppress(InputError):
+            find_header(path, text, required_columns)
+            titles.append(title)
+    if len(titles) > 1:
+        raise InputError(
+            f"{path}: ambiguous: the sheets {', '.join(map(repr, titles))} all have the columns "
+            f"{', '.join(required_columns)}. Save the table as a file of its own."
+        )
+    return sheets[titles[0]] if titles else next(iter(sheets.values()), "")

@@ -8,7 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
-from orbital_rebalancer.scenario.tables import fold_name, read_table
+from orbital_rebalancer.constellation.notices import format_notice
+from orbital_rebalancer.scenario.table_headers import is_note_column, names_column
+from orbital_rebalancer.scenario.tables import CsvTable, fold_name, read_table
 
 CSV_COLUMNS = ("source", "target", "start_s", "end_s", "rate_bps")
 OPTIONAL_CSV_COLUMNS = ("light_s", "reverse_rate_bps")
@@ -52,14 +54,25 @@ class ContactList:
         )
 
 
+def _list_unknown_columns(table: CsvTable) -> list[str]:
+    return [
+        name
+        for name in table.column_names
+        if not is_note_column(name)
+        and not any(names_column(name, column) for column in CSV_COLUMNS + OPTIONAL_CSV_COLUMNS)
+    ]
+
+
 def read_contacts_csv(path: Path) -> ContactList:
     """Read a table of full-duplex contacts."""
     table = read_table(path, CSV_COLUMNS)
     sources, targets = table.get_text("source"), table.get_text("target")
     starts_s, ends_s = table.get_numbers("start_s"), table.get_numbers("end_s")
-    for column, names in (("source", sources), ("target", targets)):
-        table.require(np.fromiter(map(bool, names), bool), column, "expected a node id.")
     folded = {name: fold_name(name) for name in {*sources, *targets}}
+    valid_names = {name for name, key in folded.items() if key and key.isprintable()}
+    for column, names in (("source", sources), ("target", targets)):
+        is_valid = np.fromiter(map(valid_names.__contains__, names), bool)
+        table.require(is_valid, column, "expected a node id of visible characters.")
     is_distinct = [folded[a] != folded[b] for a, b in zip(sources, targets, strict=True)]
     table.require(np.array(is_distinct, bool), "target", "the same node as source.")
     table.require(ends_s >= starts_s, "end_s", "before start_s.")
@@ -81,6 +94,7 @@ def read_contacts_csv(path: Path) -> ContactList:
         location_unit="row",
         location_numbers=table.row_numbers,
         is_duplex=True,
+        notices=format_notice(f"{path}: skipped unknown columns", _list_unknown_columns(table)),
     )
     is_symmetric = np.isnan(reverse_rates_bps)
     if is_symmetric.all():

@@ -1,21 +1,34 @@
-"""Reads CCSDS orbit mean-elements messages in the CSV and JSON layouts of CelesTrak."""
+"""Reads CCSDS orbit mean-elements messages as XML, as KVN, and as the CSV and JSON of CelesTrak."""
 
+import re
+from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
+from xml.etree import ElementTree
 
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
-from orbital_rebalancer.scenario.tables import normalize_name, read_table
+from orbital_rebalancer.scenario.tables import normalize_name, read_table, read_text
 
 _FIELDS = msgspec.structs.fields(ElementSet)
+_KEYWORDS = {field.encode_name for field in _FIELDS}
+_UNITS = {"MEAN_MOTION": "rev/day", "BSTAR": "1/er"} | dict.fromkeys(
+    ("INCLINATION", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER", "MEAN_ANOMALY"), "deg"
+)
+"""The only units that CCSDS 502.0 allows, in lower case."""
+_NUMERIC_KEYWORDS = (*_UNITS, "ECCENTRICITY", "NORAD_CAT_ID", "EPHEMERIS_TYPE")
 
 
 def read_omm_json(path: Path) -> list[ElementSet]:
-    """Return the element sets of a JSON array of objects. Numbers may be quoted."""
-    records = read_json(path, list[dict[str, Any]])
+    """Return the element sets of a JSON object, or an array of them. Numbers may be quoted."""
+    content = read_json(path, object)
+    records: list[Any] = content if isinstance(content, list) else [content]
+    if not all(isinstance(record, dict) for record in records):
+        raise InputError(f"{path}: expected an array of objects, one per element set.")
     return [
         _convert_record(record, f"{path}, entry {number}")
         for number, record in enumerate(records, 1)
@@ -41,13 +54,71 @@ def read_omm_csv(path: Path) -> list[ElementSet]:
     ]
 
 
+def read_omm_xml(path: Path) -> list[ElementSet]:
+    """Return the element sets of an <omm> or <ndm> document, in any XML namespace."""
+    try:
+        root = ElementTree.fromstring(read_text(path).lstrip())
+    except ElementTree.ParseError as error:
+        raise InputError(f"{path}: not well-formed XML: {error}.") from error
+    element_sets = []
+    for number, segment in enumerate(root.iterfind(".//{*}segment"), 1):
+        location, record = f"{path}, segment {number}", {}
+        for element in segment.iter():
+            keyword = element.tag.rpartition("}")[2]
+            _check_unit(keyword, element.get("units", ""), location)
+            record[keyword] = (element.text or "").strip()
+        element_sets.append(_convert_record(record, location))
+    return element_sets
+
+
+def read_omm_kvn(path: Path) -> list[ElementSet]:
+    """Return the element sets of messages that each start with a CCSDS_OMM_VERS line."""
+    records: dict[int, dict[str, str]] = {}
+    record: dict[str, str] = {}
+    for number, line in enumerate(read_text(path).split("\n"), 1):
+        keyword, _, value = map(str.strip, line.partition("="))
+        if keyword == "CCSDS_OMM_VERS":
+            record = records[number] = {}
+        elif keyword in _KEYWORDS:
+            if keyword in record or not records:
+                raise InputError(
+                    f"{path}, line {number}: expected CCSDS_OMM_VERS before {keyword}."
+                )
+            if keyword != "OBJECT_NAME":
+                value, _, unit = value.removesuffix("]").partition("[")
+                _check_unit(keyword, unit, f"{path}, line {number}")
+            record[keyword] = value.strip()
+    return [
+        _convert_record(record, f"{path}, message at line {number}")
+        for number, record in records.items()
+    ]
+
+
+def _check_unit(keyword: str, unit: str, location: str) -> None:
+    if keyword in _UNITS and unit.strip().lower() not in ("", _UNITS[keyword]):
+        raise InputError(f"{location}: {keyword} is in {unit!r}; expected {_UNITS[keyword]}.")
+
+
+def _convert_ordinal_date(match: re.Match[str]) -> str:
+    date = datetime.strptime(match[0], "%Y-%j").date().isoformat()
+    return date if date[:4] == match[0][:4] else match[0]
+
+
 def _convert_record(record: dict[str, Any], location: str) -> ElementSet:
     fields = {key: value for key, value in record.items() if value not in ("", None)}
     epoch = fields.get("EPOCH", "")
-    if not isinstance(epoch, str) or (epoch and ":" not in epoch):
+    if not isinstance(epoch, str) or (epoch and not re.match(r"\d{4}-.*:", epoch)):
         # Lax conversion would read a spreadsheet's serial date as a Unix time.
         raise InputError(f"{location}: EPOCH = {epoch!r}: expected YYYY-MM-DDThh:mm:ss.")
+    # msgspec converts only JSON's numbers, but CCSDS also allows .5, +1 and leading zeros.
+    for keyword in _NUMERIC_KEYWORDS:
+        if isinstance(fields.get(keyword), str):
+            with suppress(ValueError):  # reported with its keyword below
+                number = float(fields[keyword])
+                fields[keyword] = int(number) if number.is_integer() else number
     try:
+        if epoch:
+            fields["EPOCH"] = re.sub(r"^\d{4}-\d{3}(?=T)", _convert_ordinal_date, epoch)
         return msgspec.convert(fields, ElementSet, strict=False)
-    except msgspec.ValidationError as error:
+    except ValueError as error:
         raise InputError(f"{location}: {error}.") from error

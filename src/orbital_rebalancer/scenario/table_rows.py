@@ -1,0 +1,142 @@
+"""Finds a table's header in CSV text, and its data rows among titles, comments and totals."""
+
+import csv
+import io
+import itertools
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario.table_headers import (
+    is_note_column,
+    is_total_label,
+    names_column,
+    normalize_name,
+)
+
+MAX_TITLE_LINE_COUNT = 50
+DELIMITERS = ",;\t|"
+_MAX_HEADER_CELL_LENGTH = 300
+_COMMENT_PATTERN = re.compile(r" *#(?!N/A|[A-Z/0]+[!?])")
+"""A spreadsheet's error value, such as #REF!, does not start a comment."""
+_INDEX_HEADER_PATTERN = re.compile(r"|#|Unnamed: 0|\.\.\.1")
+"""What pandas and R call a column of row numbers or row names."""
+
+
+class Header(NamedTuple):
+    line_number: int
+    delimiter: str
+    names: list[str]
+    """Without spaces around them. The name of an index column is empty."""
+
+
+class Rows(NamedTuple):
+    cells: list[str]
+    """Row by row, with as many cells in each as the header has."""
+    line_numbers: list[int]
+    first_short_rows: dict[int, int]
+    """For a number of cells below the header's, the index of the first row that had so few."""
+
+
+def find_header(path: Path, text: str, required_columns: Sequence[str]) -> Header:
+    """Return the first line that has required_columns, or name the columns that it lacks."""
+    fewest_missing = list(required_columns)
+    fallbacks = []
+    previous_counts = dict.fromkeys(DELIMITERS, 0)
+    lines = text[: 2**22].split("\n", MAX_TITLE_LINE_COUNT + 1)[: MAX_TITLE_LINE_COUNT + 1]
+    for (number, line), delimiter in itertools.product(enumerate(lines, 1), DELIMITERS):
+        try:
+            row = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), []) or [""]
+        except csv.Error:
+            continue
+        names = [name.strip() for name in row]
+        if max(map(len, names)) > _MAX_HEADER_CELL_LENGTH:
+            continue
+        if _INDEX_HEADER_PATTERN.fullmatch(names[0]):
+            names[0] = ""
+        is_comment = names[0].startswith("#")  # numpy.savetxt writes its header as one.
+        missing = [c for c in required_columns if not any(names_column(n, c) for n in names)]
+        fewest_missing = min(fewest_missing, missing, key=len)
+        name_count = len(set(map(normalize_name, names)) - {""})
+        if not missing and name_count > 1 and not is_comment:
+            return Header(number, delimiter, names)
+        if not missing:  # A comment or a title, unless no better line follows.
+            fallbacks.append((name_count, Header(number, delimiter, names)))
+        elif missing == ["satellite"] and not names[0] and name_count > previous_counts[delimiter]:
+            # A pivot table, whose row names have no header.
+            fallbacks.append((name_count + 1, Header(number, delimiter, missing + names[1:])))
+        previous_counts[delimiter] = 0 if is_comment else name_count
+    if fallbacks:
+        return max(fallbacks, key=lambda fallback: fallback[0])[1]
+    raise InputError(
+        f"{path}: no header row with the columns {', '.join(required_columns)} "
+        f"(missing: {', '.join(fewest_missing)})."
+    )
+
+
+def split_rows(path: Path, text: str, header: Header) -> Rows:
+    """Return the data rows below header."""
+    lines: Iterator[str] = itertools.islice(io.StringIO(text), header.line_number - 1, None)
+    header_line = next(lines)
+    comments: dict[str, int] = {}
+    if "#" in text:
+        lines = _blank_comments(lines, header, comments)
+    reader = csv.reader(
+        itertools.chain([header_line], lines),
+        delimiter=header.delimiter,
+        skipinitialspace=True,
+        strict=True,
+    )
+    rows, column_count = Rows([], [], {}), len(header.names)
+    try:
+        header_row = next(reader)
+        for row in reader:
+            if not (content := "".join(row).strip()) or row == header_row:
+                continue
+            if content[0] == "#" and not "".join(row[1:]).strip():  # quoted by a spreadsheet
+                continue
+            if len(row) != column_count:
+                if "".join(row[column_count:]).strip():
+                    raise csv.Error(f"{len(row)} cells, but the header has {column_count}")
+                rows.first_short_rows.setdefault(len(row), len(rows.line_numbers))
+                row = (row + [""] * column_count)[:column_count]
+            rows.cells.extend(row)
+            rows.line_numbers.append(reader.line_num + header.line_number - 1)
+    except csv.Error as error:
+        line_number = reader.line_num + header.line_number - 1
+        raise InputError(f"{path}, row {line_number}: {error}.") from error
+    if comments and (names := comments.keys() & map(str.strip, rows.cells)):
+        raise InputError(
+            f"{path}, row {comments[min(names)]}: ambiguous: {min(names)!r} may be a name or start "
+            "a comment. Put such names in double quotes."
+        )
+    if _is_total_row(rows.cells[-column_count:], header):
+        del rows.cells[-column_count:], rows.line_numbers[-1]
+    return rows
+
+
+def _blank_comments(
+    lines: Iterable[str], header: Header, comments: dict[str, int]
+) -> Iterator[str]:
+    """Replace comments with empty lines, and record each one's first cell and line number."""
+    starts_with_note = is_note_column(header.names[0])
+    for number, line in enumerate(lines, header.line_number + 1):
+        if _COMMENT_PATTERN.match(line):
+            first_cell, *others = line.split(header.delimiter)
+            if not (starts_with_note and len(others) + 1 == len(header.names)):
+                comments.setdefault(first_cell.strip(), number)
+                line = "\n"
+        yield line
+
+
+def _is_total_row(row: list[str], header: Header) -> bool:
+    """Whether row has a label such as Total, and no other name outside the note columns."""
+    labels = [
+        cell.strip()
+        for name, cell in zip(header.names, row, strict=False)
+        if cell.strip()[:1].isalpha() and not is_note_column(name)
+    ]
+    is_pandas_margin = labels == header.names[-1:] == ["All"]
+    return is_pandas_margin or (len(labels) == 1 and is_total_label(labels[0]))
