@@ -26,6 +26,7 @@ from orbital_rebalancer.records.history import (
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
 
+COMPLETE_JOURNAL_BYTES = 2**40
 EDITS = []
 CODES_TESTED_SEPARATELY = {"broken-hash-chain", "summary-mismatch"}
 
@@ -149,7 +150,7 @@ def replay_deletion_of_returned_tile(run):
 def recover_without_receipted_tiles(run):
     index, receipt = run.find_event(ReceiptIssued)
     _, initial = run.find_event(Recovered, lambda event: event.satellite == receipt.satellite)
-    run.events.insert(index + 1, initial)
+    run.events.insert(index + 1, replace(initial, journal_byte_count=COMPLETE_JOURNAL_BYTES))
 
 
 @expect_code("unexplained-loss-report")
@@ -474,8 +475,14 @@ def test_edited_entry_breaks_the_hash_chain(run):
     assert get_codes(run.check(entries)) == {"broken-hash-chain"}
 
 
-def test_losses_need_a_disk_fault(faulty_run):
+def test_losses_need_a_disk_fault_or_evidence_of_one(faulty_run):
     faulty_run.remove_events(DiskDamaged)
+    assert faulty_run.check().violations == []
+    for index, event in enumerate(faulty_run.events):
+        if type(event) is Recovered:
+            faulty_run.events[index] = replace(
+                event, journal_byte_count=COMPLETE_JOURNAL_BYTES, has_bad_tiles=False
+            )
     messages = [item.message for item in faulty_run.check().violations if item.code == "tile-lost"]
     assert any("satellite 2 " in message for message in messages)
 
@@ -484,7 +491,7 @@ def test_disk_fault_explains_only_the_next_recovery(run):
     _, initial = run.find_event(Recovered, lambda event: event.satellite == 0)
     run.events.insert(1, DiskDamaged(0, "corrupt_disk"))
     assert run.check().violations == []
-    run.events.insert(-1, replace(initial, ranges=[]))
+    run.events.insert(-1, replace(initial, ranges=[], journal_byte_count=COMPLETE_JOURNAL_BYTES))
     assert get_codes(run.check()) == {"tile-lost"}
 
 

@@ -11,14 +11,15 @@ def test_failure_detector_runs_while_the_log_does_not_answer():
 
     def get_leadership():
         assert has_ticked.wait(20), "the event loop is blocked"
-        return Leadership(1, "failed")
+        return Leadership(1, "0-failed")
 
     log.get_leadership, log.acquire_term.return_value = get_leadership, 2
-    hosts.list_statuses.return_value = []
+    hosts.get_statuses.return_value = {}
+    host = mock.Mock(**{"topology.host_count": 1})
 
     async def acquire_term():
         asyncio.get_running_loop().call_soon(has_ticked.set)
-        return await Election(mock.Mock(), log, hosts, "standby").acquire_term()
+        return await Election(host, log, hosts, "standby", mock.Mock()).acquire_term()
 
     assert asyncio.run(acquire_term()) == 2
     log.acquire_term.assert_called_once_with(1, "standby")

@@ -5,11 +5,12 @@ from unittest import mock
 
 import pytest
 
-from orbital_rebalancer.protocol.messages import NodeDown
+from orbital_rebalancer.protocol.messages import NodeDown, Tag
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.topology import Topology
+from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.transport.connection import Listener, Route, Security, serve_connections
 
 SECURITY = Security(b"token")
@@ -25,7 +26,7 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
         def start_launcher(index):
             def send_status(connection, frame):
                 accepted[index] = connection
-                connection.send_frame(encode(HostStatus(1, [], 0, False)))
+                connection.send_frame(encode(HostStatus(1, [], 0, False, 0.0, [], None, [])))
 
             listener = socket.create_server(("127.0.0.1", 0))
             topology.launcher_routes.append(Route(listener.getsockname(), SECURITY))
@@ -34,8 +35,10 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
 
         topology = Topology(4, 1, 2, 0)
         servers = [start_launcher(index) for index in range(2)]
-        hosts = HostLinks(topology, 60.0, actions.put_nowait)
-        assert await hosts.wait_until(lambda: len(hosts.list_statuses()) == 2, 60)
+        host = mock.Mock(topology=topology, **{"job.scenario": Scenario()})
+        hosts = HostLinks(host, actions.put_nowait, mock.Mock())
+        assert await hosts.wait_until(lambda: len(hosts.get_statuses()) == 2, 60)
+        await hosts.select_members(Tag(1, 1, 0), [1.0, 1.0])
         with mock.patch.object(signal, "raise_signal", actions.put_nowait):
             accepted[lost_host].abort()
             action = await asyncio.wait_for(actions.get(), 60)

@@ -1,3 +1,5 @@
+import fcntl
+import os
 import signal
 import sqlite3
 import subprocess
@@ -52,6 +54,27 @@ def test_held_write_lock_blocks_writers_but_not_readers(tmp_path):
                 log.acquire_term(0, "a")
             paused_writer.rollback()
             assert log.acquire_term(0, "a") == 1
+
+
+def test_other_writers_are_excluded_until_the_commit_has_returned(tmp_path):
+    """The automatic checkpoint runs inside COMMIT, after SQLite has released its write lock."""
+    descriptor, locked_statements = os.open(tmp_path, os.O_RDONLY), []
+
+    def record_if_locked(statement):
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        except BlockingIOError:
+            locked_statements.append(statement)
+
+    with closing(SqliteLog(tmp_path / "log.sqlite", timeout_s=0.02)) as log:
+        log._connection.set_trace_callback(record_if_locked)
+        assert log.acquire_term(0, "a") == 1
+        assert "COMMIT" in locked_statements
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        with pytest.raises(LogUnavailableError, match="locked"):
+            log.append(1, 0, b"entry")
+    os.close(descriptor)
 
 
 def test_commits_are_synced(tmp_path):

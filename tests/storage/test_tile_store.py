@@ -1,4 +1,5 @@
 import contextlib
+import shutil
 from itertools import count
 from random import Random
 
@@ -173,3 +174,46 @@ def test_full_disk_refuses_writes_and_still_reads(disk):
     assert store.held == INITIAL_RANGES
     assert store.save_account(account)
     assert open_store(disk).account == account
+
+
+def empty_directory(directory, old_copy):
+    for path in directory.iterdir():
+        path.unlink()
+
+
+def remove_directory(directory, old_copy):
+    shutil.rmtree(directory)
+
+
+def rename_old_copy(directory, old_copy):
+    directory.rename(old_copy.with_name("moved"))
+    old_copy.rename(directory)
+
+
+def overwrite_with_old_copy(directory, old_copy):
+    shutil.copytree(old_copy, directory, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("is_staging", [False, True])
+@pytest.mark.parametrize(
+    "replace_files", [empty_directory, remove_directory, rename_old_copy, overwrite_with_old_copy]
+)
+def test_open_store_confirms_only_what_a_restart_finds(
+    disk, tmp_path, tmp_path_factory, replace_files, is_staging
+):
+    store, old_copy = open_store(disk), tmp_path_factory.mktemp("copies") / "old"
+    assert store.save_account(Account(1, 1, b"", 0.0, 0.0, {}))
+    shutil.copytree(tmp_path, old_copy)
+    store_tiles(store, 1, (20, 30))
+    if is_staging:
+        assert store.stage_tiles(2, 40, RECORDS[40:45])
+    replace_files(tmp_path, old_copy)
+    if is_staging:
+        store.sync_tiles()
+        assert (20, 30) not in store.held
+    assert store.save_account(account := Account(1, 2, b"", 0.0, 0.0, {}))
+    store_tiles(store, 2, (50, 55))
+    assert (20, 30) not in store.held
+    assert (50, 55) in store.held
+    restarted = open_store(disk)
+    assert (restarted.held, restarted.account) == (store.held, account)

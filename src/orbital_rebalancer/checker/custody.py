@@ -52,6 +52,7 @@ class Custody:
         self._is_damaged = False
         """A fault struck after the last recovery, which reads every tile."""
         self._follows_gap = False
+        self._journal_byte_count = 0
 
     def replay_events(self) -> list[Debited]:
         """Apply the satellite's events. Return its debits, to save decoding them again."""
@@ -117,6 +118,7 @@ class Custody:
         elif type(event) is Stored:
             repeated = self._held.find_present(event.ranges) + find_repeated(event.ranges)
             require_empty(repeated, "stored-twice", event.epoch, "stored a second copy of")
+            self._journal_byte_count = event.journal_byte_count
             self._held.add(event.ranges)
             self._missing.remove(event.ranges)
             self._rolled_back.remove(event.ranges)
@@ -154,6 +156,10 @@ class Custody:
         self._held = TileSet(event.ranges)
         required = self._owned.seek_commit(self._epoch - 1).list_ranges() + self._list_receipted()
         absent = self._held.find_absent(required)
+        if event.journal_byte_count is not None:
+            is_older_copy = event.journal_byte_count < self._journal_byte_count
+            self._is_damaged |= is_older_copy or event.has_bad_tiles
+            self._journal_byte_count = event.journal_byte_count
         if self._is_damaged:
             self._rolled_back = TileSet(event.ranges)
         elif unexplained := self._missing.find_absent(absent):

@@ -1,17 +1,25 @@
 """The `etcd` command."""
 
 import signal
+import tempfile
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.cli.output import print_message, print_table
+from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 _POLL_INTERVAL_S = 0.2
+
+SecretFileOption = Annotated[
+    Path | None,
+    typer.Option(help="The secret for mutual TLS. Default: $ORBITAL_REBALANCER_SECRET."),
+]
 
 
 def run_etcd(
@@ -28,10 +36,7 @@ def run_etcd(
         int | None,
         typer.Option(min=0, max=2, help="Run only this one of --members, counted from 0."),
     ] = None,
-    secret_file: Annotated[
-        Path | None,
-        typer.Option(help="The secret for mutual TLS. Default: $ORBITAL_REBALANCER_SECRET."),
-    ] = None,
+    secret_file: SecretFileOption = None,
     quota_gib: Annotated[int, typer.Option(min=1, max=1024, help="Database size limit.")] = 8,
 ) -> None:
     """Run a three-member etcd for the commit log, or this host's member of one, until stopped."""
@@ -59,3 +64,40 @@ def run_etcd(
                 if supervisor.poll() is not None:
                     with suppress(InputError):  # Its etcd may not have released the ports yet.
                         cluster.start_member(member_index)
+
+
+def free_etcd_space(
+    endpoints: Annotated[
+        str, typer.Argument(metavar="ENDPOINT,...", help="All of cluster.etcd_endpoints.")
+    ],
+    delete: Annotated[
+        list[str] | None,
+        typer.Option(metavar="RUN_NAME", help="Delete this run's log. It cannot be resumed then."),
+    ] = None,
+    secret_file: SecretFileOption = None,
+) -> None:
+    """List the commit logs in etcd, reclaim unused space, and end a quota alarm."""
+    from orbital_rebalancer.storage.etcd_log import EtcdLog, free_space
+    from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
+
+    urls, secret = [url.strip() for url in endpoints.split(",")], read_secret(secret_file)
+    with tempfile.TemporaryDirectory() as key_directory:
+        credentials = None if secret is None else derive_credentials(secret, Path(key_directory))
+        try:
+            entry_counts = free_space(urls, credentials)
+            if unknown := sorted(set(delete or ()) - entry_counts.keys()):
+                raise InputError(
+                    f"--delete: etcd has no log {unknown}, only {sorted(entry_counts)}"
+                )
+            for run_name in set(delete or ()):
+                with closing(EtcdLog(urls, run_name, credentials)) as log:
+                    log.delete_log()
+                del entry_counts[run_name]
+        except LogUnavailableError as error:
+            raise InfeasibleError(str(error)) from error
+    print_table(("run_name", "entry_count"), entry_counts.items())
+    if entry_counts:
+        print_message(
+            "For more room, --delete a log that you will not resume, or restart `etcd` with a "
+            "larger --quota-gib and repeat this command."
+        )

@@ -41,7 +41,11 @@ COMMANDS: dict[str, dict[str, Callable[..., object]]] = {
         "export-contacts": scenario_files.write_contact_plan,
     },
     "Models": {"predict": models.predict_classes, "calibrate": calibration.calibrate_predictor},
-    "Several hosts": {"launch": cluster.launch_cluster, "etcd": etcd.run_etcd},
+    "Several hosts": {
+        "launch": cluster.launch_cluster,
+        "etcd": etcd.run_etcd,
+        "free-etcd": etcd.free_etcd_space,
+    },
 }
 
 app = typer.Typer(

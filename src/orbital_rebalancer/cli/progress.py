@@ -19,9 +19,11 @@ PLAIN_LINE_INTERVAL_S = 1.0
 def describe_progress(progress: Progress, target_accuracy: float) -> str:
     accuracy = "-" if progress.accuracy is None else f"{progress.accuracy:.3f}"
     silent = f"  silent {progress.silent_count}" if progress.silent_count else ""
+    warnings = "".join(f"  [{warning}]" for warning in progress.warnings)
     return (
         f"round {progress.round_count}  mission time {progress.mission_time_s:,.0f} s  "
         f"accuracy {accuracy}/{target_accuracy:g}  moved {progress.moved_tile_count:,}{silent}"
+        f"{warnings}"
     )
 
 
@@ -30,10 +32,12 @@ def display_progress(target_accuracy: float) -> Iterator[Callable[[Progress], No
     """Yield the on_progress callback. The display has no thread, so the caller may fork."""
     if not sys.stderr.isatty():
         next_line_s = 0.0
+        warnings: tuple[str, ...] = ()
 
         def print_line(progress: Progress) -> None:
-            nonlocal next_line_s
-            if time.monotonic() >= next_line_s:
+            nonlocal next_line_s, warnings
+            if time.monotonic() >= next_line_s or progress.warnings != warnings:
+                warnings = progress.warnings
                 next_line_s = time.monotonic() + PLAIN_LINE_INTERVAL_S
                 print_message(describe_progress(progress, target_accuracy))
 

@@ -3,6 +3,7 @@
 import re
 import shutil
 import socket
+import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -109,11 +110,20 @@ class ClusterConfig:
                 flags[f"{side}trusted-ca-file"] = self.credentials.ca_path
                 flags[f"{side}client-cert-auth"] = "true"
             # The certificate is still verified; only its match with the source address is not.
-            flags["experimental-peer-skip-client-san-verification"] = "true"
+            prefix = "experimental-" if read_version(self.executable) < (3, 6) else ""
+            flags[f"{prefix}peer-skip-client-san-verification"] = "true"
         return [self.executable, *(f"--{name}={value}" for name, value in flags.items())]
 
     def _format_url(self, host: str, port: int) -> str:
         return f"{'http' if self.credentials is None else 'https'}://{host}:{port}"
+
+
+def read_version(executable: str) -> tuple[int, int]:
+    """Return the major and minor version of an etcd executable."""
+    output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
+    if (match := re.search(r"etcd Version: (\d+)\.(\d+)", output)) is None:
+        raise InputError(f"`{executable} --version` printed no etcd version: {output!r}")
+    return int(match[1]), int(match[2])
 
 
 def parse_addresses(text: str) -> tuple[MemberAddress, ...]:

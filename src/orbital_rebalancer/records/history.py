@@ -30,6 +30,10 @@ class Recovered(SatelliteEvent, frozen=True):
     """The store was opened, or found damage. It now holds exactly these tiles."""
 
     ranges: Ranges
+    journal_byte_count: int | None = None
+    """Less than at an earlier event if the disk was replaced by an older copy."""
+    has_bad_tiles: bool = False
+    """Whether tiles of the index were absent or corrupt."""
 
 
 class Debited(SatelliteEvent, frozen=True):
@@ -81,6 +85,7 @@ class Stored(SatelliteEvent, frozen=True):
 
     epoch: int
     ranges: Ranges
+    journal_byte_count: int = 0
 
 
 class ReceiptIssued(SatelliteEvent, frozen=True):
@@ -98,7 +103,7 @@ class Deleted(SatelliteEvent, frozen=True):
 
 
 class DiskDamaged(SatelliteEvent, frozen=True):
-    """A fault damaged the satellite's directory, or the launcher found it gone."""
+    """A fault damaged the satellite's directory, or the satellite found it gone or replaced."""
 
     kind: str
 
@@ -137,6 +142,13 @@ class FaultInjected(HistoryEvent, frozen=True):
     duration_s: float
 
 
+class UnscheduledFault(HistoryEvent, frozen=True):
+    """A process or host failed for a reason that is not part of the scenario."""
+
+    name: str
+    cause: str
+
+
 class HostStarted(HistoryEvent, frozen=True):
     """The first event of a file. The host runs the satellites [first_satellite, stop_satellite)."""
 
@@ -172,6 +184,7 @@ AnyEvent = (
     | Appended
     | Published
     | FaultInjected
+    | UnscheduledFault
     | HostStarted
     | EpochStarted
     | HostStopped

@@ -1,21 +1,64 @@
-"""The faults that a run injected."""
+"""The scheduled and unscheduled faults in a run's history."""
 
 import contextlib
+import mmap
+import re
+from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 
-from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.records.history import (
+    EVENT_DECODER,
+    DiskDamaged,
+    FaultInjected,
+    HistoryEvent,
+    Recovered,
+    Stored,
+    UnscheduledFault,
+)
 from orbital_rebalancer.records.run_directory import RunDirectory
 
 
+def _find_events(
+    directory: RunDirectory, file_pattern: str, *types: type[HistoryEvent]
+) -> Iterator[Any]:
+    """Yield the events of these types, without decoding the others."""
+    names = "|".join(event_type.__name__ for event_type in types)
+    line_pattern = re.compile(rf'\{{"event":"(?:{names})".*'.encode())
+    for path in sorted(directory.history.glob(file_pattern)):
+        if path.stat().st_size == 0:
+            continue
+        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+            lines = line_pattern.findall(data)
+        for line in lines:
+            with contextlib.suppress(msgspec.DecodeError):  # a partial line
+                yield EVENT_DECODER.decode(line)
+
+
 def read_injected_faults(directory: RunDirectory) -> list[FaultInjected]:
-    """Return each fault once, in time order, without decoding the other events."""
-    faults = {}
-    for path in sorted(directory.history.glob("host-0-*.jsonl")):
-        with path.open("rb") as lines:
-            for line in lines:
-                if line.startswith(b'{"event":"FaultInjected"'):
-                    with contextlib.suppress(msgspec.DecodeError):  # a partial line
-                        fault = msgspec.json.decode(line, type=FaultInjected)
-                        faults[fault.fault_id] = fault
+    """Return each scheduled fault once, in time order."""
+    events = _find_events(directory, "host-0-*.jsonl", FaultInjected)
+    faults = {fault.fault_id: fault for fault in events}
     return sorted(faults.values(), key=lambda fault: fault.time_s)
+
+
+def count_unscheduled_faults(directory: RunDirectory) -> int:
+    """Count the failed processes and hosts, and the damaged stores without a scheduled fault."""
+    fault_count, damaged = 0, set()
+    scheduled: set[int] = set()
+    journal_byte_counts: dict[int, int] = {}
+    types = (UnscheduledFault, FaultInjected, DiskDamaged, Recovered, Stored)
+    for event in _find_events(directory, "host-*.jsonl", *types):
+        match event:
+            case UnscheduledFault():
+                fault_count += 1
+            case FaultInjected() if "disk" in event.kind:
+                scheduled.update(event.targets)
+            case DiskDamaged() | Recovered(has_bad_tiles=True):
+                damaged.add(event.satellite)
+            case Recovered() | Stored() if event.journal_byte_count is not None:
+                if event.journal_byte_count < journal_byte_counts.get(event.satellite, 0):
+                    damaged.add(event.satellite)
+                journal_byte_counts[event.satellite] = event.journal_byte_count
+    return fault_count + len(damaged - scheduled)

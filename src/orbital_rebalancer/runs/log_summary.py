@@ -12,7 +12,7 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Commit, Finish, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import read_injected_faults
+from orbital_rebalancer.runs.fault_history import count_unscheduled_faults, read_injected_faults
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.outputs import read_json
 
@@ -236,6 +236,7 @@ class LogSummary:
             "max_planning_wall_s": self.max_planning_wall_s,
             "max_plan_age_s": self.max_plan_age_s,
             "fault_count": len(read_injected_faults(directory)) if has_faults else 0,
+            "unscheduled_fault_count": count_unscheduled_faults(directory),
             "term_count": reader.term_count,
             "silent_satellites": [names[index] for index in np.flatnonzero(self.final.silent)],
             "missing_tile_counts": self._count_missing_tiles(),

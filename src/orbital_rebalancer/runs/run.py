@@ -157,7 +157,7 @@ def launch_host(
         summary["provisioning_wall_s"] = provisioning_wall_s
         summary["wall_time_s"] = _measure_process_age_s()
         write_json(directory.summary, summary)
-        _use_etcd_log(job, deployment, directory, lambda log: log.delete_log())
+        _use_etcd_log(job, deployment, directory, lambda log: log.archive_log())
         return summary
 
 

@@ -1,6 +1,7 @@
 """Forked processes that cannot outlive their launcher."""
 
 import ctypes
+import faulthandler
 import gc
 import mmap
 import os
@@ -8,15 +9,20 @@ import signal
 import socket
 import struct
 import sys
+import time
 import traceback
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from enum import StrEnum
 from typing import NoReturn
+
+import psutil
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
+from orbital_rebalancer.storage.commit_log import LogUnwritableError
 from orbital_rebalancer.training.aggregation import DivergenceError
 
 Main = Callable[[socket.socket], None]
@@ -31,6 +37,30 @@ _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _NICENESS = 10
 _TIME_SLICE_NS = 100_000_000
 _LAUNCHER_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGCHLD}
+_EXIT_POLL_INTERVAL_S = 0.0005
+
+
+class ProcessState(StrEnum):
+    """What the kernel says that a process is doing."""
+
+    RUNNABLE = "computing alone"
+    STOPPED = "stopped"
+    IN_DISK_WAIT = "waiting for the disk"
+    SLEEPING = "blocked"
+
+
+_STATES: dict[str, ProcessState] = {
+    psutil.STATUS_RUNNING: ProcessState.RUNNABLE,
+    psutil.STATUS_STOPPED: ProcessState.STOPPED,
+    psutil.STATUS_TRACING_STOP: ProcessState.STOPPED,
+    psutil.STATUS_ZOMBIE: ProcessState.STOPPED,
+    psutil.STATUS_DISK_SLEEP: ProcessState.IN_DISK_WAIT,
+}
+
+
+def read_process_state(process_id: int) -> ProcessState:
+    """Return the state of a process that has not been reaped."""
+    return _STATES.get(psutil.Process(process_id).status(), ProcessState.SLEEPING)
 
 
 @dataclass
@@ -40,6 +70,8 @@ class Child:
     process_id: int
     control: socket.socket
     is_stopped: bool = False
+    has_scheduled_fault: bool = False
+    """Whether a stop or the end of this process is part of a scheduled fault."""
     exit_code: int | None = None
     """Negative for a signal."""
 
@@ -58,6 +90,12 @@ class Child:
         """Signal the process, unless it has been reaped."""
         if self.exit_code is None:
             os.kill(self.process_id, number)
+        if number in (signal.SIGSTOP, signal.SIGCONT):
+            self.has_scheduled_fault = number == signal.SIGSTOP
+
+    def read_state(self) -> ProcessState:
+        """Return the state of the process, which must not have been reaped."""
+        return read_process_state(self.process_id)
 
     def wait(self) -> None:
         """Block until the process has ended."""
@@ -67,7 +105,14 @@ class Child:
     def kill(self) -> None:
         """End the process and close its control socket."""
         self.send_signal(signal.SIGKILL)
-        self.wait()
+        self.poll()
+        # The end of a traced process is reported to its tracer, which may never wait for it.
+        while self.exit_code is None:
+            is_zombie = psutil.Process(self.process_id).status() == psutil.STATUS_ZOMBIE
+            self.poll()
+            if is_zombie:
+                break
+            time.sleep(_EXIT_POLL_INTERVAL_S)
         self.control.close()
 
 
@@ -86,7 +131,7 @@ def describe_failure(error: BaseException) -> StopRun:
     """Return how error ends the run."""
     if isinstance(error, InputError):
         return StopRun("bad_input", str(error))
-    if isinstance(error, InfeasibleError | DivergenceError):
+    if isinstance(error, InfeasibleError | DivergenceError | LogUnwritableError):
         return StopRun("stalled", str(error))
     return StopRun(
         "failed", "".join(traceback.format_exception(error))[-CHILD_MESSAGE_BYTES // 4 :]
@@ -131,6 +176,7 @@ def _run_child(
                 signal.signal(number, signal.SIG_DFL)
             signal.signal(signal.SIGTTOU, signal.SIG_IGN)
             signal.pthread_sigmask(signal.SIG_UNBLOCK, _LAUNCHER_SIGNALS)
+            faulthandler.enable(2)  # a fatal signal prints its traceback on standard error
             main(control)
     except BaseException as error:
         _exit_with_failure(control, error)

@@ -16,6 +16,7 @@ from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import HostStarted
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
+from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.control import CHILD_DECODER, CHILD_MESSAGE_BYTES, Progress, StopRun
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
@@ -72,29 +73,30 @@ def bind_host(job: Job, deployment: Deployment) -> Topology:
     return build_topology(job.scenario, deployment, job.job_id, satellite_count)
 
 
-def _has_job_started(host: Host) -> bool:
+def _read_log_state(host: Host) -> tuple[bool, bool]:
+    """Return whether the log has entries, and whether host 0 has deleted it after the run."""
     scenario, path = host.job.scenario, host.directory.commit_log
 
     def query_log() -> bytes:
         with contextlib.closing(host.deployment.open_log(scenario, path)) as log:
-            return b"%d" % log.get_length()
+            return bytes([log.get_length() > 0, log.is_archived()])
 
-    return (
-        bool(scenario.cluster.etcd_endpoints or path.exists()) and int(call_in_child(query_log)) > 0
-    )
+    if not (scenario.cluster.etcd_endpoints or path.exists()):
+        return False, False
+    has_entries, is_archived = map(bool, call_in_child(query_log))
+    return has_entries, is_archived
 
 
-def _prepare_stores(host: Host) -> bool:
-    """Provision the stores, unless the job has started: tiles are never regenerated."""
-    satellites, is_fresh, checksum_sums = host.satellites, not _has_job_started(host), None
-    directories = [host.directory.get_satellite_directory(index) for index in satellites]
+def _has_executed_plans(host: Host) -> bool:
+    directories = map(host.directory.get_satellite_directory, host.satellites)
+    return any((directory / JOURNAL_NAME).exists() for directory in directories)
+
+
+def _prepare_stores(host: Host, is_fresh: bool) -> None:
+    """Provision the stores if is_fresh. Once the job has started, tiles are never regenerated."""
+    satellites, checksum_sums = host.satellites, None
     if is_fresh:
-        if any((directory / JOURNAL_NAME).exists() for directory in directories):
-            raise RuntimeError(
-                "P2 is violated: the commit log is empty, but the satellites in "
-                f"{host.directory.satellites} have executed plans. Nothing was changed. If host 0 "
-                "has finished this run, it has the results."
-            )
+        directories = map(host.directory.get_satellite_directory, satellites)
         shutil.rmtree(host.directory.satellites, ignore_errors=True)
         paths = [directory / get_segment_name(0) for directory in directories]
         result = provision_segments(host.job.archive, satellites, paths)
@@ -105,7 +107,6 @@ def _prepare_stores(host: Host) -> bool:
         HostStarted(FORMAT_VERSION, index, satellites.start, satellites.stop, checksum_sums)
     )
     history.close()
-    return is_fresh
 
 
 def run_host(
@@ -123,10 +124,19 @@ def run_host(
     directory.history.mkdir(exist_ok=True)
     truncate_at_holes(directory.history)
     history_path = directory.history / f"host-{topology.host_index}-{time.time_ns()}.jsonl"
-    host = Host(job, deployment, topology, directory, history_path)
+    counters = SharedCounters(len(topology.routes), topology.host_count)
+    host = Host(job, deployment, topology, directory, history_path, counters)
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
-    is_fresh = _prepare_stores(host)
+    has_entries, is_archived = _read_log_state(host)
+    if (is_fresh := not has_entries) and _has_executed_plans(host):
+        if is_archived and topology.host_index > 0:
+            return 0.0
+        raise RuntimeError(
+            f"the commit log is empty, but the satellites in {directory.satellites} have executed "
+            "plans, so committed model versions are lost (P2). Nothing was changed."
+        )
+    _prepare_stores(host, is_fresh)
     provisioning_wall_s = time.perf_counter() - started_s
     # What is computed before the forks is shared (journal/satellite-memory.md).
     _ = job.initial_ranges, job.class_offsets, list(map(job.get_energy_model, host.satellites))

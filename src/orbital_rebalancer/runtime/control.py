@@ -23,6 +23,8 @@ class Progress(msgspec.Struct, frozen=True):
     accuracy: float | None
     moved_tile_count: int
     silent_count: int
+    warnings: tuple[str, ...] = ()
+    """The hosts that are slow or absent, and any error of the commit log."""
 
 
 class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
@@ -36,6 +38,7 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     """The contact plan's rows from first_contact on."""
     random_faults: dict[str, Fault]
     progress: Progress
+    excluded_hosts: list[int]
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):
@@ -48,18 +51,48 @@ class EpochReady(msgspec.Struct, frozen=True, tag=True):
 
 
 class HostStatus(msgspec.Struct, frozen=True, tag=True):
-    """The launcher's heartbeat."""
+    """Launcher to coordinators, once per tick. Watchdog describes the satellites' fields."""
 
     term: int
     coordinator_ids: list[str]
     """Of its coordinators that are running."""
     contact_count: int
     is_busy: bool
-    """Whether its satellites have used CPU time recently."""
+    busy_s: float
+    suspended_satellites: list[int]
+    self_test_s: float | None
+    silent_hosts: list[int]
+    """The hosts whose heartbeats this one does not receive."""
+
+
+class Heartbeat(msgspec.Struct, frozen=True, tag=True):
+    """From each host to every other launcher."""
+
+    host_index: int
+    work_count: int
+    """Changes while the host's satellites or its leader work."""
+
+
+class HostWarnings(msgspec.Struct, frozen=True, tag=True):
+    """Leader to launcher, when Progress.warnings changes."""
+
+    warnings: list[str]
 
 
 class Subscribe(msgspec.Struct, frozen=True, tag=True):
-    """A coordinator asks for heartbeats and notifications."""
+    """A coordinator asks for statuses and notifications."""
+
+
+class Probe(msgspec.Struct, frozen=True, tag=True):
+    """Launcher to satellite. The answer is the change of the satellite's shared counter."""
+
+    action: Literal["ping", "sync_disk", "verify_store"]
+
+
+class LogFailure(msgspec.Struct, frozen=True, tag=True):
+    """Coordinator to its launcher: the commit log did not answer."""
+
+    reason: str
 
 
 class StopRun(msgspec.Struct, frozen=True, tag=True):
@@ -70,7 +103,7 @@ class StopRun(msgspec.Struct, frozen=True, tag=True):
 
 
 class FaultFired(msgspec.Struct, frozen=True, tag=True):
-    """A satellite has reached a fault's time and stopped itself."""
+    """A process has reached a scheduled fault's time, and stops or kills itself."""
 
     fault_id: str
 
@@ -96,8 +129,10 @@ class HistoryChunks(msgspec.Struct, frozen=True, tag=True):
     is_complete: bool
 
 
-LAUNCHER_DECODER = build_decoder(BeginEpoch | Subscribe | Timeout | StopRun | FetchHistory)
+LAUNCHER_DECODER = build_decoder(
+    BeginEpoch | Subscribe | Timeout | StopRun | FetchHistory | Heartbeat | HostWarnings
+)
 HOST_DECODER = build_decoder(EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict)
-CHILD_DECODER = build_decoder(DeliveryFailure | Conflict | FaultFired | StopRun)
+CHILD_DECODER = build_decoder(DeliveryFailure | Conflict | FaultFired | StopRun | LogFailure)
 CHILD_MESSAGE_BYTES = 2**14
 """Limit of a message on the socket between a launcher and its child."""

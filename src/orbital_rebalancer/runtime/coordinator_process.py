@@ -25,15 +25,20 @@ from orbital_rebalancer.protocol.messages import (
     Timeout,
 )
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.runtime.activity import TICK_S, set_parity
 from orbital_rebalancer.runtime.children import describe_failure
-from orbital_rebalancer.runtime.control import BeginEpoch, Progress, StopRun
+from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
 from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.fault_gate import get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.host_links import TICK_S, HostLinks
+from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.scenario.faults import Fault
-from orbital_rebalancer.storage.commit_log import FencedError, LogUnavailableError
+from orbital_rebalancer.storage.commit_log import (
+    FencedError,
+    LogUnavailableError,
+    LogUnwritableError,
+)
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
 
@@ -46,18 +51,21 @@ THREAD_SWITCH_INTERVAL_S = 0.0005
 class CoordinatorProcess:
     """The Environment of a real coordinator."""
 
-    def __init__(self, host: Host, slot: int) -> None:
+    def __init__(self, host: Host, slot: int, control: socket.socket) -> None:
         topology, settings = host.topology, host.job.scenario.cluster
         self._host = host
         self._slot = slot
+        self._control = control
         self._stall_timeout_s = settings.stall_timeout_s
         self._config = host.job.build_leader_config(slot)
         self._log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
-        self._hosts = HostLinks(topology, settings.failure_timeout_s, self._queue_event)
+        self._hosts = HostLinks(host, self._queue_event, self._history.write)
         loop = asyncio.get_running_loop()
-        self._links = OutboundLinks(loop, topology.routes, self._handle_link_failure)
+        self._links = OutboundLinks(
+            loop, topology.routes, self._handle_link_failure, host.get_exclusion_count
+        )
         self.send_frame = self._links.queue_frame
         self._events: deque[LeaderEvent] = deque()
         self._thread = ThreadPoolExecutor(1)
@@ -72,8 +80,10 @@ class CoordinatorProcess:
         topology = self._host.topology
         for listener in topology.listeners[topology.satellite_count + self._slot]:
             serve_connections(asyncio.get_running_loop(), listener, self._read_frame)
-        monitor = asyncio.ensure_future(self._hosts.monitor())
-        election = Election(self._host, self._log, self._hosts, coordinator_id)
+        monitor = asyncio.ensure_future(self._hosts.monitor_hosts())
+        election = Election(
+            self._host, self._log, self._hosts, coordinator_id, self._report_log_failure
+        )
         try:
             await election.wait_for_hosts(self._slot, is_first_start)
             while (term := await election.acquire_term()) and not await self._lead(term):
@@ -88,6 +98,11 @@ class CoordinatorProcess:
     async def _lead(self, term: int) -> bool:
         """Run a term. Return whether the job has finished."""
         self._tag = Tag(term, 0, 0)
+        transitions, endpoint = (
+            self._host.counters.transitions,
+            self._host.topology.satellite_count + self._slot,
+        )
+        set_parity(transitions, endpoint, True)
         self._leader = Leader(self._config, term)
         handler = self._leader.run(entry.payload for entry in self._log.read_entries())
         result = None
@@ -100,7 +115,10 @@ class CoordinatorProcess:
                 result = await self._execute_effect(effect)
         except FencedError:
             return False
-        except LogUnavailableError:
+        except LogUnwritableError:
+            raise
+        except LogUnavailableError as error:
+            self._report_log_failure(error)
             # Standbys wait while this process runs. Its replacement has a new id.
             self._history.flush()
             signal.raise_signal(signal.SIGKILL)
@@ -111,8 +129,13 @@ class CoordinatorProcess:
             return False
         finally:
             self._leader = self._fault = None
+            self._hosts.end_term()
+            set_parity(transitions, endpoint, False)
             self._history.flush()
             await self._join_background()
+
+    def _report_log_failure(self, error: LogUnavailableError) -> None:
+        self._control.send(encode(LogFailure(str(error))))
 
     async def _execute_effect(self, effect: effects.Effect) -> Any:
         self.admit_effect(effect)
@@ -148,6 +171,7 @@ class CoordinatorProcess:
         if self._fault is not None and time_s is not None and self._fault.time_s <= time_s:
             kind, self._fault = self._fault.kind, None
             self._flush()
+            self._control.send(encode(FaultFired(kind)))
             os.kill(os.getpid(), signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
 
     def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
@@ -181,7 +205,7 @@ class CoordinatorProcess:
 
     def _verify_term(self) -> None:
         if (
-            term := max((item.term for item in self._hosts.list_statuses()), default=0)
+            term := max((item.term for item in self._hosts.get_statuses().values()), default=0)
         ) > self._tag.term:
             raise ConflictError(f"a launcher has seen term {term}, but the log is at {self._tag}")
 
@@ -189,9 +213,10 @@ class CoordinatorProcess:
         assert self._leader is not None
         job, hosts, committed = self._host.job, self._hosts, self._leader.committed
         schedule, topology = effect.plan.schedule, self._host.topology
-        # Without this wait, a leader that is cut off would spend the mission on empty epochs.
-        if not await hosts.wait_until(hosts.has_half_of_hosts, self._stall_timeout_s):
-            raise InfeasibleError(f"most hosts were unreachable for {self._stall_timeout_s:g} s")
+        sample_counts = schedule.sample_counts.sum(axis=1)
+        host_satellites = map(topology.get_satellites, range(topology.host_count))
+        loads = [float(sample_counts[item.start : item.stop].sum()) for item in host_satellites]
+        await hosts.select_members(effect.tag, loads)
         self._tag = effect.tag
         self._events.clear()
         self._used_links.clear()
@@ -206,26 +231,32 @@ class CoordinatorProcess:
             accuracy=committed.accuracies[-1] if committed.accuracies else None,
             moved_tile_count=committed.moved_tile_count,
             silent_count=int(committed.silent.sum()),
+            warnings=tuple(hosts.warnings),
         )
-        links = {index: link for index, link in enumerate(hosts.links) if link.status is not None}
+        excluded = [index for index in range(topology.host_count) if index not in hosts.members]
         interval = (schedule.start_s, schedule.deadline_s)
-        for link in links.values():
-            first, link.ready = min(link.contact_count, len(contacts)), None
-            message = BeginEpoch(effect.tag, *interval, first, contacts[first:], faults, progress)
+        for link in (link for link in hosts.links if link.status is not None):
+            first = min(link.contact_count, len(contacts))
+            message = BeginEpoch(
+                effect.tag, *interval, first, contacts[first:], faults, progress, excluded
+            )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)
-        await hosts.wait_until(
-            lambda: all(link.ready or link.status is None for link in links.values()), None
-        )
+        own_link = hosts.links[topology.host_index]
+        while not await hosts.wait_until(
+            lambda: all(link.ready for link in (own_link, *hosts.members.values())), TICK_S
+        ):
+            self._verify_term()
+            hosts.verify_quorum()
         self._verify_term()
+        assert own_link.ready is not None
+        self._fault = self._fault or own_link.ready.leader_fault
         lost, down, outage_s = set(range(topology.satellite_count)), set(), 0.0
-        for index, link in links.items():
+        for index, link in hosts.members.items():
             if link.ready is not None:
                 lost.difference_update(topology.get_satellites(index))
                 down.update(link.ready.down_satellites)
                 outage_s = max(outage_s, link.ready.outage_s)
-                if index == topology.host_index:
-                    self._fault = self._fault or link.ready.leader_fault
         return effects.AttemptConditions(frozenset(down | lost), outage_s, frozenset(lost))
 
     async def _receive_event(self) -> LeaderEvent:
@@ -233,11 +264,12 @@ class CoordinatorProcess:
         idle_tick_count = 0
         while not await self._hosts.wait_until(lambda: bool(self._events), TICK_S):
             self._verify_term()
-            is_busy = any(status.is_busy for status in self._hosts.list_statuses())
-            idle_tick_count = 0 if is_busy else idle_tick_count + 1
+            is_busy = any(status.is_busy for status in self._hosts.get_statuses().values())
+            has_quorum = self._hosts.verify_quorum()
+            idle_tick_count = 0 if is_busy or not has_quorum else idle_tick_count + 1
             if idle_tick_count * TICK_S > self._stall_timeout_s:
                 raise InfeasibleError(
-                    f"epoch {self._tag.epoch} stalled: no satellite reported or used CPU time for "
+                    f"epoch {self._tag.epoch} stalled: no satellite reported or worked for "
                     f"cluster.stall_timeout_s = {self._stall_timeout_s:g}"
                 )
         event = self._events.popleft()
@@ -255,6 +287,6 @@ def run_coordinator(
         importlib.import_module("orbital_rebalancer.planning.planner")
 
     async def serve() -> None:
-        await CoordinatorProcess(host, slot).serve(coordinator_id, is_first_start)
+        await CoordinatorProcess(host, slot, control).serve(coordinator_id, is_first_start)
 
     asyncio.run(serve())

@@ -2,12 +2,19 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.records.log import Finish, decode_log_record
+from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.host_links import TICK_S, HostLinks
-from orbital_rebalancer.storage.commit_log import CommitLog, Leadership, LogUnavailableError
+from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.storage.commit_log import (
+    CommitLog,
+    Leadership,
+    LogUnavailableError,
+    LogUnwritableError,
+)
 
 RESTART_GRACE_FACTOR = 5
 """Failure timeouts for which a restarted host waits for the others before it may lead."""
@@ -16,7 +23,15 @@ RESTART_GRACE_FACTOR = 5
 class Election:
     """A coordinator takes over when no reachable launcher runs the log's leader."""
 
-    def __init__(self, host: Host, log: CommitLog, hosts: HostLinks, coordinator_id: str) -> None:
+    def __init__(
+        self,
+        host: Host,
+        log: CommitLog,
+        hosts: HostLinks,
+        coordinator_id: str,
+        on_log_failure: Callable[[LogUnavailableError], None],
+    ) -> None:
+        self._on_log_failure = on_log_failure
         self._topology = host.topology
         self._settings = host.job.scenario.cluster
         self._log = log
@@ -29,7 +44,9 @@ class Election:
         hosts, settings = self._hosts, self._settings
 
         def has_all_hosts() -> bool:
-            return len(hosts.list_statuses()) == self._topology.host_count
+            statuses = hosts.get_statuses().values()
+            connected_count = sum(not status.silent_hosts for status in statuses)
+            return connected_count == self._topology.host_count
 
         if self._topology.host_count == 1 and is_first_start and slot == 0:
             self._may_acquire_immediately = True  # plans epoch 1 while the launcher still forks
@@ -40,10 +57,12 @@ class Election:
             if self._has_started():
                 return
             if time.monotonic() - started_s > settings.stall_timeout_s:
-                absent = [index for index, link in enumerate(hosts.links) if link.status is None]
+                statuses = hosts.get_statuses()
+                absent = set(range(self._topology.host_count)) - statuses.keys()
+                absent.update(*(status.silent_hosts for status in statuses.values()))
                 raise InfeasibleError(
-                    f"hosts {absent} did not join within cluster.stall_timeout_s; they need the "
-                    "same scenario, data, --hosts, --run-name and secret"
+                    f"hosts {sorted(absent)} did not join within cluster.stall_timeout_s; they "
+                    "need the same scenario, data, --hosts, --run-name and secret"
                 )
         if is_first_start and slot > 0:
             await asyncio.sleep(5 * TICK_S)  # slot 0 goes first
@@ -61,8 +80,15 @@ class Election:
     def _is_leader_absent(self, leadership: Leadership) -> bool:
         if not self._hosts.has_half_of_hosts():
             return False
-        statuses = self._hosts.list_statuses()
-        running_ids = {item for status in statuses for item in status.coordinator_ids}
+        statuses, host_count = self._hosts.get_statuses(), self._topology.host_count
+        leader_host = int(leadership.leader_id.partition("-")[0] or 0) % host_count
+        if leader_host not in statuses:
+            # A leader that most hosts hear goes on without this one.
+            hearing_count = sum(leader_host not in item.silent_hosts for item in statuses.values())
+            own_status = statuses.get(self._topology.host_index)
+            if own_status is not None and leader_host in own_status.silent_hosts:
+                return 2 * (hearing_count + 1) <= host_count
+        running_ids = {item for status in statuses.values() for item in status.coordinator_ids}
         return leadership.leader_id not in running_ids - {self._coordinator_id}
 
     def _has_finished(self) -> bool:
@@ -86,6 +112,9 @@ class Election:
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
                         return term
                 suspected = leadership if is_absent else None
-            except LogUnavailableError:
+            except LogUnwritableError:
+                raise
+            except LogUnavailableError as error:
+                self._on_log_failure(error)
                 suspected = None  # the launcher ends the run if this lasts
             await asyncio.sleep(TICK_S)

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.files import sync_path
-from orbital_rebalancer.records.history import Deleted, HistoryEvent
+from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEvent
 
 _ENCODER = msgspec.json.Encoder()
 
@@ -43,9 +43,9 @@ class HistoryWriter:
         self._events: list[HistoryEvent] = []
 
     def record(self, event: HistoryEvent) -> None:
-        """Queue event. A deletion is written at once, because it precedes no message."""
+        """Queue event. Deletions and damage are written at once: they precede no message."""
         self._events.append(event)
-        if isinstance(event, Deleted):
+        if isinstance(event, Deleted | DiskDamaged):
             self.flush()
 
     def write(self, event: HistoryEvent) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.topology import Deployment, Topology
 
 
@@ -17,10 +18,33 @@ class Host:
     topology: Topology
     directory: RunDirectory
     history_path: Path
+    counters: SharedCounters
 
     @property
     def satellites(self) -> range:
         return self.topology.get_satellites(self.topology.host_index)
+
+    @property
+    def coordinators(self) -> list[int]:
+        """The endpoints of this host's coordinators."""
+        topology = self.topology
+        return [topology.satellite_count + slot for slot in topology.get_slots(topology.host_index)]
+
+    def get_endpoint_name(self, endpoint: int) -> str:
+        """Return the name of a satellite or coordinator, for messages."""
+        slot = endpoint - self.topology.satellite_count
+        return self.job.world.node_names[endpoint] if slot < 0 else f"coordinator {slot}"
+
+    def get_host_name(self, host_index: int) -> str:
+        """Return a host's index and address, for messages."""
+        hosts = self.deployment.hosts
+        return f"host {host_index} ({hosts[host_index]})" if hosts else "this host"
+
+    def get_exclusion_count(self, endpoint: int) -> int:
+        """Return the counter of endpoint's host that is odd while its satellites are left out."""
+        if endpoint >= self.topology.satellite_count:
+            return 0
+        return self.counters.exclusions[self.topology.find_host(endpoint)]
 
     @property
     def fault_directory(self) -> Path:

@@ -1,56 +1,77 @@
-"""A coordinator's connections to the launchers, which are its failure detector."""
+"""A coordinator's connections to the launchers, and which hosts take part in an attempt."""
 
 import asyncio
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Tag
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.control import HOST_DECODER, EpochReady, HostStatus, Subscribe
-from orbital_rebalancer.runtime.topology import Topology
+from orbital_rebalancer.records.history import UnscheduledFault
+from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
+from orbital_rebalancer.runtime.control import (
+    HOST_DECODER,
+    EpochReady,
+    HostStatus,
+    HostWarnings,
+    Subscribe,
+)
+from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.host_health import HostHealth, HostProblem
 from orbital_rebalancer.transport.connection import Connection
 
-TICK_S = 0.1
+MAX_LISTED_NAME_COUNT = 10
 
 
 @dataclass
 class HostLink:
-    """The connection to one launcher. status is None until its first heartbeat."""
+    """The connection to one launcher. status is None until its first one arrives."""
 
     connection: Connection
     status: HostStatus | None = None
     contact_count: int = 0
-    silent_tick_count: int = 0
+    age_s: float = 0.0
     ready: EpochReady | None = None
 
 
 class HostLinks:
-    """Keeps a connection to every launcher, and declares a silent one's satellites down.
+    """Keeps a connection to every launcher, and declares a failed host's satellites down.
 
-    Silence is counted in ticks of this event loop, so a stall of this process fails nobody. The
-    local launcher is never timed out: this process dies with it.
+    While most hosts have a problem, nobody is declared down: the attempt waits.
     """
 
     def __init__(
         self,
-        topology: Topology,
-        failure_timeout_s: float,
+        host: Host,
         on_event: Callable[[DeliveryFailure | Conflict | NodeDown], None],
+        record_fault: Callable[[UnscheduledFault], None],
     ) -> None:
-        self._topology = topology
-        self._max_silent_tick_count = failure_timeout_s / TICK_S
+        self._host = host
+        self._topology = topology = host.topology
+        self._settings = host.job.scenario.cluster
         self._on_event = on_event
+        self._record_fault = record_fault
+        self._health = HostHealth(
+            topology.host_count, topology.host_index, self._settings.failure_timeout_s
+        )
+        self._tag: Tag | None = None
+        """Of the present attempt. None while this coordinator does not lead."""
+        self._excluded: set[int] = set()
+        self._quorum_wait_s = 0.0
+        self.warnings: list[str] = []
         self.changed = asyncio.Event()
+        self.members: dict[int, HostLink] = {}
+        """The hosts that take part in the present attempt."""
         self.links = [self._connect(index) for index in range(topology.host_count)]
 
-    def list_statuses(self) -> list[HostStatus]:
-        """Return the last heartbeat of each reachable host."""
-        return [link.status for link in self.links if link.status is not None]
+    def get_statuses(self) -> dict[int, HostStatus]:
+        """Return the last status of each reachable host."""
+        return {index: link.status for index, link in enumerate(self.links) if link.status}
 
     def has_half_of_hosts(self) -> bool:
         """Whether at least half of the hosts are reachable, which leading requires."""
-        return 2 * len(self.list_statuses()) >= self._topology.host_count
+        return 2 * len(self.get_statuses()) >= self._topology.host_count
 
     async def wait_until(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
         """Wait until condition holds, or for timeout_s. Return whether it holds."""
@@ -63,27 +84,108 @@ class HostLinks:
             return False
         return True
 
-    async def monitor(self) -> None:
-        """Time out silent launchers, and reconnect."""
+    async def select_members(self, tag: Tag, loads: Sequence[float]) -> None:
+        """Wait for a quorum, and set members. loads are the attempt's samples per host."""
+        self._tag, self.members = tag, {}
+        self._health.update_problems(self.get_statuses(), 0.0)
+        while not await self.wait_until(self._health.has_quorum, TICK_S):
+            self.verify_quorum()
+        self._health.begin_attempt(self.get_statuses(), loads)
+        for index, link in enumerate(self.links):
+            link.ready = None
+            if index in self._health.problems:
+                self._exclude_host(index)
+            else:
+                self.members[index] = link
+                self._excluded.discard(index)
+        self._send_warnings()
+
+    def end_term(self) -> None:
+        """Stop reporting on the hosts."""
+        self._tag, self.members, self.warnings = None, {}, []
+
+    def verify_quorum(self) -> bool:
+        """Return whether there is a quorum. Raise InfeasibleError after stall_timeout_s without."""
+        if self._quorum_wait_s > (timeout_s := self._settings.stall_timeout_s):
+            raise InfeasibleError(
+                f"no round could commit for cluster.stall_timeout_s = {timeout_s:g}: "
+                f"{'; '.join(map(self._describe_problem, sorted(self._health.problems)))}. "
+                "The run can be resumed."
+            )
+        return self._health.has_quorum()
+
+    async def monitor_hosts(self) -> None:
+        """Close the connections to the hosts that the local launcher does not hear; reconnect."""
+        clock, own_index = ObserverClock(), self._topology.host_index
         while True:
             await asyncio.sleep(TICK_S)
+            elapsed_s, own_status = clock.measure_tick_s(), self.links[own_index].status
             for index, link in enumerate(self.links):
-                link.silent_tick_count += index != self._topology.host_index
+                link.age_s += elapsed_s
+                is_silent = link.status is None or (own_status and index in own_status.silent_hosts)
                 if link.connection.is_closed:
                     self.links[index] = self._connect(index)
-                elif link.silent_tick_count > self._max_silent_tick_count:
+                elif (
+                    is_silent
+                    and index != own_index
+                    and link.age_s > self._settings.failure_timeout_s
+                ):
                     link.connection.abort()
+            self._update_members(elapsed_s)
+
+    def _update_members(self, elapsed_s: float) -> None:
+        if self._tag is None:
+            return
+        health = self._health
+        health.update_problems(self.get_statuses(), elapsed_s)
+        self._quorum_wait_s = 0.0 if health.has_quorum() else self._quorum_wait_s + elapsed_s
+        for index, link in list(self.members.items()):
+            if health.has_quorum() and (index in health.problems or link.status is None):
+                del self.members[index]
+                self._exclude_host(index)
+                self._on_event(NodeDown(list(self._topology.get_satellites(index)), True))
+        self._send_warnings()
+        self.changed.set()
+
+    def _exclude_host(self, index: int) -> None:
+        if index not in self._excluded:
+            self._excluded.add(index)
+            problem = self._health.problems.get(index, HostProblem.UNREACHABLE)
+            self._record_fault(UnscheduledFault(self._host.get_host_name(index), problem.value))
+
+    def _describe_problem(self, index: int) -> str:
+        text = f"{self._host.get_host_name(index)} {self._health.problems[index]}"
+        status = self.links[index].status
+        if status is None or not (satellites := status.suspended_satellites):
+            return text
+        names = ", ".join(map(self._host.get_endpoint_name, satellites[:MAX_LISTED_NAME_COUNT]))
+        omitted_count = len(satellites) - MAX_LISTED_NAME_COUNT
+        return f"{text} ({names}{f' and {omitted_count} more' if omitted_count > 0 else ''})"
+
+    def _send_warnings(self) -> None:
+        health = self._health
+        if health.problems.get(self._topology.host_index) == HostProblem.UNREACHABLE:
+            return  # the local launcher is still forking
+        action = "left out" if health.has_quorum() else "waiting"
+        warnings = [f"{action}: {self._describe_problem(item)}" for item in sorted(health.problems)]
+        for index in sorted(health.slow_hosts):
+            warnings.append(f"{self._host.get_host_name(index)} {HostProblem.STRAGGLER}")
+        if warnings != self.warnings:
+            self.warnings = warnings
+            for index in self.get_statuses():
+                self.links[index].connection.send_frame(encode(HostWarnings(warnings)))
 
     def _connect(self, index: int) -> HostLink:
         def handle_frame(connection: Connection, frame: bytearray) -> None:
             message = HOST_DECODER.decode(frame)
-            link.silent_tick_count = 0
             if isinstance(message, HostStatus):
-                if link.status is None:
+                is_first, link.status = link.status is None, message
+                if is_first:
                     link.contact_count = message.contact_count
-                link.status = message
+                    self._update_members(0.0)
             elif isinstance(message, EpochReady):
-                link.ready = message
+                if message.tag == self._tag:
+                    link.ready = message
             elif isinstance(message, NodeDown) and link.ready is None:
                 return  # the awaited EpochReady supersedes it
             else:
@@ -97,7 +199,7 @@ class HostLinks:
                     # leaves time to commit an epoch in which every satellite has failed.
                     signal.raise_signal(signal.SIGKILL)
                 link.status = None
-                self._on_event(NodeDown(list(self._topology.get_satellites(index)), True))
+                self._update_members(0.0)
                 self.changed.set()
 
         loop, route = asyncio.get_running_loop(), self._topology.launcher_routes[index]

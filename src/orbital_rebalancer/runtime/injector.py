@@ -58,7 +58,6 @@ class Injector:
             directory = self._host.directory.get_satellite_directory(satellite)
             old_copy = self._get_copy_path(fault_id, satellite)
             damage_directory(fault.kind, directory, old_copy, fault_id)
-            self._supervisor.on_blocking_operation()
 
     def begin_attempt(self, begin: BeginEpoch) -> tuple[Fault | None, float]:
         """Bring the processes to their state at begin.start_s, and arm the next faults.
@@ -76,7 +75,6 @@ class Injector:
         for key, satellite in schedule.pop_snapshots(begin.deadline_s):
             directory = self._host.directory.get_satellite_directory(satellite)
             copy_directory(directory, self._get_copy_path(key, satellite))
-            self._supervisor.on_blocking_operation()
         for key, fault, satellite in schedule.pop_overdue(begin.start_s):
             self._fire(key, fault, satellite)
         schedule.remove_ended(begin.start_s)

@@ -5,13 +5,15 @@ import gc
 import os
 import signal
 import socket
-import time
 from collections.abc import Callable
+
+import msgspec
 
 from orbital_rebalancer.protocol.messages import NodeDown, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import EpochStarted, HostStopped
+from orbital_rebalancer.records.history import EpochStarted, HostStopped, UnscheduledFault
+from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock, set_parity
 from orbital_rebalancer.runtime.children import describe_failure, fork_child
 from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
@@ -19,21 +21,23 @@ from orbital_rebalancer.runtime.control import (
     EpochReady,
     FaultFired,
     FetchHistory,
+    Heartbeat,
     HostStatus,
+    HostWarnings,
+    LogFailure,
     Progress,
     StopRun,
     Subscribe,
 )
+from orbital_rebalancer.runtime.heartbeats import HeartbeatMonitor, send_heartbeats_forever
 from orbital_rebalancer.runtime.history_sync import HistoryFetcher, read_chunks
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_history_forever
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
+from orbital_rebalancer.runtime.watchdog import Watchdog
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 
-HEARTBEATS_PER_TIMEOUT = 8
-CPU_SAMPLES_PER_TIMEOUT = 10
-"""Samples of the satellites' CPU time per stall timeout, while an epoch does not end."""
 HANDOVER_TIMEOUT_FACTOR = 15
 """Failure timeouts for which a finished host waits for host 0 to fetch its history."""
 
@@ -57,16 +61,17 @@ class Launcher:
         self._contact_count = 0
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
-        self._supervisor.on_blocking_operation = self._send_status_if_due
-        self._heartbeat_interval_s = self._settings.failure_timeout_s / HEARTBEATS_PER_TIMEOUT
-        self._status_sent_s = time.monotonic()
+        self._watchdog = Watchdog(host, self._supervisor)
+        self._heartbeats = HeartbeatMonitor(host)
         self._injector = None
         if host.job.has_faults:
             self._injector = Injector(host, self._supervisor, self._history)
         self._subscribers: set[Connection] = set()
         self._term = 0
-        self._is_busy = True
-        self._idle_beat_count = 0
+        self._stalled_s = 0.0
+        self._progress = Progress(0, 0.0, 0, None, 0, 0)
+        self._warnings: list[str] = []
+        self._log_failure: str | None = None
         self._stop: asyncio.Future[StopRun | None] = self._loop.create_future()
         """None stands for a signal."""
         self._has_stopped = False
@@ -80,20 +85,21 @@ class Launcher:
             self._loop.add_signal_handler(number, self._request_stop, None)
         other_hosts = range(1, topology.host_count if topology.host_index == 0 else 0)
         fetchers = [HistoryFetcher(self._host, index) for index in other_hosts]
-        syncer = fork_child(lambda _: sync_history_forever(self._host.directory.history))
+        host, launcher_id = self._host, os.getpid()
         try:
             gc.freeze()
-            slots = topology.get_slots(topology.host_index)
-            self._supervisor.start_children([topology.satellite_count + slot for slot in slots])
+            self._supervisor.start_children(host.coordinators)
+            self._supervisor.start_service(lambda _: sync_history_forever(host.directory.history))
+            if topology.host_count > 1:
+                self._supervisor.start_service(lambda _: send_heartbeats_forever(host, launcher_id))
             self._supervisor.start_children(self._host.satellites, is_fresh)
             for listener in topology.listeners[None]:
                 serve_connections(self._loop, listener, self._read_frame, self._subscribers.discard)
             fetching = asyncio.gather(*(fetcher.fetch_until_complete() for fetcher in fetchers))
-            heartbeats = asyncio.ensure_future(self._send_heartbeats())
-            stop = await self._stop
-            heartbeats.cancel()
+            self._loop.call_later(TICK_S, self._run_tick, ObserverClock(), None)
+            if (stop := await self._stop) is not None and stop.status == "finished":
+                await self._watchdog.verify_stores()
         finally:
-            syncer.kill()
             self._supervisor.kill_children()
             self._history.write(HostStopped())
             self._history.close()
@@ -141,34 +147,44 @@ class Launcher:
         for connection in list(self._subscribers):
             connection.send_frame(frame)
 
-    def _send_status_if_due(self) -> None:
-        if time.monotonic() - self._status_sent_s >= self._heartbeat_interval_s:
-            self._send_status()
-
     def _send_status(self) -> None:
-        self._status_sent_s = time.monotonic()
-        coordinator_ids = self._supervisor.list_coordinator_ids()
-        self._broadcast(HostStatus(self._term, coordinator_ids, self._contact_count, self._is_busy))
-
-    async def _send_heartbeats(self) -> None:
-        """Also ends the run when neither a leader nor a satellite has been active for too long."""
-        stall_timeout_s, interval_s = self._settings.stall_timeout_s, self._heartbeat_interval_s
-        sampled_s, cpu_time_s, stalled_s = time.monotonic(), 0.0, 0.0
-        while stalled_s < 2 * stall_timeout_s:
-            await asyncio.sleep(interval_s)
-            self._send_status()
-            self._idle_beat_count += 1
-            if self._idle_beat_count == 1:
-                sampled_s, self._is_busy = time.monotonic(), True
-            elif time.monotonic() - sampled_s > stall_timeout_s / CPU_SAMPLES_PER_TIMEOUT:
-                previous_s, cpu_time_s = cpu_time_s, self._supervisor.measure_cpu_time_s()
-                sampled_s, self._is_busy = time.monotonic(), cpu_time_s != previous_s
-            stalled_s = 0.0 if self._is_busy else stalled_s + interval_s
-        reason = (
-            f"no leader began an epoch for {stalled_s:.0f} s, twice cluster.stall_timeout_s: "
-            "the commit log or the coordinators are unreachable"
+        status = HostStatus(
+            term=self._term,
+            coordinator_ids=self._supervisor.list_coordinator_ids(),
+            contact_count=self._contact_count,
+            is_busy=self._watchdog.is_busy,
+            busy_s=self._watchdog.busy_s,
+            suspended_satellites=self._watchdog.suspended,
+            self_test_s=self._watchdog.self_test_s,
+            silent_hosts=self._heartbeats.list_silent_hosts(),
         )
-        self._request_stop(StopRun("stalled", reason))
+        self._broadcast(status)
+
+    def _run_tick(self, clock: ObserverClock, previous_cpu_time_s: float | None) -> None:
+        """Look for failures, and end the run if no process of any host has worked for too long."""
+        if self._stop.done():
+            return
+        elapsed_s, cpu_time_s = clock.measure_tick_s(), self._supervisor.measure_leader_cpu_time_s()
+        self._watchdog.inspect_processes(elapsed_s)
+        self._heartbeats.advance_time(elapsed_s)
+        self._send_status()
+        has_worked = self._watchdog.is_busy or cpu_time_s != previous_cpu_time_s
+        ticks = self._host.counters.launcher_ticks
+        ticks[0], ticks[1] = ticks[0] + 1, ticks[1] + has_worked
+        self._stalled_s = 0.0 if has_worked else self._stalled_s + elapsed_s
+        if self._stalled_s > 2 * self._settings.stall_timeout_s:
+            cause = self._log_failure or "no leader is reachable"
+            if cpu_time_s is not None:
+                cause = "the leader's process is blocked"
+            reason = (
+                f"no progress for {self._stalled_s:.0f} s, twice cluster.stall_timeout_s: {cause}"
+            )
+            self._request_stop(StopRun("stalled", reason))
+        self._loop.call_later(TICK_S, self._run_tick, clock, cpu_time_s)
+
+    def _report_progress(self) -> None:
+        warnings = (*self._warnings, *filter(None, [self._log_failure]))
+        self._on_progress(msgspec.structs.replace(self._progress, warnings=warnings))
 
     def _handle_coordinator_change(self) -> None:
         self._send_status()
@@ -177,7 +193,14 @@ class Launcher:
 
     def _handle_child_event(self, endpoint: int, event: ChildEvent) -> None:
         if isinstance(event, StopRun):
+            if event.status == "failed" and self._log_failure is not None:
+                event = StopRun(event.status, f"{event.reason}; {self._log_failure}")
             self._request_stop(event)
+        elif isinstance(event, UnscheduledFault):
+            self._history.write(event)
+        elif isinstance(event, LogFailure):
+            self._log_failure = f"the commit log is unavailable: {event.reason}"
+            self._report_progress()
         elif isinstance(event, FaultFired):
             assert self._injector is not None, "only an injector arms faults"
             self._broadcast(NodeDown([endpoint]))
@@ -196,6 +219,12 @@ class Launcher:
                 self._is_fetched.set()
         elif self._stop.done():
             return
+        elif isinstance(message, Heartbeat):
+            if self._heartbeats.record_heartbeat(message):
+                self._stalled_s = 0.0
+        elif isinstance(message, HostWarnings):
+            self._warnings = message.warnings
+            self._report_progress()
         elif isinstance(message, Subscribe):
             self._subscribers.add(connection)
             self._send_status()
@@ -211,7 +240,14 @@ class Launcher:
             self._send_status()  # tells the sender that it is deposed
             connection.send_frame(encode(EpochReady(begin.tag, [], 0.0, None)))
             return
-        self._term, self._idle_beat_count = begin.tag.term, 0
+        self._term, self._stalled_s, self._log_failure = begin.tag.term, 0.0, None
+        counters = self._host.counters
+        for index in range(self._host.topology.host_count):
+            set_parity(counters.exclusions, index, index in begin.excluded_hosts)
+        for endpoint in (
+            self._host.coordinators if begin.progress.epoch > self._progress.epoch else ()
+        ):
+            counters.failures[endpoint] = 0
         if len(begin.contacts):
             os.pwrite(
                 self._contacts, begin.contacts.tobytes(), begin.first_contact * CONTACT.itemsize
@@ -225,4 +261,5 @@ class Launcher:
         paused = injector.paused if injector else ()
         down = [item for item in self._host.satellites if not is_running(item) or item in paused]
         connection.send_frame(encode(EpochReady(begin.tag, down, outage_s, leader_fault)))
-        self._on_progress(begin.progress)
+        self._progress, self._warnings = begin.progress, list(begin.progress.warnings)
+        self._report_progress()

@@ -5,10 +5,10 @@ import signal
 import socket
 import sys
 import time
+from functools import partial
 
 import msgspec
 
-from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.effects import Effect, Send
 from orbital_rebalancer.protocol.messages import (
@@ -22,9 +22,10 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import DiskDamaged
+from orbital_rebalancer.records.history import DiskDamaged, UnscheduledFault
+from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
-from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, FaultFired
+from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, FaultFired, Probe
 from orbital_rebalancer.runtime.fault_gate import FaultGate, get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
@@ -37,7 +38,7 @@ from orbital_rebalancer.transport.poller import EpollPoller
 CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
 
-_EXPIRY_DECODER = msgspec.msgpack.Decoder(Timeout)
+_CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Probe)
 
 
 class SatelliteProcess:
@@ -50,24 +51,21 @@ class SatelliteProcess:
         self._control = control
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
-        try:
-            self._disk, store = self._recover_store(is_fresh)
-        except OSError as error:
-            # The job goes on without this satellite. SIGCONT makes the launcher restart it.
-            print(f"satellite {satellite} is down: {error}", file=sys.stderr, flush=True)
-            os.kill(os.getpid(), signal.SIGSTOP)
-            os.kill(os.getpid(), signal.SIGKILL)
+        self._disk, self._store = self._recover_store(is_fresh)
         contacts = os.open(host.directory.contacts, os.O_RDONLY)
         config = job.build_satellite_config(
             satellite, lambda index: os.pread(contacts, CONTACT.itemsize, index * CONTACT.itemsize)
         )
-        machine = SatelliteMachine(config, store.account)
+        machine = SatelliteMachine(config, self._store.account)
         self._executor = SatelliteExecutor(
-            machine, store, self, satellite, topology.satellite_count
+            machine, self._store, self, satellite, topology.satellite_count
         )
-        self._poller = EpollPoller()
+        self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
         self._links = OutboundLinks(
-            self._poller, topology.routes, self._executor.handle_link_failure
+            self._poller,
+            topology.routes,
+            self._executor.handle_link_failure,
+            host.get_exclusion_count,
         )
         self.send_frame = self._links.queue_frame
         self._gate = None
@@ -79,12 +77,18 @@ class SatelliteProcess:
         directory = self._host.directory.get_satellite_directory(satellite)
         if not directory.exists():
             self._history.write(DiskDamaged(satellite, "replaced"))
-            directory.mkdir(parents=True, exist_ok=True)
-            for ancestor in directory.parents[:2]:
-                sync_path(ancestor)
-        disk = DirectoryDisk(directory)
-        store = TileStore(disk, satellite, job.dataset.spec.record_byte_count, self.record_event)
-        store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)
+        disk, record_byte_count = DirectoryDisk(directory), job.dataset.spec.record_byte_count
+        store = TileStore(
+            disk, satellite, record_byte_count, self.record_event, reports_damage=True
+        )
+        try:
+            store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)
+        except OSError as error:
+            name = self._host.get_endpoint_name(satellite)
+            self._history.record(UnscheduledFault(name, f"cannot open its store: {error}"))
+            print(
+                f"{name} refuses plans until its store opens: {error}", file=sys.stderr, flush=True
+            )
         self._history.flush()
         return disk, store
 
@@ -102,6 +106,7 @@ class SatelliteProcess:
                     poller.dispatch_events(deadline_s - now_s)
                 os.sched_yield()  # relays go first, and training starts a new time slice
                 self._executor.train()
+                self._host.counters.failures[self._satellite] = 0
                 self._flush()
 
     def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
@@ -123,7 +128,14 @@ class SatelliteProcess:
         return True
 
     def _read_control(self) -> None:
-        self._process_event(_EXPIRY_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES)))
+        message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
+        if not isinstance(message, Probe):
+            self._process_event(message)
+        elif message.action == "sync_disk":
+            self._store.test_disk()
+        elif message.action == "verify_store":
+            self._store.verify_disk()
+            self._history.flush()
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         message = MESSAGE_DECODER.decode(frame)

@@ -4,7 +4,7 @@ import hashlib
 import secrets
 import socket
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from orbital_rebalancer.base.errors import InputError
@@ -23,7 +23,7 @@ from orbital_rebalancer.transport.credentials import Credentials, is_loopback
 DEFAULT_PORT = 13000
 LOOPBACK_ADDRESS = ("127.0.0.1", 0)
 LINK_TIMEOUT_FACTOR = 5
-"""TCP gives up after this many failure timeouts. Heartbeats find a lost host sooner."""
+"""A connection to a launcher fails after this many failure timeouts without an acknowledgement."""
 
 
 @dataclass(frozen=True)
@@ -141,12 +141,14 @@ def build_topology(
     )
     slot_count = 1 + scenario.cluster.standby_count
     topology = Topology(satellite_count, slot_count, len(hosts), deployment.host_index)
+    # Heartbeats find partitions. TCP would also time out a receiver that is only busy or frozen.
+    data_security = replace(security, link_timeout_s=scenario.cluster.stall_timeout_s / 2)
     routes: dict[int | None, Route] = {}
     for host_index, (name, first_port) in enumerate(hosts):
         coordinators = (satellite_count + slot for slot in topology.get_slots(host_index))
         endpoints = (None, *coordinators, *topology.get_satellites(host_index))
         for port, endpoint in enumerate(endpoints, first_port):
-            routes[endpoint] = Route((name, port), security)
+            routes[endpoint] = Route((name, port), security if endpoint is None else data_security)
         if host_index == deployment.host_index:
             # The fixed ports come first, so that no ephemeral port can take one of them.
             for port, endpoint in enumerate(endpoints if len(hosts) > 1 else (), first_port):

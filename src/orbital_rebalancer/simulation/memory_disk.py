@@ -34,6 +34,13 @@ class MemoryDisk:
         self._files: dict[str, MemoryFile] = {}
         self._synced_names: dict[str, MemoryFile] = {}
         self._draw_fault = draw_fault
+        self._is_replaced = False
+
+    def open_directory(self) -> None:
+        self._is_replaced = False
+
+    def is_replaced(self) -> bool:
+        return self._is_replaced
 
     def _get_file(self, name: str) -> MemoryFile:
         if name not in self._files:
@@ -114,6 +121,7 @@ class MemoryDisk:
 
     def replace_files(self, contents: dict[str, bytes]) -> None:
         """Make contents the durable state of the disk."""
+        self._is_replaced = True
         self._files = {name: MemoryFile(bytearray(data), data) for name, data in contents.items()}
         self._synced_names = dict(self._files)
 

@@ -43,6 +43,10 @@ class LogUnavailableError(RuntimeError):
     """The log did not answer within the timeout. A write may or may not take effect."""
 
 
+class LogUnwritableError(LogUnavailableError):
+    """The log refuses writes, and will until its user makes room or repairs it."""
+
+
 class LogCorruptError(RuntimeError):
     """Stored data is missing or does not match its checksum."""
 
@@ -78,6 +82,9 @@ class CommitLog(Protocol):
 
     def get_length(self) -> int:
         """Return the number of entries."""
+
+    def is_archived(self) -> bool:
+        """Whether the log is empty because its run has finished and has copied it elsewhere."""
 
     def close(self) -> None:
         """Release connections. Idempotent."""

@@ -5,9 +5,17 @@ import os
 from pathlib import Path
 from typing import Protocol
 
+from orbital_rebalancer.base.files import sync_path
+
 
 class Disk(Protocol):
     """Every method may raise OSError. Only what was synced survives a power loss."""
+
+    def open_directory(self) -> None:
+        """Take the present files as the starting point. Call this first."""
+
+    def is_replaced(self) -> bool:
+        """Whether a restart would not find the files as this object has left them."""
 
     def list_files(self) -> list[str]:
         """Return the file names."""
@@ -40,16 +48,42 @@ class DirectoryDisk:
     MAX_OPEN_FILE_COUNT = 64
 
     def __init__(self, directory: Path) -> None:
-        self._directory = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        self._path = directory
+        self._directory = -1
         self._descriptors: dict[tuple[str, int], int] = {}
+        self._files: dict[str, tuple[int, int]] = {}
+        """Per name, the inode and the size that the file must have."""
         self.is_full = False
         """Set by a full_disk fault."""
+
+    def open_directory(self) -> None:
+        self.close()
+        if not self._path.exists():
+            self._path.mkdir(parents=True, exist_ok=True)
+            for ancestor in self._path.parents[:2]:
+                sync_path(ancestor)
+        self._directory = os.open(self._path, os.O_RDONLY | os.O_DIRECTORY)
+        self._files = {name: self._identify_file(name) for name in self.list_files()}
+
+    def is_replaced(self) -> bool:
+        try:
+            return not os.path.samestat(os.stat(self._path), os.fstat(self._directory)) or any(
+                self._identify_file(name) != expected for name, expected in self._files.items()
+            )
+        except OSError:
+            return True
+
+    def _identify_file(self, name: str) -> tuple[int, int]:
+        status = os.stat(name, dir_fd=self._directory, follow_symlinks=False)
+        return status.st_ino, status.st_size
 
     def _open(self, name: str, flags: int) -> int:
         if (name, flags) not in self._descriptors:
             if len(self._descriptors) >= self.MAX_OPEN_FILE_COUNT:
                 os.close(self._descriptors.pop(next(iter(self._descriptors))))
             self._descriptors[name, flags] = os.open(name, flags, 0o644, dir_fd=self._directory)
+            if name not in self._files:
+                self._files[name] = (os.fstat(self._descriptors[name, flags]).st_ino, 0)
         return self._descriptors[name, flags]
 
     def _open_for_append(self, name: str) -> int:
@@ -66,16 +100,24 @@ class DirectoryDisk:
         return os.preadv(self._open(name, os.O_RDONLY), [buffer], position)
 
     def append(self, name: str, data: bytes | memoryview) -> None:
-        if self.is_full or os.write(self._open_for_append(name), data) < len(data):
+        byte_count = 0 if self.is_full else os.write(self._open_for_append(name), data)
+        if byte_count:
+            inode, size = self._files[name]
+            self._files[name] = (inode, size + byte_count)
+        if byte_count < len(data):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), name)
 
     def truncate(self, name: str, size: int) -> None:
+        if self.is_replaced():  # setting the size would hide a copy that overwrote the file
+            raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), name)
         os.ftruncate(self._open_for_append(name), size)
+        self._files[name] = (self._files[name][0], size)
 
     def remove(self, name: str) -> None:
         for key in [key for key in self._descriptors if key[0] == name]:
             os.close(self._descriptors.pop(key))
         os.unlink(name, dir_fd=self._directory)
+        self._files.pop(name, None)
 
     def sync_file(self, name: str) -> None:
         os.fdatasync(self._open_for_append(name))
@@ -85,5 +127,8 @@ class DirectoryDisk:
 
     def close(self) -> None:
         """Close every descriptor."""
-        for descriptor in (*self._descriptors.values(), self._directory):
-            os.close(descriptor)
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+        if self._directory >= 0:
+            os.close(self._directory)
+        self._directory = -1

@@ -14,7 +14,11 @@ import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
+from orbital_rebalancer.storage.commit_log import (
+    LogCorruptError,
+    LogUnavailableError,
+    LogUnwritableError,
+)
 from orbital_rebalancer.transport.credentials import SECRET_VARIABLE, Credentials, is_loopback
 
 # The generated classes have no type information.
@@ -100,20 +104,23 @@ class EtcdClient:
         if os.getpid() != self._process_id:
             raise RuntimeError("the etcd client was opened before a fork; open it in the child")
         transfer_s = sum(request.ByteSize() for request in requests) / _ASSUMED_BYTES_PER_S
-        start_s = time.monotonic()
+        elapsed_s = 0.0
         while True:
             # A request forwarded to a dead leader is never answered, so attempts are short.
             # They grow with the time spent and the last latency, so a slow cluster still works.
             timeout_s = transfer_s + max(
                 _MIN_ATTEMPT_TIMEOUT_S,
                 2 * self._latencies_s.get(method, 0.0),
-                (time.monotonic() - start_s) / 3,
+                elapsed_s / 3,
             )
+            start_s = time.monotonic()
             with self._lock:
                 try:
                     return self._send_requests(method, requests, timeout_s)
                 except grpc.RpcError as error:
-                    self._handle_failure(error, time.monotonic() - start_s)
+                    # Time beyond timeout_s has passed while this process was frozen.
+                    elapsed_s += min(time.monotonic() - start_s, timeout_s) + _RETRY_INTERVAL_S
+                    self._handle_failure(error, elapsed_s)
             time.sleep(_RETRY_INTERVAL_S)
 
     def clear_quota_alarm(self) -> None:
@@ -177,7 +184,10 @@ class EtcdClient:
         self._endpoint_index = (self._endpoint_index + 1) % len(self._endpoints)
         self._connect()
         if _QUOTA_MESSAGE in message:
-            raise LogUnavailableError(f"{message}; delete finished logs or raise its quota")
+            raise LogUnwritableError(
+                f"{message}; delete old logs or raise its quota. `orbital-rebalancer free-etcd "
+                f"{','.join(self._endpoints)}` lists the logs and allows writes again."
+            )
         if error.code() in _PERMANENT_CODES:
             raise LogUnavailableError(message)
         if elapsed_s >= self._timeout_s:

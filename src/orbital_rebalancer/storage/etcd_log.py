@@ -13,8 +13,9 @@ value, and no writer can damage the chunks of another.
 
 import bisect
 from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
 from typing import Any, NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import msgspec
 import xxhash
@@ -26,16 +27,20 @@ from orbital_rebalancer.storage.commit_log import (
     LogCorruptError,
     LogEntry,
     LogUnavailableError,
+    LogUnwritableError,
     TermRecord,
     validate_entry,
 )
 from orbital_rebalancer.storage.etcd_client import EtcdClient, rpc
 from orbital_rebalancer.transport.credentials import Credentials
 
+DEFAULT_TIMEOUT_S = 30.0
 SINGLE_REQUEST_BYTES = 2**20  # etcd refuses requests above 1.5 MiB by default.
 CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks are small.
 _CONCURRENT_CHUNK_COUNT = 32
 _MANIFEST_PAGE_SIZE = 1000
+_LOGS_PREFIX = b"/orbital-rebalancer/1/"
+_ARCHIVED_PREFIX = b"/orbital-rebalancer/archived/"
 
 
 class _Manifest(NamedTuple):
@@ -52,11 +57,13 @@ class EtcdLog:
         prefix: str,
         credentials: Credentials | None = None,
         *,
-        timeout_s: float = 30.0,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> None:
         self._client = EtcdClient(endpoints, credentials, timeout_s)
         # Quoting keeps the keys of prefix "a/b" out of the range of prefix "a".
-        self._root = f"/orbital-rebalancer/1/{quote(prefix, safe='')}/".encode()
+        name = quote(prefix, safe="").encode()
+        self._root = _LOGS_PREFIX + name + b"/"
+        self._archived_key = _ARCHIVED_PREFIX + name
         self._head_prefix = self._root + b"head/"
         self._term_key = self._head_prefix + b"term"
         self._length_key = self._head_prefix + b"length"
@@ -79,6 +86,7 @@ class EtcdLog:
         if expected_term == 0:
             condition = _compare_absent(self._term_key)
             operations.append(_build_put(self._length_key, b"0"))
+            operations.append(_build_delete(self._archived_key, b""))
         else:
             condition = _compare_number(self._term_key, expected_term)
         failure = [rpc.RequestOp(request_range=self._head_request)]
@@ -128,13 +136,16 @@ class EtcdLog:
     def delete_log(self) -> None:
         """Delete this log and make its space reusable. Compacts the history of the whole etcd."""
         request = rpc.DeleteRangeRequest(key=self._root, range_end=prefix_range_end(self._root))
-        revision = self._client.call("DeleteRange", request).header.revision
-        try:
-            self._client.call("Compact", rpc.CompactionRequest(revision=revision, physical=True))
-        except LogUnavailableError as error:
-            if "required revision has been compacted" not in str(error):
-                raise
-        self._client.clear_quota_alarm()
+        _reclaim_space(self._client, self._client.call("DeleteRange", request).header.revision)
+
+    def archive_log(self) -> None:
+        """Delete a finished log that has been copied. A marker tells hosts that return later."""
+        with suppress(LogUnwritableError):  # above the quota, etcd accepts only the deletion
+            self._client.call("Put", rpc.PutRequest(key=self._archived_key))
+        self.delete_log()
+
+    def is_archived(self) -> bool:
+        return bool(self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).count)
 
     def close(self) -> None:
         self._client.close()
@@ -214,6 +225,30 @@ class EtcdLog:
 
     def _build_chunk_prefix(self, index: int, manifest: _Manifest) -> bytes:
         return self._build_key(b"chunks", index) + f"/{manifest.term}-{manifest.digest}/".encode()
+
+
+def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> dict[str, int]:
+    """Reclaim unused space and end a quota alarm. Return the entry count of each log, by name."""
+    with closing(EtcdClient(endpoints, credentials, DEFAULT_TIMEOUT_S)) as client:
+        request, entry_counts = _build_prefix_request(_LOGS_PREFIX, limit=1), {}
+        request.keys_only = True
+        while (response := client.call("Range", request)).kvs:
+            name = response.kvs[0].key.removeprefix(_LOGS_PREFIX).partition(b"/")[0]
+            root = _LOGS_PREFIX + name + b"/"
+            lengths = client.call("Range", rpc.RangeRequest(key=root + b"head/length")).kvs
+            entry_counts[unquote(name.decode())] = sum(int(item.value) for item in lengths)
+            request.key = prefix_range_end(root)
+        _reclaim_space(client, response.header.revision)
+    return entry_counts
+
+
+def _reclaim_space(client: EtcdClient, revision: int) -> None:
+    try:
+        client.call("Compact", rpc.CompactionRequest(revision=revision, physical=True))
+    except LogUnavailableError as error:
+        if "required revision has been compacted" not in str(error):
+            raise
+    client.clear_quota_alarm()
 
 
 def _parse_manifest(item: Any) -> _Manifest:

@@ -20,6 +20,10 @@ class Journal:
         self._has_torn_tail = False
         self._is_name_durable = False
 
+    @property
+    def synced_byte_count(self) -> int:
+        return self._synced_size
+
     def recover(self) -> list[JournalRecord]:
         """Return the valid records, which are durable afterwards. Call this first."""
         if JOURNAL_NAME not in self._disk.list_files():

@@ -49,5 +49,8 @@ class MemoryLog:
     def get_length(self) -> int:
         return len(self._entries)
 
+    def is_archived(self) -> bool:
+        return False
+
     def close(self) -> None:
         pass

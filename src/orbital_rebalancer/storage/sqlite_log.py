@@ -1,11 +1,12 @@
 """The embedded commit log: one SQLite file that several processes of one host open."""
 
+import fcntl
 import os
 import sqlite3
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
 from typing import Any, TypeVar
@@ -18,6 +19,7 @@ from orbital_rebalancer.storage.commit_log import (
     LogCorruptError,
     LogEntry,
     LogUnavailableError,
+    LogUnwritableError,
     TermRecord,
     validate_entry,
 )
@@ -36,6 +38,7 @@ CREATE TABLE IF NOT EXISTS terms (
 """
 _RETRY_INTERVAL_S = 0.005
 _LOCK_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
+_WRITE_RETRY_S = 2.0
 
 
 class SqliteLog:
@@ -120,6 +123,9 @@ class SqliteLog:
 
         self._transact(insert_suffix)
 
+    def is_archived(self) -> bool:
+        return False
+
     def close(self) -> None:
         self._run(self._connection.close)
 
@@ -140,30 +146,56 @@ class SqliteLog:
 
     def _transact(self, operation: Callable[[], Result]) -> Result:
         def run_transaction() -> Result:
-            self._connection.execute("BEGIN IMMEDIATE")
-            with self._connection:
-                return operation()
+            with self._lock_directory():
+                self._connection.execute("BEGIN IMMEDIATE")
+                with self._connection:
+                    return operation()
 
-        return self._run(run_transaction)
+        return self._run(run_transaction, is_write=True)
 
-    def _run(self, operation: Callable[[], Result]) -> Result:
-        """Run `operation`, retrying while another process holds the lock."""
+    @contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        """Exclude other writers during the checkpoint that follows a commit.
+
+        Before SQLite 3.51.3, a commit that resets the WAL while another process begins a checkpoint
+        can corrupt the database. Closing a descriptor of the database would drop SQLite's locks.
+        """
+        descriptor = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
+        finally:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            os.close(descriptor)
+
+    def _run(self, operation: Callable[[], Result], is_write: bool = False) -> Result:
+        """Run `operation`. Retry while another process holds the lock, and briefly if is_write."""
         if os.getpid() != self._process_id:
             raise RuntimeError(f"{self._path} was opened before a fork; open it in the child")
-        deadline = time.monotonic() + self._timeout_s
+        waited_s = 0.0  # not read from a clock, which also advances while this process is frozen
         while True:
             try:
                 with self._lock:
                     return operation()
+            except BlockingIOError as error:
+                if waited_s >= self._timeout_s:
+                    raise LogUnavailableError(f"{self._path}: database is locked") from error
             except sqlite3.OperationalError as error:
                 is_locked = error.sqlite_errorcode & 0xFF in _LOCK_ERROR_CODES
-                if not is_locked or time.monotonic() >= deadline:
+                if is_write and not is_locked:
+                    if waited_s >= min(_WRITE_RETRY_S, self._timeout_s):
+                        raise LogUnwritableError(
+                            f"cannot write the commit log {self._path}: {error}. Check the free "
+                            "disk space, the disk quota and `ulimit -f`, then resume the run."
+                        ) from error
+                elif not is_locked or waited_s >= self._timeout_s:
                     raise LogUnavailableError(f"{self._path}: {error}") from error
             except sqlite3.ProgrammingError:
                 raise
             except sqlite3.DatabaseError as error:
                 raise LogCorruptError(f"{self._path}: {error}") from error
             time.sleep(_RETRY_INTERVAL_S)
+            waited_s += _RETRY_INTERVAL_S
 
 
 def copy_log(source: CommitLog, sqlite_path: Path | str) -> None:

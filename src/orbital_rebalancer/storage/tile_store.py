@@ -15,7 +15,7 @@ from orbital_rebalancer.base.ranges import (
     subtract_ranges,
 )
 from orbital_rebalancer.base.scratch import allocate_transient
-from orbital_rebalancer.records.history import Deleted, HistoryEvent, Recovered, Stored
+from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEvent, Recovered, Stored
 from orbital_rebalancer.records.store import (
     JOURNAL_NAME,
     Account,
@@ -28,6 +28,7 @@ from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.journal import Journal
 
 _SCRUB_BYTES = 2**18
+_TEST_FILE_NAME = "self-test"
 
 
 class Extent(NamedTuple):
@@ -41,7 +42,11 @@ class Extent(NamedTuple):
 
 
 class TileStore:
-    """Holds at most one copy of a tile. A segment is immutable once it is synced."""
+    """Holds at most one copy of a tile. A segment is immutable once it is synced.
+
+    If reports_damage, Recovered events carry the evidence of disk faults that nobody recorded. The
+    simulator records all of its faults, and there the evidence would excuse a missing sync.
+    """
 
     def __init__(
         self,
@@ -49,12 +54,16 @@ class TileStore:
         satellite: int,
         record_byte_count: int,
         record_event: Callable[[HistoryEvent], None],
+        reports_damage: bool = False,
     ) -> None:
         self._disk = disk
         self._journal = Journal(disk)
         self._satellite = satellite
         self._record_byte_count = record_byte_count
         self._record_event = record_event
+        self._reports_damage = reports_damage
+        self._initial_ranges: Ranges = []
+        self._is_open = False
         self._extents: list[Extent] = []
         self._next_segment = 1
         self._staged: SegmentAdded | None = None
@@ -64,7 +73,19 @@ class TileStore:
 
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
         """Rebuild the index and collect staged files. If must_verify, read every tile."""
-        self._add_segment(SegmentAdded(0, 0, initial_ranges))
+        self._initial_ranges, self._is_open, self._staged = initial_ranges, False, None
+        self._set_extents([])
+        try:
+            self._rebuild_index(must_verify)
+        except OSError:
+            self._set_extents([])
+            raise
+        self._is_open = True
+
+    def _rebuild_index(self, must_verify: bool) -> None:
+        self._disk.open_directory()
+        self._journal = Journal(self._disk)
+        self._add_segment(SegmentAdded(0, 0, self._initial_ranges))
         for record in self._journal.recover():
             if isinstance(record, Account):
                 self.account = record
@@ -73,6 +94,7 @@ class TileStore:
             else:
                 self._remove_from_index(record.ranges)
         self._remove_unused_files()
+        indexed = self.held
         if must_verify:
             names = set(self._disk.list_files())
             absent = [
@@ -83,16 +105,41 @@ class TileStore:
             for first, stop in self.held:
                 for start in range(first, stop, step):
                     self._remove_tiles(self._read_verified([(start, min(start + step, stop))])[1])
-        self._record_event(Recovered(self._satellite, self.held))
+        self._record_recovery(has_bad_tiles=self.held != indexed)
+
+    def _record_recovery(self, has_bad_tiles: bool) -> None:
+        evidence = (self._journal.synced_byte_count, has_bad_tiles) if self._reports_damage else ()
+        self._record_event(Recovered(self._satellite, self.held, *evidence))
+
+    def verify_disk(self) -> bool:
+        """Return whether a restart would find what was synced. If not, recover again."""
+        if self._is_open:
+            if not self._disk.is_replaced():
+                return True
+            self._record_event(DiskDamaged(self._satellite, "replaced"))
+        with contextlib.suppress(OSError):
+            self.recover(self._initial_ranges, must_verify=True)
+        return False
+
+    def test_disk(self) -> None:
+        """Write, sync and delete a file, so that the caller can time the disk."""
+        with contextlib.suppress(OSError):
+            self._disk.append(_TEST_FILE_NAME, b"\0")
+            self._disk.sync_file(_TEST_FILE_NAME)
+            self._disk.remove(_TEST_FILE_NAME)
 
     def save_account(self, account: Account) -> bool:
         """Durably store account, and return whether the disk accepted it."""
-        try:
-            self._journal.append(account, must_sync=True)
-        except OSError:
-            return False
-        self.account = account
-        return True
+        for _ in range(2):  # the second attempt follows a recovery
+            is_synced = False
+            if self._is_open:
+                with contextlib.suppress(OSError):
+                    self._journal.append(account, must_sync=True)
+                    is_synced = True
+            if self.verify_disk():
+                self.account = account if is_synced else self.account
+                return is_synced
+        return False
 
     def reconcile(self, owned: Ranges, base_epoch: int) -> None:
         """Delete copies that are outside owned and arrived in an epoch <= base_epoch."""
@@ -110,14 +157,15 @@ class TileStore:
         records, damaged = self._read_verified(ranges)
         if not damaged:
             return records
-        self._remove_tiles(damaged)
-        self._record_event(Recovered(self._satellite, self.held))
+        if self.verify_disk():
+            self._remove_tiles(damaged)
+            self._record_recovery(has_bad_tiles=True)
         return None
 
     def stage_tiles(self, epoch: int, first_id: int, records: ByteArray) -> bool:
         """Verify records and append those that the store lacks. Return whether that worked."""
         incoming = [(first_id, first_id + len(records))]
-        if records.shape[1:] != (self._record_byte_count,):
+        if not self._is_open or records.shape[1:] != (self._record_byte_count,):
             return False
         if not verify_records(records, list_tile_ids(incoming)).all():
             return False
@@ -143,16 +191,20 @@ class TileStore:
         """Make the staged tiles durable and add them to held, or else discard them."""
         staged, self._staged = self._staged, None
         if staged is None or not staged.ranges:
+            self.verify_disk()  # a receipt may follow for tiles that were synced earlier
             return
         try:
             self._disk.sync_file(get_segment_name(staged.segment))
             self._disk.sync_directory()
             self._journal.append(staged, must_sync=True)
         except OSError:
-            self._remove_unused_files()
+            if self.verify_disk():
+                self._remove_unused_files()
             return
-        self._add_segment(staged)
-        self._record_event(Stored(self._satellite, staged.epoch, sorted(staged.ranges)))
+        if self.verify_disk():
+            self._add_segment(staged)
+            ranges, byte_count = sorted(staged.ranges), self._journal.synced_byte_count
+            self._record_event(Stored(self._satellite, staged.epoch, ranges, byte_count))
 
     def _discard_staged(self) -> None:
         self._staged = None

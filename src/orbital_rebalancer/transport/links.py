@@ -9,17 +9,24 @@ MAX_IDLE_LINK_COUNT = 16
 
 
 class OutboundLinks:
-    """Connects on first use, and calls on_failure(endpoint) when a connection breaks."""
+    """Connects on first use, and calls on_failure(endpoint) when a connection breaks.
+
+    get_exclusion_count(endpoint) is odd while the endpoint is left out, and its frames are dropped.
+    A connection from before an exclusion is not reused: TCP may be deep in its back-off.
+    """
 
     def __init__(
         self,
         poller: Poller,
         routes: Sequence[Route],
         on_failure: Callable[[int], None],
+        get_exclusion_count: Callable[[int], int] = lambda endpoint: 0,
     ) -> None:
         self._poller = poller
         self._routes = routes
         self._on_failure = on_failure
+        self._get_exclusion_count = get_exclusion_count
+        self._exclusion_counts: dict[int, int] = {}
         self._connections: dict[int, Connection] = {}
         """In order of last use."""
         self._unflushed: dict[int, Connection] = {}
@@ -30,6 +37,11 @@ class OutboundLinks:
 
     def queue_frame(self, endpoint: int, frame: bytes) -> None:
         """Queue frame for endpoint until the next flush."""
+        if (exclusion_count := self._get_exclusion_count(endpoint)) % 2:
+            return
+        if exclusion_count != self._exclusion_counts.get(endpoint, 0):
+            self._exclusion_counts[endpoint] = exclusion_count
+            self.cut_link(endpoint)
         connection = self._connections.pop(endpoint, None)
         if connection is None:
             connection = Connection(

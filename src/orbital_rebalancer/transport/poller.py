@@ -26,7 +26,9 @@ class Poller(Protocol):
 class EpollPoller:
     """A satellite's Poller. An asyncio loop would cost each process over 1 MiB of copied pages."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_transition: Callable[[bool], None] = lambda is_awake: None) -> None:
+        """on_transition is called with False before each wait, and with True after it."""
+        self._on_transition = on_transition
         self._epoll = select.epoll()
         self._callbacks: dict[tuple[int, int], Callable[[], object]] = {}
         self._masks: dict[int, int] = {}
@@ -65,7 +67,10 @@ class EpollPoller:
 
     def dispatch_events(self, timeout_s: float | None) -> None:
         """Wait up to timeout_s for a ready descriptor, and call the callbacks of all that are."""
-        for descriptor, mask in self._epoll.poll(timeout_s, len(self._masks)):
+        self._on_transition(False)
+        ready = self._epoll.poll(timeout_s, len(self._masks))
+        self._on_transition(True)
+        for descriptor, mask in ready:
             for event in (select.EPOLLIN, select.EPOLLOUT):
                 if mask & (event | _FAILURE_EVENTS) and (descriptor, event) in self._callbacks:
                     self._callbacks[descriptor, event]()

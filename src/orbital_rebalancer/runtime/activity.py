@@ -1,0 +1,42 @@
+"""Counters in memory that a launcher shares with its processes, and the observer's clock."""
+
+import mmap
+import time
+
+TICK_S = 0.1
+"""The interval at which launchers and coordinators look for failures."""
+
+
+def _allocate_counters(count: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, 8 * count)).cast("q")
+
+
+class SharedCounters:
+    """Created before the forks. Each counter has one writer at a time."""
+
+    def __init__(self, endpoint_count: int, host_count: int) -> None:
+        self.transitions = _allocate_counters(endpoint_count)
+        """Per endpoint. Odd while a satellite handles events, or while a coordinator leads."""
+        self.failures = _allocate_counters(endpoint_count)
+        """Per endpoint, the unscheduled faults since it last trained or saw a new epoch."""
+        self.exclusions = _allocate_counters(host_count)
+        """Per host. Odd while the leader leaves the host out."""
+        self.launcher_ticks = _allocate_counters(2)
+        """All ticks of the launcher, and those in which one of its processes worked."""
+
+
+def set_parity(counters: memoryview, index: int, is_odd: bool) -> None:
+    """Increment counters[index] unless its parity is already is_odd."""
+    counters[index] += counters[index] % 2 != is_odd
+
+
+class ObserverClock:
+    """Measures only time in which its process ran, so that a freeze expires no timeout."""
+
+    def __init__(self) -> None:
+        self._previous_s = time.monotonic()
+
+    def measure_tick_s(self) -> float:
+        """Return the time since the previous call, but at most 2 * TICK_S."""
+        previous_s, self._previous_s = self._previous_s, time.monotonic()
+        return min(self._previous_s - previous_s, 2 * TICK_S)

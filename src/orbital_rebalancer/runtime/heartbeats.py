@@ -1,0 +1,76 @@
+"""Heartbeats from every host to every other one.
+
+A launcher blocks while it forks or waits for its disk, so a process that does neither sends them.
+"""
+
+import time
+
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
+from orbital_rebalancer.runtime.children import ProcessState, read_process_state
+from orbital_rebalancer.runtime.control import Heartbeat
+from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.watchdog import DISK_TIMEOUT_FACTOR
+from orbital_rebalancer.transport.connection import Connection
+from orbital_rebalancer.transport.poller import EpollPoller
+
+HEARTBEATS_PER_TIMEOUT = 8
+
+
+def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
+    """Send heartbeats unless the process launcher_id is stopped, or has been blocked for long."""
+    topology, ticks = host.topology, host.counters.launcher_ticks
+    timeout_s = host.job.scenario.cluster.failure_timeout_s
+    interval_s = min(timeout_s / HEARTBEATS_PER_TIMEOUT, 2 * TICK_S)
+    poller, clock, tick_count, blocked_s = EpollPoller(), ObserverClock(), 0, 0.0
+
+    def connect_peer(peer: int) -> tuple[Connection, float]:
+        route = topology.launcher_routes[peer]
+        return Connection(poller, *route, lambda *_: None, lambda _: None), time.monotonic()
+
+    peers = set(range(topology.host_count)) - {topology.host_index}
+    connections = {peer: connect_peer(peer) for peer in peers}
+    while True:
+        deadline_s = time.monotonic() + interval_s
+        while (remaining_s := deadline_s - time.monotonic()) > 0:
+            poller.dispatch_events(remaining_s)
+        blocked_s = clock.measure_tick_s() + (blocked_s if tick_count == ticks[0] else 0.0)
+        tick_count = ticks[0]
+        is_stopped = read_process_state(launcher_id) == ProcessState.STOPPED
+        if is_stopped or blocked_s > DISK_TIMEOUT_FACTOR * timeout_s:
+            continue
+        frame = encode(Heartbeat(topology.host_index, ticks[1]))
+        for peer, (connection, opened_s) in connections.items():
+            # TCP's retransmission back-off would delay a handshake long after a partition's end.
+            is_overdue = connection.is_connecting and time.monotonic() - opened_s > timeout_s
+            if connection.is_closed or is_overdue:
+                connection.abort()
+                connections[peer] = connect_peer(peer)
+            connections[peer][0].send_frame(frame)
+
+
+class HeartbeatMonitor:
+    """A launcher's record of which other hosts it hears."""
+
+    def __init__(self, host: Host) -> None:
+        topology = host.topology
+        self._timeout_s = host.job.scenario.cluster.failure_timeout_s
+        peers = [peer for peer in range(topology.host_count) if peer != topology.host_index]
+        self._silences_s = dict.fromkeys(peers, float("inf"))
+        self._work_counts = dict.fromkeys(peers, 0)
+
+    def record_heartbeat(self, heartbeat: Heartbeat) -> bool:
+        """Return whether the sender's processes have worked since its previous heartbeat."""
+        peer = heartbeat.host_index
+        has_worked = heartbeat.work_count != self._work_counts[peer]
+        self._silences_s[peer], self._work_counts[peer] = 0.0, heartbeat.work_count
+        return has_worked
+
+    def advance_time(self, elapsed_s: float) -> None:
+        """Add elapsed_s, in which the launcher ran, to each host's silence."""
+        for peer in self._silences_s:
+            self._silences_s[peer] += elapsed_s
+
+    def list_silent_hosts(self) -> list[int]:
+        """Return the hosts without a heartbeat in the last failure_timeout_s."""
+        return [peer for peer, silence_s in self._silences_s.items() if silence_s > self._timeout_s]

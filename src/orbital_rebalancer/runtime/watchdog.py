@@ -1,0 +1,158 @@
+"""Finds a host's hung processes without mistaking load or a freeze for a failure.
+
+A satellite counts its transitions between waiting and working in shared memory. While any counter
+changes, nothing else is examined. On a quiet host, the waiting satellites are probed, and the
+kernel's process state tells why one does not answer. Time counts against a satellite only while
+no other one could be the cause of its wait (journal/unscheduled-faults.md).
+"""
+
+import asyncio
+from collections import defaultdict
+
+import numpy as np
+
+from orbital_rebalancer.runtime.activity import TICK_S
+from orbital_rebalancer.runtime.children import ProcessState
+from orbital_rebalancer.runtime.control import Probe
+from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.supervisor import Supervisor
+
+SLEEP_TIMEOUT_FACTOR = 2
+DISK_TIMEOUT_FACTOR = 20
+"""Multiples of failure_timeout_s for a process that sleeps, and for one that waits for the disk."""
+
+_ANSWER_POLL_INTERVAL_S = 0.002
+
+
+class Watchdog:
+    """The launcher calls inspect_processes once per tick."""
+
+    def __init__(self, host: Host, supervisor: Supervisor) -> None:
+        settings, satellites = host.job.scenario.cluster, host.satellites
+        self._host = host
+        self._supervisor = supervisor
+        self._timeout_s = settings.failure_timeout_s
+        self._timeouts_s = {
+            ProcessState.RUNNABLE: settings.stall_timeout_s,
+            ProcessState.STOPPED: self._timeout_s,
+            ProcessState.IN_DISK_WAIT: DISK_TIMEOUT_FACTOR * self._timeout_s,
+            ProcessState.SLEEPING: SLEEP_TIMEOUT_FACTOR * self._timeout_s,
+        }
+        """A process in one state may be waiting for a process in an earlier one."""
+        transitions = np.frombuffer(host.counters.transitions, np.int64)
+        self._shared_counts = transitions[satellites.start : satellites.stop]
+        self._counts = self._shared_counts.copy()
+        self._is_probed = np.zeros(len(satellites), bool)
+        self._stalled_s: dict[int, float] = {}
+        self._stalled_state: ProcessState | None = None
+        self._stopped_coordinators_s: dict[int, float] = defaultdict(float)
+        self._quiet_s = self._self_test_elapsed_s = 0.0
+        self._is_self_testing = False
+        self.is_busy = True
+        """Whether a satellite made progress in the last tick, or waited for the CPU or disk."""
+        self.busy_s = 0.0
+        """The total time in which at least one satellite had work."""
+        self.suspended: list[int] = []
+        """The hung satellites, if they are the majority. They are awaited, not restarted."""
+        self.self_test_s: float | None = None
+        """While the host is left out: how long it last took all satellites to sync a write."""
+
+    def inspect_processes(self, elapsed_s: float) -> None:
+        """Update the attributes, and restart the processes that hang while their peers run."""
+        previous, self._counts = self._counts, self._shared_counts.copy()
+        increments = self._counts - previous
+        has_progressed = bool((increments > 2 * self._is_probed).any())
+        self._is_probed &= (increments == 0) | (self._counts % 2 == 1)
+        pending = self._list_running(np.flatnonzero(self._is_probed | (self._counts % 2 == 1)))
+        self.busy_s += elapsed_s if pending else 0.0
+        self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
+        state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
+        is_working = state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
+        is_working &= bool((self._counts[~self._is_probed] % 2).any())  # a probe is not work
+        self.is_busy = has_progressed or is_working
+        self._time_out_satellites(state, stalled, elapsed_s)
+        self._time_out_coordinators(elapsed_s)
+        if self._host.counters.exclusions[self._host.topology.host_index] % 2:
+            self._continue_self_test(elapsed_s, is_complete=not pending)
+            return
+        self._is_self_testing, self.self_test_s = False, None
+        if self._quiet_s >= self._timeout_s / 3:
+            self._quiet_s = 0.0
+            self._send_probes(Probe("ping"))
+
+    async def verify_stores(self) -> None:
+        """Have each satellite record whether its directory changed since its last plan."""
+        counts = self._shared_counts.copy()
+        self._is_probed[:] = False
+        self._send_probes(Probe("verify_store"))
+        for _ in range(int(self._timeout_s / _ANSWER_POLL_INTERVAL_S)):
+            if (self._shared_counts >= counts + 2 - counts % 2)[self._is_probed].all():
+                return
+            await asyncio.sleep(_ANSWER_POLL_INTERVAL_S)
+
+    def _list_running(self, indices: np.typing.NDArray[np.intp]) -> list[int]:
+        satellites = (indices + self._host.satellites.start).tolist()
+        return list(filter(self._supervisor.is_running, satellites))
+
+    def _send_probes(self, probe: Probe) -> None:
+        for satellite in self._list_running(np.flatnonzero(~self._is_probed)):
+            self._is_probed[satellite - self._host.satellites.start] = True
+            self._supervisor.send_message(satellite, probe)
+
+    def _find_stalled(self, pending: list[int]) -> tuple[ProcessState | None, list[int]]:
+        """Return the first state that a pending satellite is in, and the satellites to time."""
+        groups = defaultdict(list)
+        for satellite in pending:
+            groups[self._supervisor.children[satellite].read_state()].append(satellite)
+            if len(groups[ProcessState.RUNNABLE]) > 1:
+                return ProcessState.RUNNABLE, []
+        return next(((item, groups[item]) for item in self._timeouts_s if groups[item]), (None, []))
+
+    def _time_out_satellites(
+        self, state: ProcessState | None, stalled: list[int], elapsed_s: float
+    ) -> None:
+        if state == ProcessState.RUNNABLE and self._stalled_state not in (None, state):
+            return  # the peers are answering a probe
+        # A group that shrinks is being continued one process after the other.
+        if state != self._stalled_state or not self._stalled_s.keys() <= set(stalled):
+            self._stalled_s = {}
+        self._stalled_state = state
+        self._stalled_s = {item: self._stalled_s.get(item, 0.0) + elapsed_s for item in stalled}
+        self.suspended = []
+        if state is None:
+            return
+        overdue = [item for item in stalled if self._stalled_s[item] >= self._timeouts_s[state]]
+        if overdue and self._is_majority_stalled():
+            self.suspended = stalled
+        elif overdue:
+            self._is_probed[np.subtract(overdue, self._host.satellites.start)] = False
+            for satellite in overdue:
+                stalled_s = self._stalled_s.pop(satellite)
+                self._supervisor.restart_child(satellite, f"was {state} for {stalled_s:.1f} s")
+
+    def _is_majority_stalled(self) -> bool:
+        running = filter(self._supervisor.is_running, self._host.satellites)
+        return 2 * len(self._stalled_s) > sum(1 for _ in running)
+
+    def _time_out_coordinators(self, elapsed_s: float) -> None:
+        supervisor, stopped_s = self._supervisor, self._stopped_coordinators_s
+        for endpoint in filter(supervisor.is_running, self._host.coordinators):
+            state = supervisor.children[endpoint].read_state()
+            is_alone = state == ProcessState.STOPPED and not self._is_majority_stalled()
+            stopped_s[endpoint] = stopped_s[endpoint] + elapsed_s if is_alone else 0.0
+            if stopped_s[endpoint] >= self._timeout_s:
+                supervisor.restart_child(endpoint, f"was {state} for {stopped_s[endpoint]:.1f} s")
+                del stopped_s[endpoint]
+
+    def _continue_self_test(self, elapsed_s: float, is_complete: bool) -> None:
+        """Repeat a synced write on all satellites, with a pause of failure_timeout_s / 3."""
+        self._self_test_elapsed_s += elapsed_s
+        if self._is_self_testing and not is_complete:
+            if self.self_test_s is not None:
+                self.self_test_s = max(self.self_test_s, self._self_test_elapsed_s)
+        elif self._is_self_testing:
+            self.self_test_s = max(self._self_test_elapsed_s - TICK_S, 0.0)
+            self._is_self_testing, self._self_test_elapsed_s = False, 0.0
+        elif is_complete and self._self_test_elapsed_s >= self._timeout_s / 3:
+            self._is_self_testing, self._self_test_elapsed_s = True, 0.0
+            self._send_probes(Probe("sync_disk"))
