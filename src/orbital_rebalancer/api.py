@@ -36,6 +36,7 @@ __all__ = [
     "check",
     "compare",
     "load_scenario",
+    "open_run",
     "plan",
     "resume",
     "run",
@@ -90,6 +91,15 @@ def resume(run_directory: Path | str, *, on_progress: ProgressCallback | None = 
     """Continue a stopped run from its last commit."""
     scenario = read_stored_scenario(require_run_directory(Path(run_directory)).scenario)
     return _execute_run("resume", scenario, Path(run_directory), on_progress)
+
+
+def open_run(run_directory: Path | str) -> RunResult:
+    """Read a finished, stopped or running run, as far as it has committed. No file changes."""
+    from orbital_rebalancer.runs.log_summary import read_summary
+
+    directory = require_run_directory(Path(run_directory).absolute())
+    summary = read_summary(directory)
+    return RunResult(directory.root, summary["reached_target"], summary["mission_time_s"], summary)
 
 
 def check(run: RunResult | Path | str) -> CheckResult:

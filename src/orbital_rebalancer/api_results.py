@@ -4,12 +4,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from orbital_rebalancer.scenario.tables import unescape_text
-
 if TYPE_CHECKING:
     from pandas import DataFrame
-
-NAME_COLUMNS = ("source", "target", "class_name")
 
 
 def _build_frame(rows: list[dict[str, Any]], columns: list[str] | None = None) -> "DataFrame":
@@ -18,12 +14,10 @@ def _build_frame(rows: list[dict[str, Any]], columns: list[str] | None = None) -
     return pandas.DataFrame(rows, columns=columns)
 
 
-def _read_frame(path: Path) -> "DataFrame":
-    import pandas
+def _read_frame(directory: Path, table_name: str) -> "DataFrame":
+    from orbital_rebalancer.api_frames import read_frame
 
-    # Names such as 007 and NA stay text.
-    converters = dict.fromkeys(NAME_COLUMNS, unescape_text)
-    return pandas.read_csv(path, converters=converters, keep_default_na=False)
+    return read_frame(directory, table_name)
 
 
 @dataclass(frozen=True)
@@ -58,11 +52,23 @@ class RunResult:
 
     @property
     def rounds(self) -> "DataFrame":
-        return _read_frame(self.directory / "rounds.csv")
+        """One row per model version, with its accuracy, training loss and algorithm."""
+        return _read_frame(self.directory, "rounds")
 
     @property
     def transfers(self) -> "DataFrame":
-        return _read_frame(self.directory / "transfers.csv")
+        """One row per transfer, with the planner's reason for it."""
+        return _read_frame(self.directory, "transfers")
+
+    @property
+    def satellites(self) -> "DataFrame":
+        """One row per epoch and satellite: its battery, tiles and samples."""
+        return _read_frame(self.directory, "satellites")
+
+    @property
+    def links(self) -> "DataFrame":
+        """One row per epoch and link direction in use: its tiles, bits and transmission time."""
+        return _read_frame(self.directory, "links")
 
 
 @dataclass(frozen=True)

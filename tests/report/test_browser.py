@@ -88,4 +88,4 @@ def test_names_stay_text_on_the_page(open_report, table_run):
 def test_comparison_opens(open_report, comparison):
     page = open_report(comparison)
     assert page.inner_text("#verdict") == "Check passed on 2 of 2 runs"
-    assert page.locator("img").count() == 3
+    assert page.locator("img").count() == 4

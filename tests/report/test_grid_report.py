@@ -33,4 +33,10 @@ def test_sweep_has_a_figure_per_varied_key(tmp_path):
     run_command("sweep", *options, "--output", tmp_path)
     write_report(tmp_path, figure_format="svg")
     names = {path.name for path in (tmp_path / "report-files").glob("*.svg")}
-    assert names == {"accuracy.svg", "axis-training.horizon_s.svg", "costs.svg"}
+    assert names == {
+        "accuracy.svg",
+        "axis-training.horizon_s.svg",
+        "axis-training.horizon_s-moved.svg",
+        "costs.svg",
+        "costs-energy.svg",
+    }

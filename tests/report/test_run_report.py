@@ -49,7 +49,7 @@ def test_tables_agree_with_the_run_results(fault_run):
 
 def test_flows_and_utilization_agree_with_the_transfers(fault_run):
     run = read_run(RunDirectory(fault_run))
-    tile_hop_count = sum(epoch.flow_tile_counts.sum() for epoch in run.epochs)
+    tile_hop_count = sum(epoch.flows.tile_count.sum() for epoch in run.epochs)
     assert tile_hop_count * 8 * run.scenario.data.tile_bytes == run.summary["moved_bits"]
     links = read_export(fault_run, "link-utilization")
     assert 0 < links["utilization"].max() <= 1
@@ -66,7 +66,7 @@ def test_baselines_are_labelled_as_predicted(fault_run):
         ["full", "predicted"],
         ["none", "predicted"],
     ]
-    assert {"(measured)", "(predicted)"} <= read_svg_texts(fault_run, "accuracy")
+    assert {"(measured)", "(predicted)"} <= read_svg_texts(fault_run, "time-to-target")
 
 
 def test_names_stay_text_in_figures_and_csv(table_run):

@@ -49,7 +49,7 @@ def _are_close(first: RecordArray, second: RecordArray) -> bool:
     )
 
 
-def predict_baseline(directory: RunDirectory, policy: str) -> TimeToTarget:
+def predict_baseline(directory: RunDirectory, world: World, policy: str) -> TimeToTarget:
     """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
     from orbital_rebalancer.planning.forecast import forecast_run  # only its workers need SciPy
 
@@ -60,7 +60,7 @@ def predict_baseline(directory: RunDirectory, policy: str) -> TimeToTarget:
         raise InputError("a run of the policy free does not record the skewed label counts.")
     forecast = forecast_run(
         apply_overrides(scenario, {"planner.policy": policy}),
-        rebuild_world(directory),
+        world,
         genesis.initial_counts,
         genesis.class_names,
     )

@@ -6,42 +6,54 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
+import msgspec
+
 from orbital_rebalancer.scenario.tables import write_table
 
 FigureFormat = Literal["svg", "pdf"]
 FigureFiles = dict[FigureFormat, bytes]
-PREVIEW_ROW_COUNT = 40
+State = Literal["passed", "warning", "failed", "neutral"]
+BYTE_UNITS = ("B", "kB", "MB", "GB", "TB", "PB")
 
 
 class ReportTable(NamedTuple):
-    """A table's CSV file, and its first rows as display text."""
+    """A table as a CSV file, and as the JSON that assets/tables.js shows."""
 
     name: str
-    column_names: Sequence[str]
-    preview_rows: list[list[str]]
     row_count: int
     csv: bytes
+    json: bytes
+    """The column names, and then the rows."""
     is_expanded: bool
 
 
 @dataclass(frozen=True)
 class Section:
-    """A heading with at most one figure. name is the anchor and the figure's file name."""
+    """A heading, whose anchor is name. figures are keyed by the stems of their file names."""
 
     name: str
     title: str
     caption: str
-    figure: FigureFiles | None = None
+    figures: Mapping[str, FigureFiles] = field(default_factory=dict)
     tables: Sequence[ReportTable] = ()
     map_data: dict[str, Any] | None = None
-    """If set, the page shows the interactive map, and figure only as a download."""
+    """If set, the page shows the interactive map, and the figures only as downloads."""
 
 
-class Verdict(NamedTuple):
-    """The checker's result."""
+class Badge(NamedTuple):
+    """The result in a few words. Its state is "passed" only if nothing was missed or missing."""
 
-    state: Literal["passed", "failed", "unchecked"]
+    state: State
     text: str
+
+
+class Finding(NamedTuple):
+    """One answer on the first screen."""
+
+    label: str
+    answer: str
+    detail: str
+    state: State = "neutral"
 
 
 @dataclass(frozen=True)
@@ -50,24 +62,28 @@ class Report:
 
     title: str
     subtitle: str
-    verdict: Verdict
+    badge: Badge
     metrics: Sequence[tuple[str, str]]
+    findings: Sequence[Finding]
+    caveats: Sequence[str]
     sections: Sequence[Section]
-    notices: Sequence[str] = field(default_factory=tuple)
-    scenario_text: str = ""
+    scenario_text: str
 
 
-def format_value(value: object) -> str:
-    """Return display text, with thousands separators and about four significant digits."""
-    if value is None:
-        return ""
-    if isinstance(value, bool):
-        return "yes" if value else "no"
-    if isinstance(value, int):
-        return f"{value:,}"
-    if isinstance(value, float):
-        return f"{value:,.0f}" if 1e3 <= abs(value) < 1e9 else f"{value:.4g}"
-    return str(value)
+def format_number(value: float) -> str:
+    """Return value with thousands separators and at least three significant digits."""
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def format_share(part: float, total: float) -> str:
+    """Return a percentage that is 0% only if part is 0."""
+    percent = 100 * part / total if total else 0
+    return "under 0.01%" if 0 < percent < 0.01 else f"{format_number(percent)}%"
+
+
+def format_bytes(byte_count: float) -> str:
+    index = min((len(f"{byte_count:.0f}") - 1) // 3, len(BYTE_UNITS) - 1)
+    return f"{format_number(byte_count / 1000**index)} {BYTE_UNITS[index]}"
 
 
 def format_count(count: int, noun: str) -> str:
@@ -81,13 +97,13 @@ def build_table(
     rows: Iterable[Sequence[object]],
     is_expanded: bool = False,
 ) -> ReportTable:
-    """Encode rows as CSV at full precision, and format the first PREVIEW_ROW_COUNT."""
+    """Encode rows at full precision."""
     rows = list(rows)
-    with tempfile.NamedTemporaryFile() as file:
-        write_table(Path(file.name), column_names, rows)
-        csv = Path(file.name).read_bytes()
-    preview_rows = [[format_value(cell) for cell in row] for row in rows[:PREVIEW_ROW_COUNT]]
-    return ReportTable(name, column_names, preview_rows, len(rows), csv, is_expanded)
+    with tempfile.TemporaryDirectory() as directory:
+        write_table(path := Path(directory) / "table.csv", column_names, rows)
+        csv = path.read_bytes()
+    json = msgspec.json.encode([column_names, *rows], enc_hook=lambda scalar: scalar.item())
+    return ReportTable(name, len(rows), csv, json, is_expanded)
 
 
 def build_record_table(

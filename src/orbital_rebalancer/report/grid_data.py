@@ -19,18 +19,24 @@ from orbital_rebalancer.scenario.tables import read_table
 
 PLOTTED_STATUSES = ("reached", "missed")
 """A run that fails the check is listed and not plotted."""
+UNITS = {"s": "s", "km": "km", "deg": "°", "bps": "bit/s", "w": "W", "wh": "Wh"}
+"""By the last word of a scenario key."""
 
 
 class GridRun(NamedTuple):
-    """One cell. The curve is empty, and target_accuracy None, unless the run is plotted."""
+    """One cell. The curve is empty, and scenario None, unless the run is plotted."""
 
     labels: dict[str, Any]
     row: Row
     times_s: FloatArray
     accuracies: FloatArray
-    target_accuracy: float | None
+    scenario: Scenario | None
     predicted_s: float | None
     """None if the run has no forecast that reaches the target."""
+
+    @property
+    def target_accuracy(self) -> float | None:
+        return self.scenario.training.target_accuracy if self.scenario else None
 
 
 def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[GridRun]:
@@ -46,10 +52,10 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
             result = replace(result, status="failed")
         row = build_result_row(result)
         times_s = accuracies = np.empty(0)
-        target_accuracy = predicted_s = None
+        scenario = predicted_s = None
         if result.status in PLOTTED_STATUSES:
             files = RunDirectory(result.directory)
-            target_accuracy = read_stored_scenario(files.scenario).training.target_accuracy
+            scenario = read_stored_scenario(files.scenario)
             if files.forecast.exists() and read_json(files.forecast)["reaches_target"]:
                 predicted_s = result.summary["predicted_mission_time_s"]
             if result.summary["round_count"]:
@@ -57,7 +63,7 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
                 rounds = read_table(result.directory / "rounds.csv", columns)
                 times_s, accuracies = (rounds.get_numbers(column) for column in columns)
         labels = {name: row[name] for name in labels}
-        runs.append(GridRun(labels, row, times_s, accuracies, target_accuracy, predicted_s))
+        runs.append(GridRun(labels, row, times_s, accuracies, scenario, predicted_s))
     return runs
 
 
@@ -74,6 +80,14 @@ def group_runs(runs: Iterable[GridRun], axes: Sequence[str]) -> dict[str, list[G
         name = ", ".join(format_axis_value(run.labels[axis]) for axis in axes)
         groups[name or "all runs"].append(run)
     return dict(groups)
+
+
+def format_axis_name(key: str) -> str:
+    """Return a scenario key in words: "links.max_range_km" is "Links: max range (km)"."""
+    *words, suffix = key.capitalize().replace(".", ": ").split("_")
+    if suffix == "bytes":
+        return " ".join([*words, "size (bytes)"])
+    return " ".join([*words, f"({UNITS[suffix]})" if suffix in UNITS else suffix])
 
 
 def format_axis_value(value: object) -> str:

@@ -1,7 +1,9 @@
 """The figures of a comparison or sweep."""
 
-from collections.abc import Mapping, Sequence
+import textwrap
+from collections.abc import Callable, Mapping, Sequence
 from statistics import fmean, geometric_mean
+from typing import Any, NamedTuple
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -10,7 +12,7 @@ from matplotlib.lines import Line2D
 
 from orbital_rebalancer.experiments.grid_table import Row
 from orbital_rebalancer.report import style
-from orbital_rebalancer.report.grid_data import GridRun, format_axis_value
+from orbital_rebalancer.report.grid_data import GridRun, format_axis_name, format_axis_value
 
 Groups = Mapping[str, Sequence[GridRun]]
 BOUND_SYMBOLS = {"exact": "", "lower": "≥ ", "upper": "≤ ", "unknown": "? "}
@@ -18,132 +20,146 @@ LOG_SCALE_RATIO = 8
 """A time axis is logarithmic if its largest value exceeds its smallest by this factor."""
 
 
-def draw_curves(figure: Figure, groups: Groups, legend_title: str) -> None:
+class Measure(NamedTuple):
+    """A quantity of a run that an axis shows."""
+
+    label: str
+    get_value: Callable[[Row], float]
+
+
+TIME = Measure(style.TIME_LABEL, lambda row: row["mission_time_s"])
+ENERGY = Measure("Energy above idle (Wh)", lambda row: row["energy_wh"])
+MOVED_SHARE = Measure(
+    "Tiles moved (% of all tiles)",
+    lambda row: 100 * row["moved_tile_count"] / max(row["tile_count"], 1),
+)
+
+
+def draw_curves(groups: Groups, legend_title: str, figure: Figure) -> None:
     """Draw every run's accuracy. Each group's run with the median mission time is bold."""
-    figure.set_figheight(4.2)
     axes = figure.subplots()
     for index, runs in enumerate(groups.values()):
         series_style = style.get_series_style(index, len(groups))
+        color = series_style["color"]
         for run in runs:
-            axes.plot(run.times_s, 100 * run.accuracies, lw=0.6, alpha=0.3, **series_style)
+            axes.plot(run.times_s, 100 * run.accuracies, lw=0.5, alpha=0.3, color=color)
         median = sorted(runs, key=lambda run: run.row["mission_time_s"])[len(runs) // 2]
-        axes.plot(
-            median.times_s,
-            100 * median.accuracies,
-            marker="o",
-            markevery=[-1] if len(median.times_s) else None,
-            zorder=3,
-            **series_style,
-        )
+        last = [-1] if len(median.times_s) else None
+        axes.plot(median.times_s, 100 * median.accuracies, markevery=last, zorder=3, **series_style)
         if median.predicted_s and median.target_accuracy:
-            target, color = 100 * median.target_accuracy, series_style["color"]
-            axes.plot(median.predicted_s, target, "D", color=color, mfc="white", zorder=4)
+            axes.plot(median.predicted_s, 100 * median.target_accuracy, "|", color=color, ms=8)
     all_runs = [run for runs in groups.values() for run in runs]
     for accuracy in sorted({run.target_accuracy for run in all_runs if run.target_accuracy}):
         axes.axhline(100 * accuracy, color=style.GRAY, lw=0.9, ls="--")
     axes.set(xlabel=style.TIME_LABEL, ylabel="Validation accuracy (%)", ylim=(0, 100))
-    _scale_time_axis(axes, "x", all_runs)
+    _scale_time_axis(axes, "x", groups)
     _add_legend(figure, groups, legend_title)
 
 
-def draw_ratios(figure: Figure, ratios: Sequence[Row], reference: str) -> None:
-    """Draw each policy's paired time ratio with its confidence interval."""
-    figure.set_figheight(1.1 + 0.36 * len(ratios))
+def draw_ratios(ratios: Sequence[Row], reference: str, figure: Figure) -> None:
+    """Draw each policy's paired time ratio, with its value above it and its confidence interval."""
+    figure.set_figheight(0.8 + 0.36 * len(ratios))
     axes = figure.subplots()
     for index, row in enumerate(ratios):
         color = style.GRAY if row["policy"] == reference else style.BLUE
-        bounds = [row["ratio_low"] or row["ratio"], row["ratio_high"] or row["ratio"]]
-        axes.plot(bounds, [index] * 2, color=color)
+        if row["ratio_low"] is not None:
+            axes.plot([row["ratio_low"], row["ratio_high"]], [index] * 2, color=color)
         face_color = color if row["ratio_bound"] == "exact" else "white"
-        axes.plot(row["ratio"], index, "o", color=color, mfc=face_color)
+        axes.plot(row["ratio"], index, "o", color=color, mfc=face_color, ms=5)
         text = f"{BOUND_SYMBOLS[row['ratio_bound']]}{row['ratio']:.2f}"
-        axes.annotate(text, (bounds[1], index), (8, 0), textcoords="offset points", va="center")
+        label = axes.annotate(text, (row["ratio"], index), (0, 6), textcoords="offset points")
+        label.set(ha="center", bbox={"facecolor": "white", "lw": 0, "pad": 0.5})
     axes.axvline(1, color=style.GRAY, lw=0.9, ls="--", zorder=1)
     labels = [
-        f"{style.format_label(row['policy'])} to {100 * row['accuracy']:g}%" for row in ratios
+        f"{style.format_label(row['policy'])}\nto {100 * row['accuracy']:g}%" for row in ratios
     ]
     axes.set_yticks(range(len(ratios)), labels)
-    axes.set(xscale="log", ylim=(len(ratios) - 0.5, -0.5))
-    axes.set_xlim(min(axes.get_xlim()[0], 0.7), axes.get_xlim()[1] * 1.4)
-    axes.set_xlabel(f"Mission time relative to {style.format_label(reference)} (ratio)")
+    axes.set(xscale="log", ylim=(len(ratios) - 0.5, -0.7))
+    axes.set_xlim(axes.get_xlim()[0] / 1.25, axes.get_xlim()[1] * 1.25)
+    axes.set_xlabel(f"Mission time over that of\n{style.format_label(reference)} (ratio)")
     style.format_log_axis(axes.xaxis)
 
 
-def draw_costs(figure: Figure, groups: Groups, legend_title: str) -> None:
-    """Draw each run's mission time against its moved tiles and its energy."""
-    moved, energy = figure.subplots(1, 2, sharey=True)
+def draw_costs(measure: Measure, groups: Groups, legend_title: str, figure: Figure) -> None:
+    """Draw each run's mission time against measure."""
+    axes = figure.subplots()
     for index, runs in enumerate(groups.values()):
-        color = style.get_series_style(index, len(groups))["color"]
-        _draw_times(moved, [_get_moved_percent(run) for run in runs], runs, color)
-        _draw_times(energy, [run.row["energy_wh"] for run in runs], runs, color)
-    moved.set(xlabel="Tiles moved (% of all tiles)", ylabel=style.TIME_LABEL)
-    energy.set_xlabel("Energy above idle (Wh)")
-    _scale_time_axis(moved, "y", [run for runs in groups.values() for run in runs])
+        values = [measure.get_value(run.row) for run in runs]
+        _draw_runs(axes, values, TIME, runs, style.get_series_style(index, len(groups)))
+    axes.set(xlabel=measure.label, ylabel=TIME.label)
+    _scale_time_axis(axes, "y", groups)
     _add_legend(figure, groups, legend_title)
 
 
-def draw_axis(figure: Figure, axis: str, groups: Groups, legend_title: str) -> None:
-    """Draw mission time and moved tiles against one swept key, with a line per group."""
-    times, moved = figure.subplots(1, 2)
-    all_runs = [run for runs in groups.values() for run in runs]
-    values = list(dict.fromkeys(run.labels[axis] for run in all_runs))
+def draw_axis(
+    axis: str, measure: Measure, groups: Groups, legend_title: str, figure: Figure
+) -> None:
+    """Draw measure against one swept key. Groups are side by side, so that none hides another."""
+    axes = figure.subplots()
+    values = list(dict.fromkeys(run.labels[axis] for runs in groups.values() for run in runs))
     is_numeric = all(type(value) in (int, float) for value in values)
     values = sorted(values) if is_numeric else values
     for index, runs in enumerate(groups.values()):
         series_style = style.get_series_style(index, len(groups))
-        if not is_numeric:
-            series_style |= {"linestyle": "", "marker": "_", "ms": 16, "mew": 2}
-        offset = 0.5 * (index - (len(groups) - 1) / 2) / len(groups) * (not is_numeric)
+        offset = 0.5 * (index - (len(groups) - 1) / 2) / len(groups)
         positions = np.array([values.index(run.labels[axis]) for run in runs]) + offset
-        times_s = np.array([run.row["mission_time_s"] for run in runs])
-        percents = np.array([_get_moved_percent(run) for run in runs])
-        _draw_times(times, positions.tolist(), runs, series_style["color"])
-        moved.plot(positions, percents, "o", ms=4, alpha=0.6, color=series_style["color"])
-        unique = np.unique(positions)
-        means_s = [geometric_mean(times_s[positions == value]) for value in unique]
-        times.plot(unique, means_s, **series_style)
-        moved.plot(
-            unique, [fmean(percents[positions == value]) for value in unique], **series_style
+        _draw_runs(axes, positions.tolist(), measure, runs, series_style)
+        results, unique = (
+            np.array([measure.get_value(run.row) for run in runs]),
+            np.unique(positions),
         )
+        parts = [results[positions == position] for position in unique]
+        means = [geometric_mean(part) if measure is TIME else fmean(part) for part in parts]
+        (line,) = axes.plot(unique, means, **series_style)
+        line.set_marker("")
+        if not is_numeric:
+            line.set(linestyle="", marker="_", markersize=12)
     labels = [style.format_label(format_axis_value(value)) for value in values]
-    for axes in (times, moved):
-        is_crowded = sum(map(len, labels)) > 36
-        rotation = {"rotation": 30, "ha": "right"} if is_crowded else {}
-        axes.set_xticks(range(len(values)), labels, minor=False, **rotation)
-        axes.set(xlabel=axis, xlim=(-0.5, len(values) - 0.5))
-    times.set_ylabel(style.TIME_LABEL)
-    moved.set(ylabel="Tiles moved (% of all tiles)", ylim=(0, None))
-    _scale_time_axis(times, "y", all_runs)
+    is_crowded = len(labels) * max(map(len, labels)) > 40
+    rotation, alignment = (35, "right") if is_crowded else (0, "center")
+    axes.set_xticks(range(len(values)), labels, rotation=rotation, ha=alignment)
+    axes.set(xlabel=textwrap.fill(format_axis_name(axis), 44), ylabel=measure.label)
+    axes.set_xlim(-0.5, len(values) - 0.5)
+    if measure is TIME:
+        _scale_time_axis(axes, "y", groups)
+    else:
+        axes.set_ylim(bottom=0)
     _add_legend(figure, groups, legend_title)
 
 
-def _get_moved_percent(run: GridRun) -> float:
-    return float(100 * run.row["moved_tile_count"] / max(run.row["tile_count"], 1))
+def _draw_runs(
+    axes: Axes,
+    positions: list[float],
+    measure: Measure,
+    runs: Sequence[GridRun],
+    series_style: dict[str, Any],
+) -> None:
+    """Draw one marker per run. A run that missed its target has an arrow above it."""
+    points = np.array([positions, [measure.get_value(run.row) for run in runs]])
+    axes.plot(*points, clip_on=False, **series_style)[0].set_linestyle("")
+    for point, run in zip(points.T, runs, strict=True):
+        if run.row["status"] != "reached":
+            arrow = axes.annotate("↑", point, (0, 4), textcoords="offset points")
+            arrow.set(ha="center", color=series_style["color"])
 
 
-def _draw_times(axes: Axes, x_values: list[float], runs: Sequence[GridRun], color: str) -> None:
-    """Draw one point per run. A run that missed its target is a hollow triangle."""
-    points = np.array([x_values, [run.row["mission_time_s"] for run in runs]])
-    is_reached = np.array([run.row["status"] == "reached" for run in runs])
-    axes.plot(*points[:, is_reached], "o", ms=5, alpha=0.7, color=color, mew=0)
-    axes.plot(*points[:, ~is_reached], "^", ms=6, color=color, mfc="white")
-
-
-def _scale_time_axis(axes: Axes, dimension: str, runs: Sequence[GridRun]) -> None:
-    times_s = [run.row["mission_time_s"] for run in runs]
+def _scale_time_axis(axes: Axes, dimension: str, groups: Groups) -> None:
+    times_s = [run.row["mission_time_s"] for runs in groups.values() for run in runs]
     if max(times_s) > LOG_SCALE_RATIO * min(times_s):
         axes.set(**{f"{dimension}scale": "log"})
         style.format_log_axis(axes.xaxis if dimension == "x" else axes.yaxis)
     else:
         high = (axes.get_xlim() if dimension == "x" else axes.get_ylim())[1]
-        axes.set(**{f"{dimension}lim": (0, max(high, 1.06 * max(times_s)))})
+        axes.set(**{f"{dimension}lim": (0, max(high, 1.1 * max(times_s)))})
 
 
 def _add_legend(figure: Figure, groups: Groups, title: str) -> None:
     if not 1 < len(groups) <= style.MAX_SERIES_COUNT:
         return
-    figure.set_figheight(max(figure.get_figheight(), 0.8 + 0.21 * len(groups)))
-    handles = [Line2D([], [], **style.get_series_style(i, len(groups))) for i in range(len(groups))]
     # Before version 3.10, matplotlib drops a label that starts with an underscore.
-    labels = [f" {style.format_label(name)}" for name in groups]
-    figure.legend(handles, labels, loc="outside right upper", title=title, alignment="left")
+    labels = [f" {style.format_label(name, 48)}" for name in groups]
+    for index, label in enumerate(labels):
+        series_style = style.get_series_style(index, len(groups))
+        figure.axes[0].add_line(Line2D([], [], label=label, **series_style))
+    column_count = max(56 // (max(map(len, labels)) + 7), 1)
+    style.add_legend(figure, column_count, textwrap.fill(title, 50))

@@ -1,17 +1,16 @@
 """Assembles the report of a comparison or sweep."""
 
 from collections.abc import Sequence
-from concurrent.futures import Executor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.experiments.compare import COMPARISON_FILE
-from orbital_rebalancer.experiments.grid_table import count_statuses
-from orbital_rebalancer.report import grid_figures
+from orbital_rebalancer.experiments.grid_table import Row, count_statuses
+from orbital_rebalancer.report import grid_figures, grid_findings
 from orbital_rebalancer.report.content import (
     Report,
     Section,
-    Verdict,
     build_record_table,
     build_table,
     format_count,
@@ -19,25 +18,31 @@ from orbital_rebalancer.report.content import (
 from orbital_rebalancer.report.grid_data import (
     PLOTTED_STATUSES,
     GridRun,
+    format_axis_name,
     group_runs,
     list_axes,
     read_grid_runs,
 )
-from orbital_rebalancer.report.style import render_figure
+from orbital_rebalancer.report.grid_figures import ENERGY, MOVED_SHARE, TIME
+from orbital_rebalancer.report.scenario_text import format_shared_settings
+from orbital_rebalancer.report.style import Drawing, render_figures
 from orbital_rebalancer.runs.outputs import MANIFEST_FILE, read_json
 
-MISSED_CAPTION = "A hollow triangle is a run that missed its target, so its time is a lower bound."
+POINT_CAPTION = (
+    "Each marker is one run. An arrow marks a run that missed its target, so that its time is a "
+    "lower bound."
+)
+AXIS_CAPTION = (
+    f"{POINT_CAPTION} Lines are the geometric mean of the times and the mean of the moved shares. "
+    "Values are evenly spaced, and settings are drawn side by side."
+)
 CURVE_CAPTION = (
     "Measured validation accuracy. Each thin line is one seed, and the bold line is the run with "
-    "the median mission time. A hollow diamond is that run's predicted time to target."
-)
-RATIO_CAPTION = (
-    "Geometric mean of the mission-time ratios of paired seeds, with its {:.0%} confidence "
-    "interval. A hollow marker is a bound, because a run missed the accuracy."
+    "the median mission time. A tick on the target line is that run's predicted time."
 )
 
 
-def build_grid_report(directory: Path, pool: Executor) -> Report:
+def build_grid_report(directory: Path) -> Report:
     """Return the report of the runs that have finished so far."""
     manifest = read_json(directory / MANIFEST_FILE)
     runs = read_grid_runs(directory, manifest["cells"])
@@ -46,25 +51,27 @@ def build_grid_report(directory: Path, pool: Executor) -> Report:
         run for run in runs if run.row["status"] in PLOTTED_STATUSES and run.row["mission_time_s"]
     ]
     comparison = _read_current_comparison(directory, runs)
-    drawings: list[tuple[str, str, str, tuple[Any, ...]]] = []
+    texts: dict[str, tuple[str, str]] = {}
+    drawings: dict[str, dict[str, Drawing]] = {}
+    if ratios := [row for row in comparison.get("ratios", ()) if row["ratio"]]:
+        texts["ratios"] = "Time ratios", _describe_ratios(ratios, comparison["confidence"])
+        draw_ratios = partial(grid_figures.draw_ratios, ratios, comparison["reference"])
+        drawings["ratios"] = {"ratios": draw_ratios}
     if plotted:
-        series = group_runs(plotted, axes), ",\n".join(axes)
-        drawings += [("accuracy", "Accuracy", CURVE_CAPTION, (grid_figures.draw_curves, *series))]
-        if ratios := [row for row in comparison.get("ratios", ()) if row["ratio"]]:
-            caption = RATIO_CAPTION.format(comparison["confidence"])
-            arguments = grid_figures.draw_ratios, ratios, comparison["reference"]
-            drawings += [("ratios", "Time ratios", caption, arguments)]
         for axis in axes if manifest["kind"] == "sweep" else ():
-            others = [name for name in axes if name != axis]
-            caption = (
-                "Each point is one run. Lines are the geometric mean of the times and the mean "
-                f"of the moved shares. Values are evenly spaced. {MISSED_CAPTION}"
-            )
-            drawing = grid_figures.draw_axis, axis, group_runs(plotted, others), ",\n".join(others)
-            drawings += [(f"axis-{axis}", axis, caption, drawing)]
-        caption = f"Each point is one run. {MISSED_CAPTION}"
-        drawings += [("costs", "Costs", caption, (grid_figures.draw_costs, *series))]
-    futures = [pool.submit(render_figure, *drawing[-1]) for drawing in drawings]
+            series = _list_series(plotted, [name for name in axes if name != axis])
+            texts[name := f"axis-{axis}"] = axis, AXIS_CAPTION
+            drawings[name] = {
+                name + suffix: partial(grid_figures.draw_axis, axis, measure, *series)
+                for suffix, measure in (("", TIME), ("-moved", MOVED_SHARE))
+            }
+        series = _list_series(plotted, axes)
+        texts |= {"accuracy": ("Accuracy", CURVE_CAPTION), "costs": ("Costs", POINT_CAPTION)}
+        drawings["accuracy"] = {"accuracy": partial(grid_figures.draw_curves, *series)}
+        drawings["costs"] = {
+            "costs": partial(grid_figures.draw_costs, MOVED_SHARE, *series),
+            "costs-energy": partial(grid_figures.draw_costs, ENERGY, *series),
+        }
     curve_rows = (
         (run.row["run_id"], *run.labels.values(), *point)
         for run in plotted
@@ -76,8 +83,8 @@ def build_grid_report(directory: Path, pool: Executor) -> Report:
         "ratios": [build_record_table("ratios", comparison.get("ratios", []), is_expanded=True)],
     }
     sections = [
-        Section(name, title, caption, future.result(), tables.get(name, ()))
-        for (name, title, caption, _), future in zip(drawings, futures, strict=True)
+        Section(name, *texts[name], figures, tables.get(name, ()))
+        for name, figures in render_figures(drawings).items()
     ]
     rows = [run.row for run in runs]
     caption = (
@@ -92,12 +99,29 @@ def build_grid_report(directory: Path, pool: Executor) -> Report:
         title=f"{manifest['kind'].capitalize()} {directory.resolve().name}",
         subtitle=f"{format_count(len(runs), 'run')} on {format_count(seed_count, 'seed')}"
         + (f", varying {', '.join(axes)}." if axes else "."),
-        verdict=_summarize_checks(runs),
+        badge=grid_findings.build_badge(runs),
         metrics=[(f"Runs {status}", f"{count:,}") for status, count in counts.items()],
         sections=sections,
-        notices=["Some runs are unfinished. Repeat the grid's command to continue it."]
-        * bool(counts.keys() & {"pending", "failed"}),
+        findings=grid_findings.list_findings(runs, manifest["kind"]),
+        caveats=grid_findings.list_caveats(runs),
+        scenario_text=format_shared_settings([run.scenario for run in runs if run.scenario]),
     )
+
+
+def _list_series(runs: Sequence[GridRun], axes: Sequence[str]) -> tuple[grid_figures.Groups, str]:
+    """Return the groups of a figure and the title of its legend."""
+    return group_runs(runs, axes), ", ".join(map(format_axis_name, axes))
+
+
+def _describe_ratios(ratios: Sequence[Row], confidence: float) -> str:
+    caption = "The ratio of the mission times on one seed, which gives no confidence interval."
+    if any(row["pair_count"] > 1 for row in ratios):
+        caption = (
+            "Geometric mean of the mission-time ratios of paired seeds, with its "
+            f"{confidence:.0%} confidence interval."
+        )
+    has_bound = any(row["ratio_bound"] != "exact" for row in ratios)
+    return caption + " A hollow marker is a bound, because a run missed the accuracy." * has_bound
 
 
 def _read_current_comparison(directory: Path, runs: Sequence[GridRun]) -> dict[str, Any]:
@@ -107,12 +131,3 @@ def _read_current_comparison(directory: Path, runs: Sequence[GridRun]) -> dict[s
     comparison = read_json(directory / COMPARISON_FILE)
     recorded = [(row["run_id"], row["status"]) for row in comparison["runs"]]
     return comparison if recorded == [(r.row["run_id"], r.row["status"]) for r in runs] else {}
-
-
-def _summarize_checks(runs: Sequence[GridRun]) -> Verdict:
-    counts = [count for run in runs if (count := run.row["violation_count"]) is not None]
-    if failed_count := sum(count > 0 for count in counts):
-        return Verdict("failed", f"Check failed on {failed_count:,} of {len(runs):,} runs")
-    if not counts:
-        return Verdict("unchecked", "Not checked")
-    return Verdict("passed", f"Check passed on {len(counts):,} of {len(runs):,} runs")

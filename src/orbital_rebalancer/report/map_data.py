@@ -1,4 +1,4 @@
-"""The data that the page's map script reads. assets/map.js documents how it is drawn."""
+"""The data that the page's map script reads. assets/map-state.js interprets it."""
 
 import base64
 import gzip
@@ -9,7 +9,8 @@ from numpy.typing import ArrayLike
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.report.map_layout import MapLayout, load_land_rings
-from orbital_rebalancer.report.run_data import RunData, get_active_duration
+from orbital_rebalancer.report.run_data import NO_LINKS, RunData, get_active_duration
+from orbital_rebalancer.runs.time_series import LinkColumns, encode_links
 
 _ARRAY_TYPES = {"Uint8": "u1", "Int16": "<i2", "Uint32": "<u4", "Float32": "<f4"}
 UNITS_PER_DEGREE = 100
@@ -20,29 +21,33 @@ def compress_bytes(data: bytes) -> str:
     return base64.b64encode(gzip.compress(data, compresslevel=4, mtime=0)).decode()
 
 
-def select_links(run: RunData) -> RecordArray:
-    """Return the contacts that overlap the run, with one row for both directions."""
-    contacts = run.contacts
-    contacts = contacts[(contacts["start_s"] <= run.end_s) & (contacts["end_s"] > 0)]
-    ends = np.sort([contacts["source"], contacts["target"]], axis=0)
-    contacts["source"], contacts["target"] = ends
-    keys = np.stack([*ends, contacts["start_s"], contacts["end_s"]], axis=1)
-    return contacts[np.unique(keys, axis=0, return_index=True)[1]]
+def merge_directions(contacts: RecordArray) -> RecordArray:
+    """Return one CONTACT row for both directions of a link."""
+    sources, targets = contacts["source"], contacts["target"]
+    pairs = encode_links(np.minimum(sources, targets), np.maximum(sources, targets))
+    keys = contacts["end_s"], contacts["start_s"], pairs
+    order, is_first = np.lexsort(keys), np.zeros(len(contacts), bool)
+    for key in keys:
+        is_first |= key[order] != np.roll(key[order], 1)
+    is_first[:1] = True
+    return contacts[order[is_first]]
 
 
 def find_busiest_time(run: RunData) -> tuple[int, float]:
     """Return the index and the mid-time of the epoch with the most tile hops."""
     if not run.epochs:
         return 0, 0.0
-    index = int(np.argmax([epoch.flow_tile_counts.sum() for epoch in run.epochs]))
+    index = int(np.argmax([epoch.flows.tile_count.sum() for epoch in run.epochs]))
     return index, float(run.times_s[index : index + 2].mean())
 
 
 def build_map_data(run: RunData, layout: MapLayout) -> dict[str, Any]:
     """Return JSON values, with the large columns under "arrays" as compressed typed arrays."""
-    links, epochs, empty = select_links(run), run.epochs, np.empty(0, np.int64)
+    links, epochs = merge_directions(run.contacts), run.epochs
     sunlight = run.world.sunlight[run.world.sunlight["start_s"] <= run.end_s]
-    flows = run.contacts[np.concatenate([empty, *(epoch.flow_contacts for epoch in epochs)])]
+    flows = LinkColumns._make(
+        map(np.concatenate, zip(NO_LINKS, *(epoch.flows for epoch in epochs), strict=True))
+    )
     levels_wh = np.array([run.world.initial_wh, *(epoch.levels_wh for epoch in epochs)])
     rings = load_land_rings() if layout.is_geographic else []
     columns: dict[str, tuple[str, ArrayLike]] = {
@@ -56,10 +61,10 @@ def build_map_data(run: RunData, layout: MapLayout) -> dict[str, Any]:
         "sunlitSatellites": ("Uint32", sunlight["satellite"]),
         "sunlitStarts": ("Float32", sunlight["start_s"]),
         "sunlitEnds": ("Float32", sunlight["end_s"]),
-        "flowOffsets": ("Uint32", np.cumsum([0, *(len(item.flow_contacts) for item in epochs)])),
-        "flowSources": ("Uint32", flows["source"]),
-        "flowTargets": ("Uint32", flows["target"]),
-        "flowTiles": ("Uint32", np.concatenate([empty, *(e.flow_tile_counts for e in epochs)])),
+        "flowOffsets": ("Uint32", np.cumsum([0, *(len(epoch.flows.source) for epoch in epochs)])),
+        "flowSources": ("Uint32", flows.source),
+        "flowTargets": ("Uint32", flows.target),
+        "flowTiles": ("Uint32", flows.tile_count),
         "chargePercents": ("Uint8", np.rint(100 * levels_wh / run.world.battery_wh).clip(0, 100)),
     }
     return {

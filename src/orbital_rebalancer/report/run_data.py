@@ -8,17 +8,21 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.run_files import read_contacts, read_world
-from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import FaultInjected
-from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.runs.fault_history import read_injected_faults
-from orbital_rebalancer.runs.log_reader import LogReader
-from orbital_rebalancer.runs.log_summary import read_summary
+from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
+from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, read_summary
+from orbital_rebalancer.runs.time_series import (
+    LinkColumns,
+    compute_link_columns,
+    compute_satellite_columns,
+    sum_link_columns,
+)
 from orbital_rebalancer.scenario.schema import Scenario
 
 PHASE_NAMES = ("distribution", "training", "collection", "recovery", "uncommitted")
+NO_LINKS = LinkColumns._make([np.empty(0, np.int64)] * 3 + [np.empty(0)] * 4)
 
 
 class EpochData(NamedTuple):
@@ -27,24 +31,26 @@ class EpochData(NamedTuple):
     end_s: float
     accuracy: float | None
     """None if the epoch committed no model."""
-    min_class_recall: float | None
     phases_s: FloatArray
     """The epoch's duration, split by PHASE_NAMES."""
     levels_wh: FloatArray
     min_levels_wh: FloatArray
     silent: BoolArray
+    trainer_count: int
+    """Satellites that were planned to train."""
+    contributor_count: int
+    lost_tile_count: int
     moved_tile_count: int
     """Since the start of the run."""
-    flow_contacts: IntArray
-    flow_tile_counts: IntArray
-    """Delivered tiles that crossed each of flow_contacts."""
+    flows: LinkColumns
+    """The links that delivered tiles crossed."""
     busy_s: FloatArray
     """Scheduled link time: tiles between satellites, models between satellites, ground links."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class RunData:
-    """A run up to its target. Count arrays have the shape (satellite_count, class_count)."""
+    """A run up to its target or its last commit."""
 
     scenario: Scenario
     summary: dict[str, Any]
@@ -52,11 +58,16 @@ class RunData:
     class_names: tuple[str, ...]
     world: WorldRecord
     contacts: RecordArray
-    contact_busy_s: FloatArray
-    """Scheduled time on each contact as [(tiles, models and control), contact]."""
+    """The CONTACT rows that overlap the run."""
+    link_totals: LinkColumns
     initial_counts: IntArray
+    """Tiles held, as [satellite, class]."""
     final_counts: IntArray
+    sent_counts: IntArray
+    """Tiles by satellite."""
+    received_counts: IntArray
     epochs: list[EpochData]
+    rounds: list[RoundRow]
     faults: list[FaultInjected]
 
     @property
@@ -70,51 +81,37 @@ class RunData:
 
     @property
     def end_s(self) -> float:
-        """The end of time axes. Positive even if no epoch was committed."""
-        return self.epochs[-1].end_s if self.epochs else 1.0
+        return _get_end_time(self.epochs)
 
 
 def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
     reader, summary = LogReader(directory), read_summary(directory)
-    genesis = reader.genesis
+    genesis, tables = reader.genesis, LogSummary(reader)
+    epochs, link_totals = [], NO_LINKS
+    sent_counts, received_counts = np.zeros((2, len(genesis.initial_counts)), np.int64)
+    for epoch in islice(reader.read_epochs(), summary["epoch_count"]):
+        tables.add_epoch(epoch)
+        satellites, links = compute_satellite_columns(epoch), compute_link_columns(epoch)
+        sent_counts += satellites.sent_tile_count
+        received_counts += satellites.received_tile_count
+        link_totals = sum_link_columns([link_totals, links])
+        epochs.append(_summarize_epoch(epoch, links))
     contacts = read_contacts(directory)
-    contact_busy_s = np.zeros((2, len(contacts)))
-    committed, epochs = CommittedState.from_genesis(genesis), []
-    for plans, commit, previous, committed, _ in islice(
-        reader.read_epochs(), summary["epoch_count"]
-    ):
-        hops = np.concatenate([plan.schedule.hops for plan in plans])
-        durations_s = hops["end_s"] - hops["start_s"]
-        is_model = (hops["kind"] != HopKind.TILES).astype(np.int64)
-        is_ground = np.maximum(hops["source"], hops["target"]) >= len(genesis.levels_wh)
-        np.add.at(contact_busy_s, (is_model, hops["contact"]), durations_s)
-        phases_s = _split_duration(plans[0], commit, previous.time_s)
-        epochs.append(
-            EpochData(
-                commit.time_s,
-                commit.model.accuracy if commit.model else None,
-                float(commit.model.recalls.min()) if commit.model else None,
-                phases_s,
-                commit.levels_wh,
-                commit.min_levels_wh,
-                commit.silent,
-                committed.moved_tile_count,
-                *_sum_flows(plans[0], commit),
-                np.bincount(np.where(is_ground, 2, is_model), durations_s, 3).astype(np.float64),
-            )
-        )
     return RunData(
         scenario=reader.scenario,
         summary=summary,
         node_names=genesis.node_names,
         class_names=genesis.class_names,
         world=read_world(directory),
-        contacts=contacts,
-        contact_busy_s=contact_busy_s,
+        contacts=contacts[(contacts["start_s"] < _get_end_time(epochs)) & (contacts["end_s"] > 0)],
+        link_totals=link_totals,
         initial_counts=genesis.initial_counts,
-        final_counts=committed.ownership.counts[0],
+        final_counts=tables.committed.ownership.counts[0],
+        sent_counts=sent_counts,
+        received_counts=received_counts,
         epochs=epochs,
+        rounds=tables.rounds,
         faults=read_injected_faults(directory) if summary["fault_count"] else [],
     )
 
@@ -124,20 +121,35 @@ def get_active_duration(fault: FaultInjected) -> float:
     return 0.0 if fault.kind == "stale_disk" else fault.duration_s  # the age of the restored copy
 
 
-def _split_duration(plan: Plan, commit: Commit, start_s: float) -> FloatArray:
-    """Split [start_s, commit.time_s] at the mean training start and end, and the first deadline."""
-    if commit.model is None:
-        return np.array([0, 0, 0, 0, commit.time_s - start_s])
-    training, deadline_s = plan.schedule.training, plan.schedule.deadline_s
-    boundaries_s = training["start_s"].mean(), training["end_s"].mean(), deadline_s, commit.time_s
-    return np.diff([start_s, *boundaries_s, commit.time_s])
+def _get_end_time(epochs: list[EpochData]) -> float:
+    """Return the end of time axes, which is positive even if no epoch was committed."""
+    return epochs[-1].end_s if epochs else 1.0
 
 
-def _sum_flows(plan: Plan, commit: Commit) -> tuple[IntArray, IntArray]:
-    handoffs, hops = commit.handoffs, plan.schedule.hops
-    hops = hops[hops["kind"] == HopKind.TILES]
-    sizes = handoffs["stop"] - handoffs["first"]
-    delivered_counts = np.bincount(handoffs["transfer"], sizes, len(plan.schedule.transfers))
-    tile_counts = np.bincount(hops["contact"], delivered_counts[hops["transfer"]])
-    contacts = np.flatnonzero(tile_counts)
-    return contacts, tile_counts[contacts].astype(np.int64)
+def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
+    commit = epoch.commit
+    is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
+    times_s = np.stack([links.tiles_s, links.models_s])
+    return EpochData(
+        end_s=commit.time_s,
+        accuracy=commit.model.accuracy if commit.model else None,
+        phases_s=_split_duration(epoch),
+        levels_wh=commit.levels_wh.copy(),  # a view would keep the whole log entry in memory
+        min_levels_wh=commit.min_levels_wh.copy(),
+        silent=commit.silent.copy(),
+        trainer_count=len(epoch.plans[0].schedule.training),
+        contributor_count=len(commit.model.contributions) if commit.model else 0,
+        lost_tile_count=int((commit.lost["stop"] - commit.lost["first"]).sum()),
+        moved_tile_count=epoch.committed.moved_tile_count,
+        flows=LinkColumns._make(column[links.tile_count > 0] for column in links),
+        busy_s=np.append(times_s @ ~is_ground, times_s[:, is_ground].sum()),
+    )
+
+
+def _split_duration(epoch: LoggedEpoch) -> FloatArray:
+    """Split the epoch at the mean training start and end, and at the first deadline."""
+    start_s, end_s, schedule = epoch.previous.time_s, epoch.commit.time_s, epoch.plans[0].schedule
+    if epoch.commit.model is None:
+        return np.array([0, 0, 0, 0, end_s - start_s])
+    training_s = schedule.training["start_s"].mean(), schedule.training["end_s"].mean()
+    return np.diff([start_s, *training_s, schedule.deadline_s, end_s, end_s])

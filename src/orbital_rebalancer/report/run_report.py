@@ -1,25 +1,28 @@
 """Assembles the report of one run. The check, the forecasts and the figures run in parallel."""
 
-from concurrent.futures import Executor, Future
+from collections.abc import Sequence
+from concurrent.futures import Future
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.report import run_figures, run_tables
+from orbital_rebalancer.report import fleet_figures, run_findings, run_tables, training_figures
 from orbital_rebalancer.report.analyses import Analyses
-from orbital_rebalancer.report.baselines import TimeToTarget, rebuild_world
+from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.content import (
     Report,
+    ReportTable,
     Section,
-    Verdict,
     build_record_table,
     build_table,
     format_count,
-    format_value,
 )
+from orbital_rebalancer.report.fault_effects import FaultEffect, list_fault_effects
 from orbital_rebalancer.report.map_data import build_map_data, find_busiest_time
 from orbital_rebalancer.report.map_figure import draw_map
 from orbital_rebalancer.report.map_layout import (
@@ -29,8 +32,16 @@ from orbital_rebalancer.report.map_layout import (
     compute_positions,
 )
 from orbital_rebalancer.report.run_data import RunData, read_run
-from orbital_rebalancer.report.style import render_figure
+from orbital_rebalancer.report.run_statistics import (
+    LinkUsage,
+    compute_epoch_utilization,
+    compute_link_usage,
+)
+from orbital_rebalancer.report.scenario_text import list_job_properties
+from orbital_rebalancer.report.style import Drawing, render_figures
+from orbital_rebalancer.runs.log_summary import RoundRow
 from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 
 SECTION_TEXTS = {
     "accuracy": (
@@ -39,72 +50,59 @@ SECTION_TEXTS = {
         "fault-free predictions from the initial state, with 90% intervals. Other policies were "
         "not run here; the compare command measures them.",
     ),
+    "round-time": (
+        "Rounds",
+        "Mission time from one committed model to the next, and the satellites whose updates each "
+        "model contains. Recovery is repeated collection and coordinator outage. An epoch is one "
+        "plan and its commit; one without a new model waits, only moves tiles, or fails.",
+    ),
     "label-mix": (
         "Label mix",
-        "Tiles of each class that each satellite holds at the start and at the end, on a "
-        "logarithmic scale, and the share of satellites that hold at least one batch of the class.",
+        "Tiles of each class that each satellite holds at the start and at the end. White is none.",
     ),
     "map": (
         "Constellation",
-        "Satellites, eclipses and open links at the selected time, with the tiles that crossed "
-        "each link and were delivered in that epoch. The bars above the slider show tile traffic.",
+        "Satellites, eclipses, open links and delivered tiles at the selected time. Click the map, "
+        "then scroll to zoom and drag to pan. Click or search for a satellite to see only its "
+        "flows. The bars above the slider show tile traffic.",
     ),
     "link-utilization": (
-        "Link utilization",
-        "Scheduled transmission time as a share of the time for which a link direction was open. "
-        "It includes hops that a fault prevented.",
+        "Receivers and links",
+        "The busiest receivers and links. Utilization is scheduled transmission time over the time "
+        "for which a link direction was open. It includes hops that a fault prevented.",
     ),
     "battery": (
         "Battery levels",
         "Levels of all satellites against the reserve, which no satellite may fall below.",
     ),
-    "round-time": (
-        "Time per round",
-        "Mission time from one committed model to the next, averaged over the satellites that "
-        "train. Recovery is repeated collection and coordinator outage. Epochs without a new "
-        "model wait, only move tiles, or fail; after the last round they form one more bar.",
-    ),
     "faults": (
         "Faults",
-        "A tick marks a fault's start and the band its duration. A silent satellite is one that "
-        "missed its last plan.",
+        "A fault affects the rounds from its start until it has ended and its targets answer "
+        "again. added_s is those rounds' repeated collection, outage and failed attempts; it omits "
+        "any further rounds that missed updates made necessary. Faults that overlap share a cost "
+        "equally. A silent satellite is one that missed its last plan.",
     ),
 }
 
 
-def build_run_report(directory: RunDirectory, analyses: Analyses, pool: Executor) -> Report:
+def build_run_report(directory: RunDirectory, analyses: Analyses) -> Report:
     """Read a run and return its report."""
     run = read_run(directory)
-    notices: list[str] = []
-    drawings = {
-        "label-mix": run_figures.draw_label_mix,
-        "link-utilization": run_figures.draw_link_utilization,
-        "battery": run_figures.draw_battery,
-        "round-time": run_figures.draw_round_time,
-    }
-    if run.faults or any(epoch.silent.any() for epoch in run.epochs):
-        drawings["faults"] = run_figures.draw_faults
-    figures = {name: pool.submit(render_figure, draw, run) for name, draw in drawings.items()}
-    layout, positions_deg = _build_layout(directory, run, notices)
-    figures["map"] = pool.submit(render_figure, draw_map, run, positions_deg, layout.is_geographic)
-    map_data = build_map_data(run, layout)
-    tables = {
-        "accuracy": [run_tables.build_accuracy_table(run)],
-        "label-mix": [run_tables.build_label_table(run)],
-        "link-utilization": [run_tables.build_link_table(run)],
-        "battery": [run_tables.build_battery_table(run)],
-        "round-time": [run_tables.build_phase_table(run)],
-        "faults": [run_tables.build_fault_table(run)],
-    }
-    times = _list_own_times(directory, run) + _collect_baselines(analyses.baselines, notices)
-    figures["accuracy"] = pool.submit(render_figure, run_figures.draw_accuracy, run, times)
+    layout, positions_deg, map_notice = _build_layout(analyses.world, run)
+    usage, effects = compute_link_usage(run), list_fault_effects(run)
+    tables, map_data = _build_tables(run, usage, effects), build_map_data(run, layout)
+    baselines, notices = _collect_baselines(analyses)
+    times = _list_own_times(directory, run) + baselines
     tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
+    drawings = _list_drawings(run, times, usage, effects)
+    drawings["map"] = {"map": partial(draw_map, run, positions_deg, layout.is_geographic)}
+    figures = render_figures(drawings)
     sections = [
         Section(
             name,
             title,
-            caption,
-            figures[name].result(),
+            caption + map_notice * (name == "map"),
+            figures[name],
             tables.get(name, ()),
             map_data if name == "map" else None,
         )
@@ -113,41 +111,92 @@ def build_run_report(directory: RunDirectory, analyses: Analyses, pool: Executor
     ]
     if "faults" not in figures:
         sections.append(Section("faults", "Faults", "No fault was recorded."))
-    verdict, check_section = _describe_check(analyses.check)
+    check, check_section = _collect_check(analyses.check)
     summary_table = run_tables.build_value_table("summary", run.summary)
     sections += [check_section, Section("summary", "Summary", "", tables=[summary_table])]
     summary = run.summary
-    outcome = f"Target of {100 * run.scenario.training.target_accuracy:g}% reached."
     return Report(
         title=f"Run {directory.root.resolve().name}",
-        subtitle=f"{format_count(run.satellite_count, 'satellite')}, "
-        f"{format_count(summary['tile_count'], 'tile')}, policy {summary['policy']}, "
-        f"seed {summary['seed']}. "
-        + (outcome if summary["reached_target"] else f"Target missed ({summary['reason']})."),
-        verdict=verdict,
-        metrics=_list_metrics(summary),
+        subtitle=f"{', '.join(list_job_properties(run.scenario, summary))}, "
+        f"policy {summary['policy']}, seed {summary['seed']}.",
+        badge=run_findings.build_badge(run, check),
+        metrics=run_findings.list_metrics(summary),
+        findings=[
+            run_findings.describe_target(run),
+            run_findings.describe_moves(run),
+            run_findings.describe_payoff(run, baselines),
+            *run_findings.describe_promises(run, check),
+        ],
+        caveats=[*run_findings.list_caveats(run, check, effects), *notices],
         sections=sections,
-        notices=list(dict.fromkeys(notices)),
         scenario_text=directory.scenario.read_text(encoding="utf-8"),
     )
 
 
-def _build_layout(
-    directory: RunDirectory, run: RunData, notices: list[str]
-) -> tuple[MapLayout, FloatArray]:
-    """Return the layout, and the node positions at find_busiest_time."""
-    try:
-        world = rebuild_world(directory)
-        if world.orbits is not None:
-            positions_deg = compute_positions(world, np.array([find_busiest_time(run)[1]]))
-            return build_geographic_layout(world, run.end_s), positions_deg[0]
-        reason = "the satellites have no orbits."
-    except InputError as error:
-        reason = str(error)
-    notices.append(f"The map is a diagram without geography: {reason}")
+def _list_drawings(
+    run: RunData, times: Sequence[TimeToTarget], usage: LinkUsage, effects: Sequence[FaultEffect]
+) -> dict[str, dict[str, Drawing]]:
+    """Return the figures of each section but the map, by their file names."""
+    drawings: dict[str, dict[str, Drawing]] = {
+        "accuracy": {
+            "accuracy": partial(training_figures.draw_accuracy, run),
+            "time-to-target": partial(training_figures.draw_time_to_target, times),
+        },
+        "round-time": {
+            "round-time": partial(training_figures.draw_round_time, run),
+            "contributors": partial(training_figures.draw_contributors, run, effects),
+        },
+        "label-mix": {
+            "label-mix": partial(fleet_figures.draw_label_mix, run),
+            "class-coverage": partial(fleet_figures.draw_class_coverage, run),
+        },
+        "link-utilization": {
+            "busiest-links": partial(fleet_figures.draw_busiest_links, run, usage),
+            "link-utilization": partial(
+                fleet_figures.draw_link_utilization, run, compute_epoch_utilization(run)
+            ),
+        },
+        "battery": {"battery": partial(fleet_figures.draw_battery, run)},
+    }
+    if run.received_counts.any():
+        receivers = {"receivers": partial(fleet_figures.draw_receivers, run)}
+        drawings["link-utilization"] = {**receivers, **drawings["link-utilization"]}
+    if run.faults or any(epoch.silent.any() for epoch in run.epochs):
+        drawings["faults"] = {"faults": partial(fleet_figures.draw_faults, run)}
+    return drawings
+
+
+def _build_tables(
+    run: RunData, usage: LinkUsage, effects: Sequence[FaultEffect]
+) -> dict[str, list[ReportTable]]:
+    return {
+        "accuracy": [run_tables.build_accuracy_table(run)],
+        "round-time": [
+            run_tables.build_phase_table(run),
+            build_table("rounds", RoundRow._fields, run.rounds),
+        ],
+        "label-mix": [run_tables.build_label_table(run)],
+        "link-utilization": [
+            run_tables.build_receiver_table(run),
+            run_tables.build_link_table(run, usage),
+        ],
+        "battery": [run_tables.build_battery_table(run)],
+        "faults": [
+            build_table("fault-effects", FaultEffect._fields, effects, is_expanded=bool(effects)),
+            build_table("faults", FAULT_COLUMNS, (row[: len(FAULT_COLUMNS)] for row in effects)),
+        ],
+    }
+
+
+def _build_layout(world: World | InputError, run: RunData) -> tuple[MapLayout, FloatArray, str]:
+    """Return the layout, the node positions at find_busiest_time, and a note for the caption."""
+    if isinstance(world, World) and world.orbits is not None:
+        positions_deg = compute_positions(world, np.array([find_busiest_time(run)[1]]))
+        return build_geographic_layout(world, run.end_s), positions_deg[0], ""
+    reason = "the satellites have no orbits." if isinstance(world, World) else world
     station_count = len(run.node_names) - run.satellite_count
     layout = build_ring_layout(run.satellite_count, station_count, run.end_s)
-    return layout, layout.positions_deg[0]
+    return layout, layout.positions_deg[0], f" The map is a diagram without geography: {reason}"
 
 
 def _list_own_times(directory: RunDirectory, run: RunData) -> list[TimeToTarget]:
@@ -163,55 +212,30 @@ def _list_own_times(directory: RunDirectory, run: RunData) -> list[TimeToTarget]
     return times
 
 
-def _collect_baselines(
-    futures: list[Future[TimeToTarget]], notices: list[str]
-) -> list[TimeToTarget]:
+def _collect_baselines(analyses: Analyses) -> tuple[list[TimeToTarget], list[str]]:
+    """Return the forecasts, and why any are absent."""
     times = []
-    for future in futures:
+    causes = [str(analyses.world)] if isinstance(analyses.world, InputError) else []
+    for future in analyses.baselines:
         try:
             times.append(future.result())
         except (InputError, InfeasibleError) as error:
-            notices.append(f"Predicted baselines are omitted: {error}")
-    return times
+            causes.append(str(error))
+    return times, [f"Predicted baselines are omitted: {cause}" for cause in dict.fromkeys(causes)]
 
 
-def _describe_check(check: Future[dict[str, Any]]) -> tuple[Verdict, Section]:
+def _collect_check(future: Future[dict[str, Any]]) -> tuple[dict[str, Any] | None, Section]:
     try:
-        result = check.result()
+        check = future.result()
     except InputError as error:
-        verdict = Verdict("unchecked", "Not checked")
-        return verdict, Section("check", "Checker", f"The checker could not run: {error}")
-    violations = result.pop("violations")
-    count_text = format_count(result["violation_count"], "violation")
+        return None, Section("check", "Checker", f"The checker could not run: {error}")
+    violations = check.pop("violations")
     caption = (
-        f"The checker replayed the commit log and {format_count(result['event_count'], 'event')} "
-        f"against the satellites' stores, and found {count_text}."
+        f"The checker replayed the commit log and {format_count(check['event_count'], 'event')} "
+        "against the satellites' stores, and found "
+        f"{format_count(check['violation_count'], 'violation')}."
     )
-    if unverified_count := result["unverified_count"]:
-        caption += f" Evidence for {format_count(unverified_count, 'check')} was lost with a host."
-    tables = [run_tables.build_value_table("check", result)]
-    verdict = Verdict("passed", "Check passed")
-    if result["verdict"] == "incomplete":
-        verdict = Verdict("unchecked", "Check incomplete")
-        missing_count = result["counts"].get("missing_tile_count", 0)
-        caption += f" The stores lack {format_count(missing_count, 'tile')}."
+    tables = [run_tables.build_value_table("check", check)]
     if violations:
-        verdict = Verdict("failed", f"Check failed: {count_text}")
         tables.insert(0, build_record_table("violations", violations, is_expanded=True))
-    return verdict, Section("check", "Checker", caption, tables=tables)
-
-
-def _list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
-    test_accuracy = summary["test_accuracy"]
-    moved_share = summary["moved_tile_count"] / max(summary["tile_count"], 1)
-    return [
-        (
-            "Time to target" if summary["reached_target"] else "Stopped at",
-            f"{format_value(summary['mission_time_s'])} s",
-        ),
-        ("Rounds", format_value(summary["round_count"])),
-        ("Test accuracy", "-" if test_accuracy is None else f"{test_accuracy:.1%}"),
-        ("Tiles moved", f"{moved_share:.2%}"),
-        ("Energy above idle", f"{format_value(summary['energy_wh'])} Wh"),
-        ("Lowest reserve margin", f"{summary['min_reserve_margin_wh']:,.1f} Wh"),
-    ]
+    return check, Section("check", "Checker", caption, tables=tables)

@@ -6,35 +6,39 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
+from orbital_rebalancer.runs.time_series import decode_links, encode_links
 
 
 class LinkUsage(NamedTuple):
     """One element per link direction that was open during the run, the busiest first."""
 
-    sources: IntArray
-    targets: IntArray
+    source: IntArray
+    target: IntArray
     is_ground: BoolArray
     open_s: FloatArray
     tiles_s: FloatArray
     models_s: FloatArray
     utilization: FloatArray
+    tile_count: IntArray
 
 
 def compute_link_usage(run: RunData) -> LinkUsage:
     """Sum the open and the scheduled time of each ordered node pair."""
-    contacts, node_count = run.contacts, len(run.node_names)
-    open_s = np.clip(contacts["end_s"], 0, run.end_s) - np.clip(contacts["start_s"], 0, run.end_s)
-    is_open = open_s > 0
-    keys = contacts["source"].astype(np.int64) * node_count + contacts["target"]
-    pairs, indices = np.unique(keys[is_open], return_inverse=True)
-    open_s, tiles_s, models_s = (
-        np.bincount(indices, values[is_open]) for values in (open_s, *run.contact_busy_s)
+    contacts, totals = run.contacts, run.link_totals
+    open_s = np.minimum(contacts["end_s"], run.end_s) - np.maximum(contacts["start_s"], 0)
+    contact_keys = encode_links(contacts["source"], contacts["target"])
+    keys, indices = np.unique(contact_keys, return_inverse=True)
+    open_s = np.bincount(indices, open_s)
+    used = np.searchsorted(keys, encode_links(totals.source, totals.target))
+    tiles_s, models_s, tile_counts = (
+        np.bincount(used, values, len(keys)).astype(values.dtype)
+        for values in (totals.tiles_s, totals.models_s, totals.tile_count)
     )
-    sources, targets = np.divmod(pairs, node_count)
+    sources, targets = decode_links(keys)
     is_ground = np.maximum(sources, targets) >= run.satellite_count
     utilization = (tiles_s + models_s) / open_s
-    order = np.argsort(-utilization, kind="stable")
-    columns = sources, targets, is_ground, open_s, tiles_s, models_s, utilization
+    order = np.argsort(-(tiles_s + models_s), kind="stable")
+    columns = sources, targets, is_ground, open_s, tiles_s, models_s, utilization, tile_counts
     return LinkUsage._make(column[order] for column in columns)
 
 

@@ -1,28 +1,22 @@
 """The tables of one run. docs/report.md lists their columns."""
 
 from collections.abc import Mapping
+from operator import attrgetter
 
 import numpy as np
 
 from orbital_rebalancer.report.content import ReportTable, build_table
 from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
 from orbital_rebalancer.report.run_statistics import (
-    compute_link_usage,
+    LinkUsage,
     compute_lowest_levels,
     compute_round_phases,
 )
 
 
 def build_accuracy_table(run: RunData) -> ReportTable:
-    rounds = [epoch for epoch in run.epochs if epoch.accuracy is not None]
-    return build_table(
-        "accuracy",
-        ("round", "mission_time_s", "validation_accuracy", "min_class_recall", "moved_tile_count"),
-        (
-            (number, epoch.end_s, epoch.accuracy, epoch.min_class_recall, epoch.moved_tile_count)
-            for number, epoch in enumerate(rounds, 1)
-        ),
-    )
+    names = "round", "mission_time_s", "validation_accuracy", "min_class_recall", "moved_tile_count"
+    return build_table("accuracy", names, map(attrgetter(*names), run.rounds))
 
 
 def build_label_table(run: RunData) -> ReportTable:
@@ -38,11 +32,25 @@ def build_label_table(run: RunData) -> ReportTable:
     )
 
 
-def build_link_table(run: RunData) -> ReportTable:
-    rows = zip(*(column.tolist() for column in compute_link_usage(run)), strict=True)
+def build_receiver_table(run: RunData) -> ReportTable:
+    """Return one row per satellite, the one that received the most tiles first."""
+    received, sent = run.received_counts.tolist(), run.sent_counts.tolist()
+    tile_bytes = run.scenario.data.tile_bytes
+    return build_table(
+        "receivers",
+        ("satellite", "received_tile_count", "received_bytes", "sent_tile_count"),
+        (
+            (run.node_names[index], received[index], received[index] * tile_bytes, sent[index])
+            for index in np.argsort(-run.received_counts, kind="stable")
+        ),
+    )
+
+
+def build_link_table(run: RunData, usage: LinkUsage) -> ReportTable:
+    rows = zip(*(column.tolist() for column in usage), strict=True)
     return build_table(
         "link-utilization",
-        ("source", "target", "is_ground", "open_s", "tiles_s", "models_s", "utilization"),
+        LinkUsage._fields,
         ((run.node_names[source], run.node_names[target], *rest) for source, target, *rest in rows),
     )
 

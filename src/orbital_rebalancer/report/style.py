@@ -1,16 +1,19 @@
-"""The figure style, and rendering to SVG and PDF."""
+"""The figure style, for one column of a two-column paper, and rendering to SVG and PDF."""
 
 import io
 import warnings
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Mapping
+from typing import Any, TypeAlias
 
 import matplotlib.style
 from matplotlib.axis import Axis
 from matplotlib.figure import Figure
 from matplotlib.ticker import FuncFormatter, LogLocator, NullFormatter
 
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.report.content import FigureFiles, FigureFormat
+
+Drawing: TypeAlias = Callable[[Figure], None]
 
 # The Okabe-Ito palette, which stays distinguishable under colour-vision deficiency.
 BLUE, VERMILION, GREEN, ORANGE = "#0072b2", "#d55e00", "#009e73", "#e69f00"
@@ -19,13 +22,17 @@ INK, GRAY, LIGHT_GRAY = "#1f2933", "#6b7580", "#c5cbd2"
 SERIES_COLORS = (BLUE, VERMILION, GREEN, INK, PURPLE, SKY_BLUE, ORANGE)
 SERIES_LINE_STYLES = ("-", "--", ":")
 MAX_SERIES_COUNT = len(SERIES_COLORS) * len(SERIES_LINE_STYLES)
-MAX_LABEL_LENGTH = 40
+SERIES_MARKERS = (("o", 7), ("x", 4.5), ("+", 6), ("s", 7.5), ("D", 6), ("^", 7), ("v", 7))
+"""Shapes and sizes that stay recognizable when they are drawn unfilled at one point."""
+MAX_LABEL_LENGTH = 22
+MAX_WORKER_COUNT = 8
+LEGEND_ROW_INCHES = 0.16
 TIME_LABEL = "Mission time (s)"
 
 _STYLE = {
-    "figure.figsize": (10, 3.5),
+    "figure.figsize": (3.5, 2.2),
     "figure.constrained_layout.use": True,
-    "font.size": 9.5,
+    "font.size": 8,
     "text.parse_math": False,  # names may contain "$"
     "text.color": INK,
     "axes.labelcolor": INK,
@@ -33,7 +40,7 @@ _STYLE = {
     "axes.linewidth": 0.7,
     "axes.spines.top": False,
     "axes.spines.right": False,
-    "axes.titlesize": 10,
+    "axes.titlesize": 8,
     "axes.titlelocation": "left",
     "axes.axisbelow": True,
     "axes.grid": True,
@@ -44,8 +51,15 @@ _STYLE = {
     "xtick.labelcolor": INK,
     "ytick.labelcolor": INK,
     "legend.frameon": False,
-    "legend.fontsize": 9,
-    "lines.linewidth": 1.7,
+    "legend.fontsize": 7,
+    "legend.title_fontsize": 7,
+    "legend.columnspacing": 1.2,
+    "legend.handlelength": 1.6,
+    "legend.handletextpad": 0.5,
+    "xtick.labelsize": 7,
+    "ytick.labelsize": 7,
+    "lines.linewidth": 1.2,
+    "lines.markersize": 2.5,
     "svg.fonttype": "none",
     "svg.hashsalt": "report",
     "pdf.fonttype": 42,
@@ -56,14 +70,23 @@ _METADATA: dict[FigureFormat, dict[str, None]] = {
 }
 
 
-def render_figure(draw: Callable[..., None], *arguments: Any) -> FigureFiles:
-    """Call draw(figure, *arguments) and return the files. The user's matplotlibrc is ignored."""
+def render_figures(
+    drawings: Mapping[str, Mapping[str, Drawing]],
+) -> dict[str, dict[str, FigureFiles]]:
+    """Render drawings[section][name] in forked workers, which share the data without a copy."""
+    flattened = [draw for section in drawings.values() for draw in section.values()]
+    files = iter(map_in_workers(_render_figure, flattened, MAX_WORKER_COUNT))
+    return {key: {name: next(files) for name in section} for key, section in drawings.items()}
+
+
+def _render_figure(draw: Drawing) -> FigureFiles:
+    """The user's matplotlibrc is ignored."""
     files = {}
     with matplotlib.style.context(["default", _STYLE]), warnings.catch_warnings():
         # An SVG keeps such a character as text, and the viewer supplies the glyph.
         warnings.filterwarnings("ignore", r"Glyph \d+ .* missing from")
         figure = Figure()
-        draw(figure, *arguments)
+        draw(figure)
         for figure_format, metadata in _METADATA.items():
             buffer = io.BytesIO()
             figure.savefig(buffer, format=figure_format, metadata=metadata)
@@ -72,24 +95,40 @@ def render_figure(draw: Callable[..., None], *arguments: Any) -> FigureFiles:
     return files
 
 
-def format_label(name: str) -> str:
-    """Return name shortened to MAX_LABEL_LENGTH, without characters that XML forbids."""
+def add_legend(figure: Figure, column_count: int = 2, title: str = "") -> None:
+    """Put the legend of the first axes below them, and make the figure higher by its rows."""
+    handles, labels = figure.axes[0].get_legend_handles_labels()
+    row_count = -(-len(labels) // column_count) + len(title.splitlines())
+    figure.set_figheight(figure.get_figheight() + LEGEND_ROW_INCHES * row_count)
+    if labels:
+        figure.legend(handles, labels, loc="outside lower center", ncols=column_count, title=title)
+
+
+def format_label(name: str, max_length: int = MAX_LABEL_LENGTH) -> str:
+    """Return name shortened to max_length, without characters that XML forbids."""
     text = "".join(character if character.isprintable() else " " for character in name)
-    return text if len(text) <= MAX_LABEL_LENGTH else text[: MAX_LABEL_LENGTH - 1] + "…"
+    return text if len(text) <= max_length else text[: max_length - 1] + "…"
 
 
 def get_series_style(index: int, series_count: int) -> dict[str, Any]:
-    """Return a series' colour and line style. Above MAX_SERIES_COUNT all series look the same."""
-    if series_count > MAX_SERIES_COUNT:
-        return {"color": BLUE, "linestyle": "-"}
-    style_index, color_index = divmod(index, len(SERIES_COLORS))
-    return {"color": SERIES_COLORS[color_index], "linestyle": SERIES_LINE_STYLES[style_index]}
+    """Return a series' colour, line and marker. Above MAX_SERIES_COUNT all look the same."""
+    style_index, color_index = divmod(
+        index * (series_count <= MAX_SERIES_COUNT), len(SERIES_COLORS)
+    )
+    marker, size = SERIES_MARKERS[(color_index + style_index) % len(SERIES_MARKERS)]
+    return {
+        "color": SERIES_COLORS[color_index],
+        "linestyle": SERIES_LINE_STYLES[style_index],
+        "marker": marker,
+        "ms": size,
+        "mfc": "none",
+    }
 
 
 def format_log_axis(axis: Axis) -> None:
     """Label a logarithmic axis with plain numbers. The default formatter emits mathtext."""
     low, high = sorted(axis.get_view_interval())
-    multiples = (1,) if high > 300 * low else (1, 2, 5) if high > 6 * low else (1, 1.5, 2, 3, 5, 7)
+    multiples = (1,) if high > 100 * low else (1, 2, 5) if high > 6 * low else (1, 1.5, 2, 3, 5, 7)
     axis.set_major_locator(LogLocator(subs=multiples))
     axis.set_major_formatter(FuncFormatter(lambda value, _: f"{value:,.10g}"))
     axis.set_minor_formatter(NullFormatter())

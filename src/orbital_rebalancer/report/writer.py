@@ -1,14 +1,11 @@
 """Writes a report as one HTML file, and optionally its figures and tables as separate files."""
 
 import base64
-import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import jinja2
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.analyses import start_analyses
 from orbital_rebalancer.report.content import FigureFormat, Report
@@ -16,9 +13,6 @@ from orbital_rebalancer.report.fork_executor import ForkExecutor
 from orbital_rebalancer.report.map_data import compress_bytes
 from orbital_rebalancer.runs.outputs import MANIFEST_FILE, RESULT_FILE, prepare_output_file
 from orbital_rebalancer.runs.status import require_run_directory
-
-MAX_FIGURE_WORKER_COUNT = 5
-"""Each has drawn a figure, and so loaded the fonts, before the one that waits for a forecast."""
 
 
 def write_report(
@@ -39,9 +33,8 @@ def write_report(
     if figure_format is not None:
         export_directory = output.with_name(f"{output.stem}-files")
         for section in report.sections:
-            if section.figure:
-                name = f"{section.name}.{figure_format}"
-                files[export_directory / name] = section.figure[figure_format]
+            for name, figure in section.figures.items():
+                files[export_directory / f"{name}.{figure_format}"] = figure[figure_format]
             files |= {export_directory / f"{item.name}.csv": item.csv for item in section.tables}
     for path, content in files.items():
         with prepare_output_file(path):
@@ -50,20 +43,16 @@ def write_report(
 
 
 def _build_report(directory: Path, run_directory: RunDirectory | None) -> Report:
-    """Import matplotlib after the analyses start, and before the first figure forks the pool."""
-    worker_count = min(get_core_count(), MAX_FIGURE_WORKER_COUNT)
-    with (
-        ForkExecutor() as executor,
-        ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool,
-    ):
-        if run_directory is None:
-            from orbital_rebalancer.report.grid_report import build_grid_report
+    """Import matplotlib only after the analyses have started."""
+    if run_directory is None:
+        from orbital_rebalancer.report.grid_report import build_grid_report
 
-            return build_grid_report(directory, pool)
+        return build_grid_report(directory)
+    with ForkExecutor() as executor:
         analyses = start_analyses(run_directory, executor)
         from orbital_rebalancer.report.run_report import build_run_report
 
-        return build_run_report(run_directory, analyses, pool)
+        return build_run_report(run_directory, analyses)
 
 
 def render_page(report: Report) -> str:

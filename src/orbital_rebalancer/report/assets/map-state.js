@@ -58,10 +58,27 @@ function computeMapState(data, timeS) {
     timeS, commitCount, epochIndex, isSunlit,
     positions: interpolatePositions(data, timeS),
     links: findActiveRows(data.linkStarts, data.linkEnds, timeS),
-    firstFlow: data.flowOffsets[epochIndex],
-    stopFlow: data.flowOffsets[epochIndex + 1] ?? 0,
     faultyNodes: new Set(faults.flatMap(([, , targets]) => targets)),
   };
+}
+
+// Returns the tiles per link direction, largest first. If node >= 0, only that node's links count.
+function sumFlows(data, state, isCumulative, node) {
+  const flows = new Map(), stop = data.flowOffsets[state.epochIndex + 1] ?? 0;
+  for (let row = isCumulative ? 0 : data.flowOffsets[state.epochIndex]; row < stop; row++) {
+    const source = data.flowSources[row], target = data.flowTargets[row];
+    if (node >= 0 && source !== node && target !== node) continue;
+    const key = source * data.nodeNames.length + target;
+    if (!flows.has(key)) flows.set(key, { source, target, tileCount: 0 });
+    flows.get(key).tileCount += data.flowTiles[row];
+  }
+  return [...flows.values()].sort((first, second) => second.tileCount - first.tileCount);
+}
+
+function describeFlows(flows, shownCount) {
+  if (!flows.length) return "No flows.";
+  return `${formatNumber(shownCount)} of ${formatNumber(flows.length)} flows; ` +
+    `the widest is ${formatNumber(flows[0].tileCount)} tiles.`;
 }
 
 function formatNumber(value) {
@@ -71,12 +88,11 @@ function formatNumber(value) {
 function describeMapState(data, state) {
   const accuracies = data.accuracies.slice(0, state.commitCount).filter((value) => value !== null);
   return [
-    formatNumber(state.timeS) + " s",
+    (data.endS < 100 ? state.timeS.toFixed(1) : formatNumber(state.timeS)) + " s",
     "epoch " + (state.epochIndex + 1),
     accuracies.length ? "accuracy " + (100 * accuracies.at(-1)).toFixed(1) + "%" : "initial model",
     formatNumber(data.movedTileCounts[state.commitCount - 1] ?? 0) + " tiles moved so far",
     formatNumber(state.links.length) + " open links",
-    formatNumber(state.stopFlow - state.firstFlow) + " tile flows",
     formatNumber(state.isSunlit.filter((value) => !value).length) + " in eclipse",
   ].join(" · ");
 }

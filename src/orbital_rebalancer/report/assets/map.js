@@ -1,145 +1,111 @@
-// Draws the map and handles its controls. Canvas coordinates are degrees: (longitude, latitude).
+// The controls of the map.
 
-const FLOW_WIDTH_COUNT = 8;
-const PLAYBACK_DURATION_MS = 30000;
-const TOOLTIP_RADIUS_DEG = 4;
+const PLAYBACK_DURATION_S = 30;
+const PLAYBACK_SPEEDS = [0.1, 0.3, 1, 3, 10, 30, 100, 300, 1000, 3000, 10000];
+const POINTER_RADIUS_PIXELS = 12;
+const CLICK_TOLERANCE_PIXELS = 4;
+const SEARCH_ZOOM = Math.max(Math.sqrt(data.satelliteCount / 30), 1);
+const MAX_ZOOM = 64;
 
-const data = await loadMapData();
-const [canvas, slider, playButton, tooltip, linkToggle, flowToggle] =
-  ["canvas", "time", "play", "tooltip", "links", "flows"]
-    .map((name) => document.getElementById("map-" + name));
-const context = canvas.getContext("2d");
-const markScale = Math.min(Math.max((600 / data.satelliteCount) ** 0.35, 0.3), 2.2);
-const largestFlow = data.flowTiles.reduce((largest, count) => Math.max(largest, count), 1);
-const landPath = buildLandPath();
-let state;
+const getControl = (name) => document.getElementById("map-" + name);
+const [slider, playButton, speedSelect, tooltip, search] =
+  ["time", "play", "speed", "tooltip", "search"].map(getControl);
 let playbackRequest = null;
+let dragDistance = 0;
 
-function buildLandPath() {
-  const path = new Path2D();
-  let offset = 0;
-  for (const size of data.landSizes) {
-    for (let index = 0; index < size; index++, offset += 2) {
-      path[index ? "lineTo" : "moveTo"](data.land[offset] / 10, data.land[offset + 1] / 10);
-    }
-  }
-  return path;
+function clampMagnitude(value, limit) {
+  return Math.min(Math.max(value, -limit), limit);
 }
 
-// A link across the antimeridian is traced at both edges of the map.
-function traceLink(source, target, arrowSize) {
-  const x = state.positions[2 * source], y = state.positions[2 * source + 1];
-  const span = state.positions[2 * target] - x, dy = state.positions[2 * target + 1] - y;
-  const shift = data.isGeographic ? 360 * Math.round(span / 360) : 0;
-  const dx = span - shift;
-  for (const startX of shift ? [x, x + shift] : [x]) {
-    context.moveTo(startX, y);
-    context.lineTo(startX + dx, y + dy);
-    if (!arrowSize) continue;
-    const scale = arrowSize / (Math.hypot(dx, dy) || 1), u = dx * scale, v = dy * scale;
-    const tipX = startX + 0.65 * dx, tipY = y + 0.65 * dy;
-    context.moveTo(tipX - u - 0.6 * v, tipY - v + 0.6 * u);
-    context.lineTo(tipX, tipY);
-    context.lineTo(tipX - u + 0.6 * v, tipY - v - 0.6 * u);
-  }
-}
-
-function drawLinks() {
-  context.strokeStyle = "#9fb4c7";
-  context.lineWidth = 0.2 * markScale;
-  context.beginPath();
-  for (const row of state.links) traceLink(data.linkSources[row], data.linkTargets[row], 0);
-  context.stroke();
-}
-
-function drawFlows() {
-  const buckets = Array.from({ length: FLOW_WIDTH_COUNT }, () => []);
-  for (let row = state.firstFlow; row < state.stopFlow; row++) {
-    buckets[Math.ceil(FLOW_WIDTH_COUNT * data.flowTiles[row] / largestFlow) - 1].push(row);
-  }
-  context.strokeStyle = "#d55e00";
-  buckets.forEach((rows, index) => {
-    context.lineWidth = markScale * (0.22 + 0.07 * index);
-    context.beginPath();
-    for (const row of rows) traceLink(data.flowSources[row], data.flowTargets[row], markScale);
-    context.stroke();
-  });
-}
-
-function drawCircles(nodes, radius, fillColor) {
-  context.fillStyle = fillColor;
-  for (const node of nodes) {
-    context.beginPath();
-    context.arc(state.positions[2 * node], state.positions[2 * node + 1], radius, 0, 2 * Math.PI);
-    context.fill();
-  }
-}
-
-function drawNodes() {
-  const satellites = [...state.isSunlit.keys()];
-  drawCircles(state.faultyNodes, 2.1 * markScale, "#a23b7c");
-  drawCircles(state.faultyNodes, 1.6 * markScale, "white");
-  drawCircles(satellites, 1.05 * markScale, "#1f2933");
-  drawCircles(satellites.filter((node) => state.isSunlit[node]), 0.85 * markScale, "#ffd54a");
-  context.beginPath();
-  for (let node = data.satelliteCount; node < data.nodeNames.length; node++) {
-    const x = state.positions[2 * node], y = state.positions[2 * node + 1];
-    context.moveTo(x, y + 2.8);
-    context.lineTo(x - 2.6, y - 1.8);
-    context.lineTo(x + 2.6, y - 1.8);
-    context.closePath();
-  }
-  Object.assign(context, { fillStyle: "#0072b2", strokeStyle: "white", lineWidth: 0.8 });
-  context.stroke();
-  context.fill();
-}
-
-function drawMap() {
+function updateMap() {
   state = computeMapState(data, data.endS * slider.valueAsNumber / slider.max);
-  const width = 2 * Math.round(canvas.clientWidth * devicePixelRatio / 2);
-  if (canvas.width !== width) Object.assign(canvas, { width, height: width / 2 });
-  context.setTransform(width / 360, 0, 0, -width / 360, width / 2, width / 4);
-  context.fillStyle = "white";
-  context.fillRect(-180, -90, 360, 180);
-  context.fillStyle = "#e6e9ec";
-  context.fill(landPath);
-  if (linkToggle.checked) drawLinks();
-  if (flowToggle.checked) drawFlows();
-  drawNodes();
+  view.longitude = clampMagnitude(view.longitude, 180 - 180 / view.zoom);
+  view.latitude = clampMagnitude(view.latitude, 90 - 90 / view.zoom);
+  const flows = sumFlows(data, state, getControl("period").value === "run", view.selectedNode);
+  const shown = getControl("flows").checked ? flows.slice(0, Number(getControl("limit").value)) : [];
+  drawFrame(getControl("links").checked, shown);
   tooltip.hidden = true;
-  document.getElementById("map-status").textContent = describeMapState(data, state);
+  getControl("status").textContent = describeMapState(data, state);
+  getControl("flow-status").textContent = describeFlows(flows, shown.length);
+  getControl("selection").textContent = view.selectedNode >= 0
+    ? describeNode(data, state, view.selectedNode).replaceAll("\n", " · ")
+    : search.value.trim() && "No satellite or station has this name.";
 }
 
-// Draws each epoch's tile hops per second above the slider.
-function drawTraffic() {
-  const strip = document.getElementById("map-traffic"), stripContext = strip.getContext("2d");
-  const bars = data.epochEndsS.map((endS, index) => {
-    const startS = data.epochEndsS[index - 1] ?? 0;
-    const counts = data.flowTiles.subarray(data.flowOffsets[index], data.flowOffsets[index + 1]);
-    return { startS, endS, rate: counts.reduce((sum, count) => sum + count, 0) / (endS - startS) };
-  });
-  const largestRate = bars.reduce((largest, bar) => Math.max(largest, bar.rate), 0);
-  const scale = strip.width / data.endS;
-  stripContext.fillStyle = "#d55e00";
-  for (const { startS, endS, rate } of bars.filter((bar) => bar.rate > 0)) {
-    const height = Math.max(strip.height * rate / largestRate, 2);
-    stripContext.fillRect(startS * scale, strip.height - height, (endS - startS) * scale, height);
-  }
+function locatePointer(event) {
+  return [
+    view.longitude + (event.offsetX - canvas.clientWidth / 2) * getDegreesPerPixel(),
+    view.latitude - (event.offsetY - canvas.clientHeight / 2) * getDegreesPerPixel(),
+  ];
 }
 
-function showTooltip(event) {
-  const x = 360 * event.offsetX / canvas.clientWidth - 180;
-  const y = 90 - 180 * event.offsetY / canvas.clientHeight;
-  let nearest = -1, nearestDistance = TOOLTIP_RADIUS_DEG;
+function findNodeAtPointer(event) {
+  const [x, y] = locatePointer(event);
+  let nearest = -1, nearestDistance = POINTER_RADIUS_PIXELS * getDegreesPerPixel();
   for (let node = 0; node < data.nodeNames.length; node++) {
     const distance = Math.hypot(state.positions[2 * node] - x, state.positions[2 * node + 1] - y);
     if (distance < nearestDistance) [nearest, nearestDistance] = [node, distance];
   }
-  tooltip.hidden = nearest < 0;
+  return nearest;
+}
+
+// The point [x, y] keeps its position on the screen.
+function zoomMap(factor, [x, y] = [view.longitude, view.latitude]) {
+  const zoom = Math.min(Math.max(view.zoom * factor, 1), MAX_ZOOM);
+  view.longitude = x + (view.longitude - x) * view.zoom / zoom;
+  view.latitude = y + (view.latitude - y) * view.zoom / zoom;
+  view.zoom = zoom;
+  updateMap();
+}
+
+function handlePointerMove(event) {
+  if (event.buttons) {
+    dragDistance += Math.hypot(event.movementX, event.movementY);
+    view.longitude -= event.movementX * getDegreesPerPixel();
+    view.latitude += event.movementY * getDegreesPerPixel();
+    updateMap();
+    return;
+  }
+  const node = findNodeAtPointer(event);
+  tooltip.hidden = node < 0;
   if (tooltip.hidden) return;
-  tooltip.textContent = describeNode(data, state, nearest);
-  tooltip.style.left = event.offsetX - (x > 0 ? tooltip.offsetWidth + 12 : -12) + "px";
+  tooltip.textContent = describeNode(data, state, node);
+  const isRightHalf = event.offsetX > canvas.clientWidth / 2;
+  tooltip.style.left = event.offsetX - (isRightHalf ? tooltip.offsetWidth + 12 : -12) + "px";
   tooltip.style.top = event.offsetY + 12 + "px";
+}
+
+function handleClick(event) {
+  if (dragDistance > CLICK_TOLERANCE_PIXELS) return;
+  view.selectedNode = findNodeAtPointer(event);
+  search.value = data.nodeNames[view.selectedNode] ?? "";
+  updateMap();
+}
+
+// Until the map is clicked or zoomed, the wheel scrolls the page.
+function handleWheel(event) {
+  const isActive = view.zoom > 1 || event.ctrlKey || document.activeElement === canvas;
+  if (!isActive || (view.zoom === 1 && event.deltaY > 0)) return;
+  event.preventDefault();
+  zoomMap(2 ** (-event.deltaY / 300), locatePointer(event));
+}
+
+function handleSearch() {
+  const text = search.value.trim().toLowerCase();
+  const names = data.nodeNames.map((name) => name.toLowerCase());
+  const match = names.includes(text) ? text : text && names.find((name) => name.includes(text));
+  view.selectedNode = names.indexOf(match);
+  if (view.selectedNode >= 0) {
+    [view.longitude, view.latitude] = getPosition(view.selectedNode);
+    view.zoom = Math.max(view.zoom, SEARCH_ZOOM);
+  }
+  updateMap();
+}
+
+function resetView() {
+  Object.assign(view, { zoom: 1, selectedNode: -1 });
+  search.value = "";
+  updateMap();
 }
 
 function stopPlayback() {
@@ -149,11 +115,14 @@ function stopPlayback() {
 }
 
 function startPlayback() {
-  const startMs = performance.now() - PLAYBACK_DURATION_MS * (slider.value / slider.max % 1);
+  let fraction = slider.value / slider.max % 1, previousMs = performance.now();
   const advanceFrame = () => {
-    slider.value = slider.max * (performance.now() - startMs) / PLAYBACK_DURATION_MS;
-    drawMap();
-    if (slider.value === slider.max) stopPlayback();
+    const nowMs = performance.now();
+    fraction += speedSelect.value * (nowMs - previousMs) / 1000 / data.endS;
+    previousMs = nowMs;
+    slider.value = slider.max * fraction;
+    updateMap();
+    if (fraction >= 1) stopPlayback();
     else playbackRequest = requestAnimationFrame(advanceFrame);
   };
   playButton.textContent = "Pause";
@@ -162,15 +131,27 @@ function startPlayback() {
 
 slider.max = Math.max(2000, Math.ceil(data.endS / 5));
 slider.value = slider.max * data.initialS / data.endS;
-slider.addEventListener("input", () => { stopPlayback(); drawMap(); });
+speedSelect.append(...PLAYBACK_SPEEDS.map((speed) => new Option(speed + "× real time", speed)));
+speedSelect.value =
+  PLAYBACK_SPEEDS.find((speed) => data.endS / speed <= PLAYBACK_DURATION_S) ?? PLAYBACK_SPEEDS.at(-1);
+for (const name of data.nodeNames) getControl("names").append(new Option(name));
+slider.addEventListener("input", () => { stopPlayback(); updateMap(); });
 playButton.addEventListener("click", () => (playbackRequest ? stopPlayback() : startPlayback()));
-for (const toggle of [linkToggle, flowToggle]) toggle.addEventListener("change", drawMap);
-canvas.addEventListener("pointermove", showTooltip);
+for (const name of ["links", "flows", "period", "limit"]) {
+  getControl(name).addEventListener("change", updateMap);
+}
+search.addEventListener("input", handleSearch);
+getControl("zoom-in").addEventListener("click", () => zoomMap(2));
+getControl("zoom-out").addEventListener("click", () => zoomMap(0.5));
+getControl("reset").addEventListener("click", resetView);
+getControl("png").addEventListener("click", () => canvas.toBlob((blob) => saveBlob(blob, "map.png")));
+canvas.addEventListener("pointerdown", () => { dragDistance = 0; });
+canvas.addEventListener("pointermove", handlePointerMove);
 canvas.addEventListener("pointerleave", () => { tooltip.hidden = true; });
-document.getElementById("map-png").addEventListener("click", () => {
-  canvas.toBlob((blob) => saveBlob(blob, "map.png"));
-});
-addEventListener("resize", drawMap);
+canvas.addEventListener("click", handleClick);
+canvas.addEventListener("dblclick", (event) => zoomMap(2, locatePointer(event)));
+canvas.addEventListener("wheel", handleWheel, { passive: false });
+addEventListener("resize", updateMap);
 drawTraffic();
-drawMap();
+updateMap();
 

@@ -1,0 +1,67 @@
+"""The tables of a finished, stopped or running run as DataFrames."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pandas
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
+from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, TransferRow
+from orbital_rebalancer.runs.time_series import (
+    LinkColumns,
+    SatelliteColumns,
+    compute_link_columns,
+    compute_satellite_columns,
+)
+from orbital_rebalancer.scenario.tables import unescape_text
+
+NODE_COLUMNS = ("satellite", "source", "target")
+TEXT_COLUMNS = (*NODE_COLUMNS, "class_name", "reason")
+
+
+def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
+    """Return the table "rounds", "transfers", "satellites" or "links" of the run in path."""
+    directory, csv_path = RunDirectory(path), path / f"{table_name}.csv"
+    if not directory.commit_log.exists() and csv_path.exists():  # a run of a grid
+        # Names such as 007 and NA stay text.
+        converters = dict.fromkeys(TEXT_COLUMNS, unescape_text)
+        return pandas.read_csv(
+            csv_path, converters=converters, keep_default_na=False, na_values=[""]
+        )
+    if not directory.commit_log.exists():
+        raise InputError(
+            f"{directory.commit_log} is absent, and the table {table_name} needs it. A grid keeps "
+            "it with keep_runs=True, and a run on etcd writes it when it ends."
+        )
+    reader = LogReader(directory)
+    if table_name == "satellites":
+        return _read_series(reader, SatelliteColumns._fields, compute_satellite_columns)
+    if table_name == "links":
+        return _read_series(reader, LinkColumns._fields, compute_link_columns)
+    tables = LogSummary(reader)
+    for epoch in reader.read_epochs():
+        tables.add_epoch(epoch)
+    if table_name == "rounds":
+        return pandas.DataFrame(tables.rounds, columns=RoundRow._fields)
+    return pandas.DataFrame(tables.transfers, columns=TransferRow._fields)
+
+
+def _read_series(
+    reader: LogReader,
+    column_names: tuple[str, ...],
+    compute_columns: Callable[[LoggedEpoch], SatelliteColumns | LinkColumns],
+) -> pandas.DataFrame:
+    node_names, frames = np.array(reader.genesis.node_names, object), []
+    for epoch in reader.read_epochs():
+        columns = {
+            name: node_names[values] if name in NODE_COLUMNS else values
+            for name, values in compute_columns(epoch)._asdict().items()
+        }
+        times = {"epoch": epoch.commit.epoch, "mission_time_s": epoch.commit.time_s}
+        frames.append(pandas.DataFrame({**times, **columns}))
+    if not frames:
+        return pandas.DataFrame(columns=["epoch", "mission_time_s", *column_names])
+    return pandas.concat(frames, ignore_index=True)

@@ -1,0 +1,101 @@
+"""Names the winner of a comparison, or a tie."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from orbital_rebalancer.experiments.grid_table import Row
+from orbital_rebalancer.experiments.statistics import CONFIDENCE, compute_geometric_mean
+
+COUNTED_STATUSES = ("reached", "missed", "infeasible")
+TIE_RATIO = 1.005
+"""Times whose ratio is below this are equal at the precision that is printed."""
+
+
+class Measurement(NamedTuple):
+    """Mission time to an accuracy. If the run missed it, the time is a lower bound."""
+
+    time_s: float
+    is_missed: bool
+
+
+class Ranking(NamedTuple):
+    winners: list[str]
+    """One name, several in a tie, or none."""
+    headline: str
+    explanation: str
+
+
+def rank_comparison(rows: Sequence[Row]) -> Ranking:
+    """Rank the policies of a comparison's runs at the lowest target that all of them have."""
+    names = dict.fromkeys(row["policy"] for row in rows)
+    for target in sorted({row["target_accuracy"] for row in rows}):
+        runs = [row for row in rows if row["target_accuracy"] == target]
+        settings = {name: [row for row in runs if row["policy"] == name] for name in names}
+        if all(settings.values()):
+            return rank_settings(settings)
+    return Ranking([], "No winner.", "The settings have different targets.")
+
+
+def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
+    """Rank the named groups of runs, on the seeds for which every group has a valid run.
+
+    Fewer missed targets win. Among equals, the lowest geometric mean on the seeds that none of
+    them missed wins, and ties with every name whose paired confidence interval includes it.
+    """
+    times = {
+        name: {
+            row["seed"]: Measurement(row.get("mission_time_s", 0.0), row["status"] != "reached")
+            for row in rows
+            if row["status"] in COUNTED_STATUSES
+        }
+        for name, rows in settings.items()
+    }
+    seeds: set[int] = set.intersection(*map(set, times.values()))
+    if len(times) < 2 or not seeds:
+        return Ranking([], "No winner.", "There are no paired runs to compare.")
+    misses = {name: sum(times[name][seed].is_missed for seed in seeds) for name in times}
+    if min(misses.values()) == len(seeds):
+        return Ranking([], "No winner.", "No run reached the target.")
+    names = [name for name in times if misses[name] == min(misses.values())]
+    miss_text = "".join(
+        f" {name} missed the target on {count} of {len(seeds)} seeds."
+        for name, count in misses.items()
+        if count
+    )
+    if len(names) == 1:
+        return Ranking(names, f"{names[0]} wins.", miss_text.strip())
+    seeds = {seed for seed in seeds if not any(times[name][seed].is_missed for name in names)}
+    if not seeds:
+        return Ranking(names, _describe_tie(names), miss_text.strip())
+    times_s = {name: [times[name][seed].time_s for seed in sorted(seeds)] for name in names}
+    ranking = _rank_times(times_s)
+    return ranking._replace(explanation=ranking.explanation + miss_text)
+
+
+def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
+    best, *others = sorted(times_s, key=lambda name: compute_geometric_mean(times_s[name])[:1])
+    ratios = {
+        name: compute_geometric_mean(
+            [time_s / best_s for time_s, best_s in zip(times_s[name], times_s[best], strict=True)]
+        )
+        for name in others
+    }
+    tied = [
+        name
+        for name, ratio in ratios.items()
+        if (ratio.value or 1) < TIE_RATIO or (ratio.low is not None and ratio.low <= 1)
+    ]
+    rival = (tied or others)[0]
+    ratio = ratios[rival]
+    text = f"{rival} took {ratio.value:.2f} times as long as {best}"
+    if ratio.low is None:
+        text += ". One seed gives no confidence interval, and others may change the order."
+        headline = f"{best} wins on this seed."
+    else:
+        text += f" ({CONFIDENCE:.0%} interval: {ratio.low:.2f} to {ratio.high:.2f})."
+        headline = f"{best} wins."
+    return Ranking([best, *tied], _describe_tie([best, *tied]) if tied else headline, text)
+
+
+def _describe_tie(names: list[str]) -> str:
+    return f"A tie between {', '.join(names[:-1])} and {names[-1]}."

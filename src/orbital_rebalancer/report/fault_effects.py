@@ -1,0 +1,80 @@
+"""Ties each scheduled fault to the rounds that it overlapped, and to what those rounds lost."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.report.run_data import PHASE_NAMES, EpochData, RunData, get_active_duration
+
+
+class FaultEffect(NamedTuple):
+    """The first four fields are a row of a fault schedule.
+
+    Faults that overlap one epoch have equal shares of its costs, so the columns can be summed.
+    """
+
+    time_s: float
+    kind: str
+    target: str
+    duration_s: float
+    first_round: int | None
+    last_round: int | None
+    added_s: float
+    """Repeated collection, coordinator outage, and rounds that committed no model."""
+    missed_update_count: float
+    """Planned updates that are in no model."""
+    lost_tile_count: float
+    shares_cost: bool
+
+
+def list_fault_effects(run: RunData) -> list[FaultEffect]:
+    """Return one row per fault, in time order."""
+    times_s = run.times_s
+    spans = [_find_epochs(run, times_s, fault) for fault in run.faults]
+    # Only a disk fault has a share of the lost tiles.
+    weights = [np.array([1, 1, fault.kind.endswith("_disk")]) for fault in run.faults]
+    weight_sums = np.zeros((len(run.epochs), 3))
+    for span, weight in zip(spans, weights, strict=True):
+        weight_sums[span] += weight
+    costs = np.array([_get_costs(epoch) for epoch in run.epochs]).reshape(-1, 3)
+    shares = costs / np.maximum(weight_sums, 1)
+    round_numbers = np.cumsum([1, *(epoch.accuracy is not None for epoch in run.epochs)])[:-1]
+    effects = []
+    for fault, span, weight in zip(run.faults, spans, weights, strict=True):
+        numbers = round_numbers[span].tolist() or [None]
+        added_s, update_count, tile_count = (weight * shares[span].sum(axis=0)).tolist()
+        schedule_row = fault.time_s, fault.kind, _format_target(run, fault), fault.duration_s
+        is_shared = bool((weight * (shares[span] < costs[span])).any())
+        effects.append(
+            FaultEffect(
+                *schedule_row, numbers[0], numbers[-1], added_s, update_count, tile_count, is_shared
+            )
+        )
+    return effects
+
+
+def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> slice:
+    """Return the epochs from the fault's start until it has ended and no target is silent."""
+    bounds_s = fault.time_s, fault.time_s + get_active_duration(fault)
+    first, last = (np.searchsorted(times_s, bounds_s, "right") - 1).tolist()
+    satellites = [target for target in fault.targets if target < run.satellite_count]
+    while last < len(run.epochs) and (
+        satellites := [index for index in satellites if run.epochs[last].silent[index]]
+    ):
+        last += 1
+    return slice(first, last + 1)
+
+
+def _get_costs(epoch: EpochData) -> tuple[float, int, int]:
+    has_failed = epoch.accuracy is None and epoch.trainer_count > 0
+    added_s = epoch.phases_s[PHASE_NAMES.index("uncommitted" if has_failed else "recovery")]
+    return added_s, epoch.trainer_count - epoch.contributor_count, epoch.lost_tile_count
+
+
+def _format_target(run: RunData, fault: FaultInjected) -> str:
+    if fault.includes_coordinator and len(fault.targets) == run.satellite_count:
+        return "all"
+    names = [run.node_names[target] for target in fault.targets]
+    return ";".join(names + ["coordinator"] * fault.includes_coordinator)

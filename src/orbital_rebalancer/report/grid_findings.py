@@ -1,0 +1,94 @@
+"""The first screen of the report of a comparison or sweep, as sentences."""
+
+from collections.abc import Sequence
+from statistics import fmean, geometric_mean
+
+from orbital_rebalancer.experiments.grid_table import count_statuses
+from orbital_rebalancer.experiments.ranking import rank_comparison, rank_settings
+from orbital_rebalancer.report.content import (
+    Badge,
+    Finding,
+    State,
+    format_count,
+    format_number,
+    format_share,
+)
+from orbital_rebalancer.report.grid_data import GridRun, group_runs, list_axes
+from orbital_rebalancer.report.scenario_text import list_job_properties
+
+MAX_DESCRIBED_SETTING_COUNT = 6
+STATUS_CAVEATS = {
+    "violated": "Runs that failed the check are left out.",
+    "incomplete": "Runs that lack tiles or evidence are left out.",
+    "missed": "The time of a run that missed its target is only a lower bound.",
+    "infeasible": "Some runs could not start. The table of runs has the reasons.",
+    "pending": "Some runs are unfinished. Repeat the grid's command to continue it.",
+    "failed": "Some runs are unfinished. Repeat the grid's command to continue it.",
+}
+
+
+def build_badge(runs: Sequence[GridRun]) -> Badge:
+    counts = count_statuses([run.row for run in runs])
+    if failed_count := counts.get("violated"):
+        return Badge("failed", f"Check failed on {failed_count:,} of {len(runs):,} runs")
+    problems = [f"{count:,} {status}" for status, count in counts.items() if status != "reached"]
+    passed_count = counts.get("reached", 0) + counts.get("missed", 0)
+    text = f"Check passed on {passed_count:,} of {len(runs):,} runs"
+    state: State = "warning" if problems else "passed"
+    return Badge(state, " · ".join([*problems, text if passed_count else "Not checked"]))
+
+
+def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
+    """Return the winner or the tie, each setting's results, and what the runs have in common."""
+    axes = list_axes(runs)
+    groups = group_runs(runs, axes)
+    if kind == "comparison":
+        label, ranking = "Soonest to target", rank_comparison([run.row for run in runs])
+    else:
+        label = f"Best {', '.join(axes) or 'setting'}"
+        ranking = rank_settings(
+            {name: [run.row for run in group] for name, group in groups.items()}
+        )
+    findings = [Finding(label, ranking.headline, ranking.explanation)] * (len(groups) > 1)
+    if len(groups) > MAX_DESCRIBED_SETTING_COUNT:
+        groups = {name: groups[name] for name in ranking.winners[:1] if name in groups}
+    findings += [_describe_setting(name, group) for name, group in groups.items()]
+    properties = [
+        [*list_job_properties(run.scenario, run.row), f"target accuracy {run.target_accuracy:g}"]
+        for run in runs
+        if run.scenario
+    ]
+    if properties:
+        shared = [text for text in properties[0] if all(text in other for other in properties)]
+        findings.append(Finding("Scenario", "", f"{', '.join(shared)}."))
+    return findings
+
+
+def _describe_setting(name: str, runs: Sequence[GridRun]) -> Finding:
+    rows = [run.row for run in runs if run.row["status"] == "reached"]
+    if not rows:
+        return Finding(name, "No valid run reached the target.", "", "warning")
+    time_s = geometric_mean(row["mission_time_s"] for row in rows)
+    energy_wh, accuracy, moved_count, tile_count = (
+        fmean(row[key] for row in rows)
+        for key in ("energy_wh", "test_accuracy", "moved_tile_count", "tile_count")
+    )
+    detail = (
+        f"{format_number(energy_wh)} Wh, test accuracy {accuracy:.1%}, "
+        f"{format_share(moved_count, tile_count)} of the tiles moved"
+    )
+    if len(rows) < len(runs):
+        detail += (
+            f", over the {len(rows)} of {format_count(len(runs), 'run')} that reached the target"
+        )
+    return Finding(name, f"{format_number(time_s)} s,", f"{detail}.")
+
+
+def list_caveats(runs: Sequence[GridRun]) -> list[str]:
+    statuses = {run.row["status"] for run in runs}
+    caveats = [text for status, text in STATUS_CAVEATS.items() if status in statuses]
+    if count := sum(bool(run.row.get("unscheduled_fault_count")) for run in runs):
+        caveats.append(f"Unscheduled faults of the machines touched {format_count(count, 'run')}.")
+    if any(run.scenario and run.scenario.data.source == "synthetic" for run in runs):
+        caveats.append("The images are synthetic. Set data.source for results on real ones.")
+    return list(dict.fromkeys(caveats))

@@ -1,0 +1,209 @@
+"""The first screen of a run's report, as sentences."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from orbital_rebalancer.report.baselines import TimeToTarget
+from orbital_rebalancer.report.content import (
+    Badge,
+    Finding,
+    State,
+    format_bytes,
+    format_count,
+    format_number,
+    format_share,
+)
+from orbital_rebalancer.report.fault_effects import FaultEffect
+from orbital_rebalancer.report.run_data import RunData
+from orbital_rebalancer.training.convergence import TARGET_STREAK
+
+PROMISES = {
+    "P1": ("Tile ownership", "Every tile has exactly one owner, and none is lost or duplicated."),
+    "P2": ("Durable models", "Committed model versions are durable and never roll back."),
+    "P3": ("Single counting", "A round counts each tile at most once, from its owner."),
+    "P4": ("Energy reserve", "No satellite spends below its reserve."),
+}
+PROMISE_ANSWERS: dict[str, tuple[str, State]] = {
+    "passed": ("Held.", "passed"),
+    "incomplete": ("Not fully verified.", "warning"),
+    "violated": ("Violated.", "failed"),
+    "unchecked": ("Not checked.", "warning"),
+}
+LOW_RECALL = 0.5
+"""A class whose test recall is below this share of the test accuracy is named."""
+
+
+def build_badge(run: RunData, check: dict[str, Any] | None) -> Badge:
+    """check is None if the checker could not run."""
+    summary, problems = run.summary, []
+    if not summary["reached_target"]:
+        problems.append("Target missed" if _is_finished(run) else "Unfinished")
+    if missing_count := _count_missing_tiles(run, check):
+        problems.append(f"{format_count(missing_count, 'tile')} missing")
+    state: State = "warning"
+    if check is None:
+        text = "Not checked"
+    elif check["verdict"] == "violated":
+        state = "failed"
+        text = f"Check failed: {format_count(check['violation_count'], 'violation')}"
+    else:
+        text = f"Check {check['verdict']}"
+        state = "passed" if check["verdict"] == "passed" and not problems else "warning"
+    return Badge(state, " · ".join([*problems, text]))
+
+
+def list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
+    time_label = "Time to target" if summary["reached_target"] else "Mission time"
+    accuracies = [
+        (f"{split.capitalize()} accuracy", f"{accuracy:.1%}")
+        for split in ("validation", "test")
+        if (accuracy := summary[f"{split}_accuracy"]) is not None
+    ]
+    return [
+        (time_label, f"{format_number(summary['mission_time_s'])} s"),
+        ("Rounds", f"{summary['round_count']:,}"),
+        *accuracies,
+        ("Tiles moved", format_share(summary["moved_tile_count"], summary["tile_count"])),
+        ("Energy above idle", f"{format_number(summary['energy_wh'])} Wh"),
+    ]
+
+
+def describe_target(run: RunData) -> Finding:
+    """Say whether the target was reached, by which rule, and why the test accuracy can differ."""
+    summary, training = run.summary, run.scenario.training
+    rule = (
+        f"The rule is {TARGET_STREAK} consecutive model versions with a class-balanced validation "
+        f"accuracy of at least {100 * training.target_accuracy:g}%"
+    )
+    if training.target_class_recall:
+        rule += f" and a recall of at least {100 * training.target_class_recall:g}% in every class"
+    test = ""
+    if summary["test_accuracy"] is not None:
+        test = (
+            " On the test images, which the rule does not use, the exported model scores "
+            f"{summary['test_accuracy']:.1%}."
+        )
+    time = f"{format_number(summary['mission_time_s'])} s"
+    if summary["reached_target"]:
+        scores = ", ".join(f"{row.validation_accuracy:.1%}" for row in run.rounds[-TARGET_STREAK:])
+        detail = f"{rule}; the last ones scored {scores}.{test}"
+        return Finding("Target", f"Reached after {time} of mission time.", detail, "passed")
+    if not _is_finished(run):
+        detail = f"The run has not finished; if it is stopped, resume continues it. {rule}."
+        return Finding("Target", f"Not reached in the first {time}.", detail, "warning")
+    detail = f"The run ended at {time}: {summary['reason']}. {rule}.{test}"
+    return Finding("Target", "Missed.", detail, "warning")
+
+
+def describe_moves(run: RunData) -> Finding:
+    summary = run.summary
+    tile_count, energy_wh = summary["moved_tile_count"], summary["transfer_energy_wh"]
+    if not tile_count:
+        is_free = summary["policy"] == "free"
+        detail = "The policy free starts from balanced data, at no cost." * is_free
+        return Finding("Moved", "No tiles.", detail)
+    size = format_bytes(tile_count * run.scenario.data.tile_bytes)
+    return Finding(
+        "Moved",
+        f"{format_count(tile_count, 'tile')} ({size}),",
+        f"{format_share(tile_count, summary['tile_count'])} of all tiles. Counting every hop, "
+        f"they put {format_bytes(summary['moved_bits'] / 8)} on the links and took "
+        f"{format_number(energy_wh)} Wh, {format_share(energy_wh, summary['energy_wh'])} of the "
+        "job's energy.",
+    )
+
+
+def describe_payoff(run: RunData, baselines: Sequence[TimeToTarget]) -> Finding:
+    """Compare the run with the forecast of moving nothing or, if it moved nothing, everything."""
+    has_moved = run.summary["moved_tile_count"] > 0
+    label = "Did moving pay?" if has_moved else "Would moving pay?"
+    policy, subject = ("none", "Moving nothing") if has_moved else ("full", "Balancing all data")
+    other = next((time for time in baselines if time.policy == policy), None)
+    contender = run.summary["policy"] if has_moved else "planned"
+    advice = f"To measure it, use compare --policies {contender},none."
+    if other is None:
+        return Finding(label, "Not known.", f"There is no forecast to compare with. {advice}")
+    time_s, low_s, high_s = run.summary["mission_time_s"], other.low_s or 0, other.high_s or 0
+    if other.reaches_target:
+        forecast = (
+            f"{subject} is predicted to take {format_number(other.mission_time_s)} s "
+            f"(90% interval: {format_number(low_s)} to {format_number(high_s)} s)"
+        )
+    else:
+        forecast = f"{subject} is predicted to miss the target"
+    has_faults = bool(run.faults or run.summary.get("unscheduled_fault_count"))
+    forecast += " without faults" * has_faults
+    if not run.summary["reached_target"]:
+        return Finding(label, "Not known.", f"{forecast}. {advice}")
+    if not other.reaches_target or time_s < low_s:
+        answer = "Probably yes." if has_moved else "Moving everything would not."
+    elif time_s > high_s and not has_faults:
+        answer = "Probably not." if has_moved else "Probably yes."
+    else:
+        answer = "One run cannot tell."
+    return Finding(label, answer, f"{forecast}; this run took {format_number(time_s)} s. {advice}")
+
+
+def describe_promises(run: RunData, check: dict[str, Any] | None) -> list[Finding]:
+    margin = f"The smallest margin was {format_number(run.summary['min_reserve_margin_wh'])} Wh."
+    findings = []
+    for key, (name, statement) in PROMISES.items():
+        answer, state = PROMISE_ANSWERS[check["promises"][key] if check else "unchecked"]
+        if state != "passed":
+            statement = f"The promise: {statement[0].lower()}{statement[1:]}"
+        detail = f"{statement} {margin}" if key == "P4" and state == "passed" else statement
+        findings.append(Finding(f"{key} {name}", answer, detail, state))
+    return findings
+
+
+def list_caveats(
+    run: RunData, check: dict[str, Any] | None, effects: Sequence[FaultEffect]
+) -> list[str]:
+    """Return everything that qualifies the result, the most serious first."""
+    summary, scenario, caveats = run.summary, run.scenario, []
+    for key, subject in (("links", "the link schedule"), ("records", "the run's own records")):
+        if check and check["promises"][key] == "violated":
+            caveats.append(f"The checker found violations in {subject}. Do not use this result.")
+    if missing_count := _count_missing_tiles(run, check):
+        caveats.append(
+            f"The satellites lack {format_count(missing_count, 'tile')} that they own. "
+            "Use resume to restore them."
+        )
+    if check and check["unverified_count"]:
+        caveats.append(f"Evidence for {format_count(check['unverified_count'], 'check')} is lost.")
+    if fault_count := summary.get("unscheduled_fault_count"):
+        caveats.append(
+            f"The machines had {format_count(fault_count, 'unscheduled fault')}, so the same seed "
+            "may give another result."
+        )
+    if effects:
+        update_count = round(sum(effect.missed_update_count for effect in effects))
+        caveats.append(
+            f"The run had {format_count(len(effects), 'scheduled fault')}. Their rounds lost "
+            f"{format_number(sum(effect.added_s for effect in effects))} s and "
+            f"{format_count(update_count, 'update')}."
+        )
+    if silent_count := len(summary["silent_satellites"]):
+        caveats.append(f"{format_count(silent_count, 'satellite')} did not answer at the end.")
+    if recalls := summary["test_recalls"]:
+        name = min(recalls, key=recalls.get)
+        if recalls[name] < LOW_RECALL * summary["test_accuracy"]:
+            caveats.append(f"The test recall of the class {name} is only {recalls[name]:.0%}.")
+    if scenario.data.source == "synthetic":
+        caveats.append("The images are synthetic. Set data.source for results on real ones.")
+    if scenario.training.initial_model:
+        caveats.append(
+            "The run started from training.initial_model, whose training is not counted."
+        )
+    if scenario.planner.planning_s == "measured":
+        caveats.append("Planning was charged its measured time, which depends on the machine.")
+    return caveats
+
+
+def _is_finished(run: RunData) -> bool:
+    return run.summary["test_accuracy"] is not None
+
+
+def _count_missing_tiles(run: RunData, check: dict[str, Any] | None) -> int:
+    reported_count: int = sum(run.summary["missing_tile_counts"].values())
+    return max(reported_count, int(check["counts"].get("missing_tile_count", 0)) if check else 0)
