@@ -401,8 +401,8 @@ def send_twice(run):
 
 
 @expect_code("wrong-nominal-size")
-def halve_model_size(run):
-    run.edit_scenario("training", model_bytes=run.scenario.training.model_bytes / 2)
+def charge_half_of_the_model(run):
+    run.edit_scenario("training", model_bytes=run.scenario.training.model_bytes * 2)
 
 
 @expect_code("implausible-byte-count")

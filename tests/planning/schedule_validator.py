@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import CONTROL_BYTES, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 
 TOLERANCE_S = 1e-9
 
@@ -36,10 +36,8 @@ def validate_hops(scenario, world, schedule):
         assert max(contact["start_s"], schedule.start_s) <= hop["start_s"]
         assert hop["end_s"] <= min(contact["end_s"], schedule.deadline_s)
         assert hop["end_s"] - hop["start_s"] >= hop["bits"] / contact["rate_bps"] - TOLERANCE_S
-        if hop["kind"] != HopKind.TILES:
-            byte_count = scenario.training.model_bytes if hop["has_model"] else CONTROL_BYTES
-            assert hop["bits"] == 8 * byte_count
-            assert hop["transfer"] == -1
+        assert get_arrival_s(world, hop) <= schedule.deadline_s
+        assert hop["transfer"] == -1 or hop["kind"] in (HopKind.TILES, HopKind.MODEL)
         intervals[hop["source"], hop["target"]].append((hop["start_s"], hop["end_s"]))
     for pair_intervals in intervals.values():
         for first, second in pairwise(sorted(pair_intervals)):
@@ -72,18 +70,56 @@ def validate_forests(world, schedule):
     return forests
 
 
-def validate_windows(world, schedule, down, up):
-    def validate_action(satellite, row, may_follow_report=False):
-        if satellite < world.satellite_count:
-            assert down[satellite]["end_s"] <= row["start_s"]
-            assert may_follow_report or row["end_s"] <= up[satellite]["start_s"]
+def get_arrival_s(world, hop):
+    return hop["end_s"] + world.contacts.rows[hop["contact"]]["light_s"] - TOLERANCE_S
 
+
+def get_chunk_s(world, hop):
+    return hop["bits"] / CHUNK_COUNT / world.contacts.rows[hop["contact"]]["rate_bps"]
+
+
+def validate_forwarding(world, inbound, outbound):
+    arrival_s = get_arrival_s(world, inbound)
+    is_whole_tensor = all(hop["has_model"] and hop["transfer"] < 0 for hop in (inbound, outbound))
+    if is_whole_tensor and inbound["kind"] == outbound["kind"]:
+        duration_s = inbound["end_s"] - inbound["start_s"]
+        assert arrival_s - duration_s + get_chunk_s(world, inbound) <= outbound["start_s"]
+        assert arrival_s + get_chunk_s(world, outbound) <= outbound["end_s"]
+    else:
+        assert arrival_s <= outbound["start_s"]
+
+
+def validate_windows(world, schedule, down, up):
     for hop in schedule.hops:
-        validate_action(int(hop["source"]), hop, may_follow_report=hop["kind"] != HopKind.TILES)
-        if hop["kind"] != HopKind.BROADCAST:
-            validate_action(int(hop["target"]), hop)
-    for row in schedule.training:
-        validate_action(int(row["satellite"]), row)
+        source, target = int(hop["source"]), int(hop["target"])
+        if source < world.satellite_count:
+            validate_forwarding(world, down[source], hop)
+            assert hop["kind"] != HopKind.TILES or hop["end_s"] <= up[source]["start_s"]
+        if target < world.satellite_count and hop["kind"] != HopKind.BROADCAST:
+            assert get_arrival_s(world, down[target]) <= hop["start_s"]
+            validate_forwarding(world, hop, up[target])
+    for satellite, _, end_s in schedule.training.tolist():
+        assert end_s <= up[satellite]["start_s"]
+
+
+def validate_model_hops(world, schedule):
+    """Return the time at which each satellite has the whole model."""
+    hops = schedule.hops[schedule.hops["has_model"] & (schedule.hops["kind"] != HopKind.REDUCE)]
+    inbound = {(int(hop["target"]), int(hop["transfer"])): hop for hop in hops}
+    stripes = range(len(schedule.stripe_bounds) - 1)
+    assert len(inbound) == len(hops)
+    arrivals_s = {}
+    for (node, stripe), hop in inbound.items():
+        parts = [hop] if stripe < 0 else [inbound.get((node, index)) for index in stripes]
+        if all(part is not None for part in parts):
+            arrivals_s[node] = max(get_arrival_s(world, part) for part in parts)
+    for hop in hops[hops["source"] < world.satellite_count]:
+        key = int(hop["source"]), int(hop["transfer"])
+        if key in inbound:
+            validate_forwarding(world, inbound[key], hop)
+        else:
+            assert arrivals_s[key[0]] <= hop["start_s"]
+    return arrivals_s
 
 
 def validate_silent_leaves(world, snapshot, schedule):
@@ -146,7 +182,7 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
     assert (schedule.sample_counts <= snapshot.held_counts).all()
     assert (trains <= schedule.eligible).all()
     assert snapshot.held_counts[schedule.eligible].any(1).all()
-    assert trains.sum() >= training.min_participation * schedule.eligible.sum() - 1e-9
+    assert trains.sum() >= training.min_contributor_share * schedule.eligible.sum() - 1e-9
     eligible_classes = snapshot.held_counts[schedule.eligible].any(0)
     assert np.array_equal(snapshot.held_counts[trains].any(0), eligible_classes)
     solve_s = 1.0 if scenario.planner.planning_s == "measured" else scenario.planner.planning_s
@@ -154,9 +190,12 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
     assert totals.max() <= (
         training.max_samples_per_round if is_auto else training.samples_per_round
     )
+    model_arrivals_s = validate_model_hops(world, schedule)
     for satellite, start_s, end_s in schedule.training.tolist():
         assert end_s - start_s >= totals[satellite] / world.tiles_per_s[satellite] - TOLERANCE_S
-        assert all(hop["has_model"] for hop in get_path(world, down, satellite, "source"))
+        assert model_arrivals_s[satellite] <= start_s
         assert all(hop["has_model"] for hop in get_path(world, up, satellite, "target"))
-        wait_s = down[satellite]["end_s"] - schedule.start_s
+        arrival_s = get_arrival_s(world, get_path(world, up, satellite, "target")[-1])
+        assert arrival_s + scenario.ground.round_overhead_s <= schedule.deadline_s
+        wait_s = model_arrivals_s[satellite] - schedule.start_s
         assert wait_s <= training.max_contact_wait_s + solve_s

@@ -82,7 +82,7 @@ def build_random_case(rng, policy):
         "training.samples_per_round": ["auto", "auto", 16, 700][rng.integers(4)],
         "training.sampler": ["quota", "uniform"][rng.integers(2)],
         "training.model_bytes": float(rng.choice([1e3, 1e6, 1e8])),
-        "training.min_participation": float(rng.choice([0.3, 0.8, 1])),
+        "training.min_participation": [0.3, 0.8, 1, "auto"][rng.integers(4)],
         "training.max_contact_wait_s": float(rng.choice([20, 300, 2000])),
         "data.tile_bytes": float(rng.choice([1e4, 27e6])),
         "energy.allowance_wh_per_orbit": float(rng.choice([28, 48, 96])),

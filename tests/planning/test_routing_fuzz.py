@@ -24,7 +24,7 @@ def draw_state(rng, world, held_counts, start_s):
     contacts = world.contacts.get_overlapping(start_s, end_s)
     reserved_hops = []
     for contact in contacts[rng.random(len(contacts)) < 0.4]:
-        source, target, open_s, close_s, _ = world.contacts.rows[contact].tolist()
+        source, target, open_s, close_s, *_ = world.contacts.rows[contact].tolist()
         times_s = np.sort(rng.uniform(max(open_s, start_s), min(close_s, end_s), 2))
         reserved_hops.append((HopKind.BROADCAST, True, source, target, contact, -1, *times_s, 1.0))
     return build_state(

@@ -20,6 +20,7 @@ from orbital_rebalancer.records.arrays import HopKind
 
 FIXED_SAMPLES = {"training.samples_per_round": 500}
 HOP_S = 0.8
+OVERHEAD_S = 0.3
 TRAINING_S = 10.0
 
 
@@ -43,16 +44,17 @@ def connect_star(count, satellites, start_s=0.0):
     return connect_pairs([(count, satellite) for satellite in satellites], start_s)
 
 
-def test_chain_round_lasts_the_hops_and_the_training():
+def test_chain_round_lasts_one_hop_each_way_and_the_training():
     schedule = schedule_first_epoch(3, connect_pairs([(3, 0), (0, 1), (1, 2)]))
-    assert schedule.deadline_s == pytest.approx(6 * HOP_S + TRAINING_S, rel=0.02)
+    assert schedule.deadline_s == pytest.approx(2 * HOP_S + TRAINING_S + OVERHEAD_S, rel=0.002)
     assert schedule.sample_counts.sum(1).tolist() == [500, 500, 500]
 
 
 def test_auto_lets_well_connected_satellites_use_their_slack():
-    contacts = connect_pairs([(3, 0), (0, 1), (1, 2)])
+    light_s = 0.8
+    contacts = [(*row, light_s) for row in connect_pairs([(3, 0), (0, 1), (1, 2)])]
     schedule = schedule_first_epoch(3, contacts, {"training.samples_per_round": "auto"})
-    assert -np.diff(schedule.sample_counts.sum(1)) == pytest.approx(2 * HOP_S * 50, abs=1)
+    assert -np.diff(schedule.sample_counts.sum(1)) == pytest.approx(2 * light_s * 50, abs=1)
 
 
 def test_update_waits_at_a_relay_for_a_later_contact():
@@ -61,6 +63,44 @@ def test_update_waits_at_a_relay_for_a_later_contact():
     assert get_parents(schedule, HopKind.BROADCAST) == {0: 2, 1: 0}
     assert get_parents(schedule, HopKind.REDUCE) == {0: 1, 1: 2}
     assert schedule.deadline_s == pytest.approx(100 + HOP_S, rel=0.02)
+
+
+def test_fast_links_behind_a_slow_one_are_busy_only_briefly():
+    contacts = connect_pairs([(3, 0)]) + connect_pairs([(0, 1)], rate_bps=1e7)
+    hops = schedule_first_epoch(3, contacts + connect_pairs([(1, 2)])).hops
+    [hop] = hops[(hops["kind"] == HopKind.BROADCAST) & (hops["target"] == 2)]
+    assert hop["end_s"] == pytest.approx(80, rel=0.01)
+    assert hop["end_s"] - hop["start_s"] == pytest.approx(HOP_S, rel=0.01)
+
+
+def connect_slow_uplink(station, satellite, start_s, end_s, rate_bps):
+    return [
+        (station, satellite, start_s, end_s, rate_bps),
+        (satellite, station, start_s, end_s, 1e9),
+    ]
+
+
+def test_stripes_are_proportional_to_the_uplink_rates():
+    contacts = connect_pairs([(0, 1), (1, 2)])
+    contacts += connect_slow_uplink(3, 0, 0, 1000, 1e6) + connect_slow_uplink(3, 2, 0, 1000, 3e6)
+    schedule = schedule_first_epoch(3, contacts)
+    assert sorted(np.diff(schedule.stripe_bounds)) == pytest.approx([256, 768], abs=1)
+    assert len(schedule.training) == 3
+    assert schedule.deadline_s == pytest.approx(200 + TRAINING_S, rel=0.02)
+
+
+def test_model_spans_two_contacts_of_one_satellite():
+    contacts = connect_slow_uplink(1, 0, 0, 50, 1e7) + connect_slow_uplink(1, 0, 100, 150, 1e7)
+    schedule = schedule_first_epoch(1, contacts)
+    assert schedule.training["start_s"] == pytest.approx([130], abs=0.2)
+
+
+def test_chosen_participants_leave_out_late_satellites_unless_a_class_needs_them():
+    overrides = {"training.min_participation": "auto", "training.samples_per_round": "auto"}
+    contacts = connect_star(10, range(6), 200) + connect_star(10, range(6, 10))
+    assert schedule_first_epoch(10, contacts, overrides).deadline_s < 100
+    label_counts = np.array([[0, 1000]] * 6 + [[1000, 0]] * 4)
+    assert schedule_first_epoch(10, contacts, overrides, label_counts).sample_counts.any(0).all()
 
 
 def test_one_way_ring_trains_every_satellite():
@@ -177,7 +217,7 @@ def test_computed_contacts_are_not_exhausted_before_the_sunlight_table(tmp_path)
 )
 def test_model_that_fits_in_no_ground_contact_is_infeasible(end_s, rate_bps, expected):
     contacts = connect_pairs([(1, 0)], 0, end_s, rate_bps)
-    with pytest.raises(InfeasibleError, match=f"model_bytes .* largest carries {expected} bytes"):
+    with pytest.raises(InfeasibleError, match=f"model_bytes .* carry at most {expected} bytes"):
         schedule_first_epoch(1, contacts)
 
 
@@ -208,7 +248,7 @@ def test_amendment_collects_over_another_relay_or_is_none():
     amendment = planner.schedule_amendment(snapshot, targets)
     validate_schedule(scenario, world, snapshot, amendment, [2])
     assert get_parents(amendment, HopKind.REDUCE) == {1: 3, 2: 1}
-    assert amendment.deadline_s == pytest.approx(2 * HOP_S, rel=0.02)
+    assert amendment.deadline_s == pytest.approx(HOP_S + OVERHEAD_S, rel=0.02)
     isolated = msgspec.structs.replace(snapshot, silent=~targets)
     assert planner.schedule_amendment(isolated, targets) is None
 

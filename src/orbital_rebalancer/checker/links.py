@@ -77,6 +77,9 @@ def _check_sizes(scenario: Scenario, log: LogReplay, traffic: Traffic, findings:
     message_bits = 8 * np.where(has_model, scenario.training.model_bytes, CONTROL_BYTES)
     expected_bits = np.where(is_tiles, tile_counts * tile_bits, message_bits)
     is_wrong = np.abs(sent["bits"] - expected_bits) > 1e-9 * expected_bits
+    is_wrong &= is_tiles | (
+        sent["bits"] < np.where(has_model, expected_bits, 8 * sent["byte_count"])
+    )
     report_rows(findings, "wrong-nominal-size", sent, is_wrong, "has the wrong size for its kind")
 
     # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.

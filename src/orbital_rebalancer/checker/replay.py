@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.checker.causality import CausalityCheck
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
@@ -62,16 +63,16 @@ class Replay:
             rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, quorum, findings)
             check_links(self._scenario, log, history, self._traffic, contacts, findings)
-            self._check_routes()
+            self._check_routes(contacts)
             self._energy.check_receivers(findings)
             for batch_findings in results:
                 findings.merge_findings(batch_findings)
         check_checksum_sums(log, history, stores, findings)
 
-    def _check_routes(self) -> None:
+    def _check_routes(self, contacts: RecordArray) -> None:
         routes = RouteCheck(self._log, self._history, self._traffic, self._findings)
-        routes.check_forests()
-        routes.check_trainings(self._intervals)
+        causality = CausalityCheck(self._log, self._traffic, contacts, routes)
+        causality.check_order(self._intervals, self._findings)
         routes.check_updates()
         routes.check_transfers(self._ownership, 8 * self._scenario.data.tile_bytes)
 

@@ -1,11 +1,11 @@
-"""Checks that plans, updates and tiles travelled every hop of their routes, in causal order."""
+"""Checks that updates and tiles travelled every hop of their routes."""
 
 from collections.abc import Iterable
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Ownership
@@ -25,8 +25,8 @@ class RouteCheck:
         self._findings = findings
         self._hops = traffic.hops
         self._epochs = traffic.plan_epochs[traffic.hop_plans]
-        self._down_hops = self._index_hops(HopKind.BROADCAST, "target")
-        self._up_hops = self._index_hops(HopKind.REDUCE, "source")
+        self.broadcast_hops = self._index_hops(HopKind.BROADCAST, "target")
+        self.reduce_hops = self._index_hops(HopKind.REDUCE, "source")
 
     def _index_hops(self, kind: HopKind, end: str) -> IntArray:
         """Return, per plan and node, the hop of kind that has the node at end, or -1."""
@@ -35,11 +35,11 @@ class RouteCheck:
         table[self._traffic.hop_plans[indices], self._hops[end][indices]] = indices
         return table
 
-    def _report_hops(self, code: str, indices: IntArray, phrase: str) -> None:
+    def report_hops(self, code: str, indices: IntArray, phrase: str) -> None:
         for index in indices.tolist():
             self._findings.add_violation(code, f"{self._describe_hop(index)} {phrase}")
 
-    def _report_unsent(self, code: str, indices: Iterable[int], phrase: str) -> None:
+    def report_unsent(self, code: str, indices: Iterable[int], phrase: str) -> None:
         for index in indices:
             source, epoch = int(self._hops["source"][index]), int(self._epochs[index])
             message = f"{self._describe_hop(index)} {phrase}"
@@ -51,43 +51,6 @@ class RouteCheck:
             f"epoch {self._epochs[index]}: the {HopKind(hop['kind']).name} hop from node "
             f"{hop['source']} to node {hop['target']} at {hop['start_s']} s"
         )
-
-    def check_forests(self) -> None:
-        """A satellite sends after its plan arrived, and reports after all that it received."""
-        traffic, hops, satellite_count = self._traffic, self._hops, self._log.satellite_count
-        used = np.flatnonzero(traffic.is_used & (hops["source"] < satellite_count))
-        parents = self._down_hops[traffic.hop_plans[used], hops["source"][used]]
-        is_model = (hops["kind"][used] == HopKind.BROADCAST) & hops["has_model"][used]
-        is_early = (
-            (parents < 0)
-            | (traffic.used_start_s[used] < hops["end_s"][parents] - TIME_TOLERANCE_S)
-            | (is_model & ~hops["has_model"][parents])
-        )
-        self._report_hops("causality", used[is_early], "precedes the sender's plan or model")
-        unsent = np.unique(parents[(parents >= 0) & ~traffic.is_used[parents]])
-        self._report_unsent("causality", unsent, "was not sent, but its target acted")
-
-        used = np.flatnonzero(traffic.is_used & (hops["target"] < satellite_count))
-        reports = self._up_hops[traffic.hop_plans[used], hops["target"][used]]
-        is_late = traffic.used_end_s[used] > traffic.used_start_s[reports] + TIME_TOLERANCE_S
-        self._report_hops("causality", used[is_late & (reports >= 0)], "ends after the report")
-
-    def check_trainings(self, trainings: RecordArray) -> None:
-        """A satellite trains between the arrival of the model and its report."""
-        hops, plans = self._hops, self._traffic.find_plans(trainings["epoch"], 0)
-        downs = self._down_hops[plans, trainings["satellite"]]
-        ups = self._up_hops[plans, trainings["satellite"]]
-        is_valid = (downs >= 0) & (ups >= 0)
-        if is_valid.any():
-            is_valid &= hops["has_model"][downs]
-            is_valid &= hops["end_s"][downs] <= trainings["start_s"] + TIME_TOLERANCE_S
-            is_valid &= trainings["end_s"] <= hops["start_s"][ups] + TIME_TOLERANCE_S
-        for satellite, epoch, start_s, end_s in trainings[~is_valid].tolist():
-            self._findings.add_violation(
-                "causality",
-                f"epoch {epoch}: satellite {satellite} trained from {start_s} to {end_s} s, which "
-                "is not between its model's arrival and its report",
-            )
 
     def check_updates(self) -> None:
         """Each committed contribution reached the ground in messages that can hold a sum."""
@@ -122,11 +85,11 @@ class RouteCheck:
         hops, node_count = self._hops, self._traffic.node_count
         indices = np.flatnonzero(is_carried & hops["has_model"] & (hops["kind"] == HopKind.REDUCE))
         offsets = self._traffic.hop_plans[indices] * node_count
-        roots = np.arange(self._up_hops.size)
+        roots = np.arange(self.reduce_hops.size)
         roots[offsets + hops["source"][indices]] = offsets + hops["target"][indices]
         for _ in range(node_count.bit_length()):  # pointer doubling
             roots = roots[roots]
-        return (roots % node_count >= self._log.satellite_count).reshape(self._up_hops.shape)
+        return (roots % node_count >= self._log.satellite_count).reshape(self.reduce_hops.shape)
 
     def check_transfers(self, ownership: Ownership, tile_bits: float) -> None:
         """A relay forwards only what has arrived, and a handed-off tile crossed every hop."""
@@ -145,7 +108,7 @@ class RouteCheck:
         sources = np.where(is_first, transfers["source"][routes], np.roll(hops["target"], 1))
         is_broken = hops["source"] != sources
         is_broken |= is_last & (hops["target"] != transfers["target"][routes])
-        self._report_hops("broken-route", indices[is_broken], "does not continue its route")
+        self.report_hops("broken-route", indices[is_broken], "does not continue its route")
         is_routed = np.bincount(routes, minlength=len(transfers)) > 0
         for transfer in np.flatnonzero((required_counts > 0) & ~is_routed):
             plan = plans[traffic.transfer_offsets.searchsorted(transfer, "right") - 1]
@@ -154,14 +117,10 @@ class RouteCheck:
 
         carried_counts = np.rint(self._sum_carried_bits()[indices] / tile_bits)
         unsent = indices[carried_counts < required_counts[routes]]
-        self._report_unsent("handoff-not-sent", unsent, "carried fewer tiles than were handed off")
+        self.report_unsent("handoff-not-sent", unsent, "carried fewer tiles than were handed off")
         is_relayed = ~is_first & traffic.is_used[indices]
         unsent = np.roll(indices, 1)[is_relayed & (carried_counts > np.roll(carried_counts, 1))]
-        self._report_unsent("causality", unsent, "carried fewer tiles than its relay forwarded")
-        # Streams flow at a constant rate, so their first and last tiles bound the others.
-        is_early = hops["start_s"] < np.roll(hops["start_s"], 1) - TIME_TOLERANCE_S
-        is_early |= hops["end_s"] < np.roll(hops["end_s"], 1) - TIME_TOLERANCE_S
-        self._report_hops("causality", indices[is_relayed & is_early], "precedes its tiles")
+        self.report_unsent("causality", unsent, "carried fewer tiles than its relay forwarded")
 
     def _sum_carried_bits(self) -> RecordArray:
         """Return, per hop, the most bits that one execution sent over it."""

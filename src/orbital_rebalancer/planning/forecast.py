@@ -93,7 +93,7 @@ class _Forecaster:
 
     def run(self) -> Forecast:
         require_feasibility(self._world, self._snapshot)
-        require_model_capacity(self._scenario, self._world)
+        require_model_capacity(self._scenario, self._world, 8 * self._scenario.training.model_bytes)
         try:
             while self._get_remaining_share() > 1e-9 and self._get_remaining_time() > 0:
                 require_feasibility(self._world, self._snapshot)

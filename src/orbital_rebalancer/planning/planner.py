@@ -3,6 +3,7 @@
 import copy
 import math
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -17,6 +18,8 @@ from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import schedule_amendment
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
+from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
+from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
 from orbital_rebalancer.planning.scheduling.epoch import (
     Draft,
     TransferReservation,
@@ -39,6 +42,7 @@ from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
 SAMPLE_COUNT_STREAM = 0x5C4ED
@@ -74,6 +78,8 @@ class Planner:
         self._scenario, self._training, self._world = scenario, scenario.training, world
         self.predictor = build_predictor(scenario, label_counts.shape[1])
         self.budget = EnergyBudget(world, scenario.training)
+        model_bits = 8 * scenario.training.model_bytes
+        self._cost = RoundCost(model_bits, model_bits, 0.0, 1.0, 0.0, 0.0)
         self.redistributor = Redistributor(
             scenario, world, self.predictor, self.budget, label_counts, class_names
         )
@@ -92,13 +98,15 @@ class Planner:
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
-        return schedule_amendment(self._training, self._world, snapshot, targets, max_duration_s)
+        return schedule_amendment(
+            self._scenario, self._world, snapshot, targets, self._cost, max_duration_s
+        )
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
         require_feasibility(self._world, snapshot)
         if snapshot.round_count == 0:
-            require_model_capacity(self._scenario, self._world)
+            require_model_capacity(self._scenario, self._world, self._cost.broadcast_bits)
         start_s = snapshot.time_s
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
@@ -134,17 +142,21 @@ class Planner:
         elif not state.is_training and len(transfers):
             state.busy_until_s = draft.forest.deadline_s
 
+        all_hops, transfers = limit_transfers(
+            snapshot, draft.forest.sizes, draft.sample_totals > 0, np.concatenate(hops), transfers
+        )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         return Schedule(
             start_s=start_s,
             deadline_s=draft.forest.deadline_s,
-            hops=np.concatenate(hops),
+            hops=all_hops,
             training=draft.training,
             sample_counts=compute_sample_counts(
                 snapshot.held_counts, draft.sample_totals, self._training.sampler, rng
             ),
             eligible=draft.eligible,
             transfers=transfers,
+            stripe_bounds=draft.forest.broadcast.stripe_bounds,
             paused_satellite_s=draft.paused_satellite_s,
             plan_age_s=plan_age_s,
             planner_state=state.to_bytes(),
@@ -160,16 +172,15 @@ class Planner:
         tolerated_count = (1 - training.min_contributor_share) * world.satellite_count
         if tolerated_count < snapshot.silent.sum() < state.silent_count:
             return draft_control_epoch(world, self.budget, snapshot, MIN_WAIT_S)
-        draft = draft_round(
-            training, world, self.predictor, self.budget, snapshot, state.round_s, reservation
-        )
+        ground_s = self._scenario.ground.round_overhead_s + self._cost.server_s
+        demand = RoundDemand(self._cost, training.batch_size, ground_s)
+        draft_from = partial(draft_round, self._scenario, world, self.predictor, self.budget)
+        draft = draft_from(snapshot, demand, state.round_s, reservation)
         duration_s = draft.forest.deadline_s - snapshot.time_s if draft else math.inf
         if snapshot.failed_links and 0 < LINK_RETRY_RATIO * state.mean_round_s < duration_s:
             # If a link is still down, the satellites behind it become silent and ineligible.
             healed = msgspec.structs.replace(snapshot, failed_links=())
-            retry = draft_round(
-                training, world, self.predictor, self.budget, healed, state.round_s, reservation
-            )
+            retry = draft_from(healed, demand, state.round_s, reservation)
             if (
                 retry
                 and LINK_RETRY_RATIO * (retry.forest.deadline_s - snapshot.time_s) < duration_s
@@ -235,5 +246,7 @@ class Planner:
             return None
         state.adopted_flows = flows
         snapshot = delay_snapshot(snapshot, world, flows.ready_s - snapshot.time_s)
-        draft = draft_control_epoch(world, self.budget, snapshot, duration_s)
+        draft = draft_control_epoch(
+            world, self.budget, snapshot, duration_s, self.redistributor.count_routes(plan)
+        )
         return PreparedEpoch(snapshot, draft, plan)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
@@ -147,19 +147,29 @@ class Redistributor:
             return TransferReservation()
         is_displaced = np.isin(np.arange(self._world.satellite_count), displaced_satellites)
         energy_wh = self.compute_plan_energy(plan) * is_displaced if displaced_satellites else 0.0
-        return TransferReservation(energy_wh, WINDOW_TILE_COUNT * self.tile_s)
+        return TransferReservation(
+            energy_wh, WINDOW_TILE_COUNT * self.tile_s, self.count_routes(plan)
+        )
+
+    def count_routes(self, plan: FlowPlan) -> IntArray:
+        """Return how many of the plan's hops start or end at each satellite."""
+        rows, count = self._get_contact_rows(plan), self._world.satellite_count
+        return np.bincount(np.append(rows["source"], rows["target"]), minlength=count)[:count]
+
+    def _get_contact_rows(self, plan: FlowPlan) -> RecordArray:
+        contacts = np.fromiter(chain.from_iterable(route.contacts for route in plan.routes), int)
+        if plan.routes:
+            # A planner in a new process has not generated these contacts yet.
+            self._world.contacts.get_overlapping(plan.look_ahead_end_s, plan.look_ahead_end_s)
+        return self._world.contacts.rows.take(contacts)
 
     def compute_plan_energy(self, plan: FlowPlan) -> FloatArray:
         """Return the watt-hours that the plan's routes cost each satellite."""
-        contacts = np.fromiter(chain.from_iterable(route.contacts for route in plan.routes), int)
         tile_counts = np.repeat(
             [route.tile_count for route in plan.routes],
             np.array([len(route.contacts) for route in plan.routes], int),
         )
-        if plan.routes:
-            # A planner in a new process has not generated these contacts yet.
-            self._world.contacts.get_overlapping(plan.look_ahead_end_s, plan.look_ahead_end_s)
-        rows = self._world.contacts.rows.take(contacts)
+        rows = self._get_contact_rows(plan)
         durations_s = tile_counts * 8 * self._scenario.data.tile_bytes / rows["rate_bps"]
         return sum_radio_energy(self._world, rows["source"], rows["target"], durations_s)
 

@@ -8,6 +8,7 @@ from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
+from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
@@ -16,6 +17,8 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 SPENDABLE_ENERGY_SHARE = 0.9
 """The rest of the margin above the reserve keeps a satellite in the next forest."""
+RESERVED_HOP_COUNT = 8
+"""Plans reserve rows for this many hops per satellite and class with missing tiles."""
 MIN_EPOCH_S = 30.0
 MAX_EPOCH_S = 150.0
 MIN_EPOCH_TILE_COUNT = 4
@@ -34,7 +37,9 @@ class RestorationPlanner:
         """Plan the next epoch. Raise InfeasibleError if the contact plan is exhausted."""
         world, count = self._world, self._world.satellite_count
         require_feasibility(world, snapshot)
-        draft = draft_control_epoch(world, self._budget, snapshot, self._choose_duration(snapshot))
+        hop_counts = RESERVED_HOP_COUNT * np.count_nonzero(snapshot.missing_counts, axis=1)
+        duration_s = self._choose_duration(snapshot)
+        draft = draft_control_epoch(world, self._budget, snapshot, duration_s, hop_counts)
         forest = draft.forest
         probe_hops = build_probe_hops(world, snapshot, forest, draft.margins_wh)
         margins_wh = draft.margins_wh - compute_radio_energy(world, probe_hops)
@@ -54,14 +59,18 @@ class RestorationPlanner:
             remaining_s=forest.deadline_s - snapshot.time_s,
         )
         packed = self._router.pack(FlowPlan(), state)
+        hops = np.concatenate([draft.hops, probe_hops, packed.hops])
+        hops, transfers = limit_transfers(
+            snapshot, forest.sizes, draft.eligible, hops, packed.transfers
+        )
         return Schedule(
             start_s=snapshot.time_s,
             deadline_s=forest.deadline_s,
-            hops=np.concatenate([draft.hops, probe_hops, packed.hops]),
+            hops=hops,
             training=draft.training,
             sample_counts=np.zeros_like(snapshot.held_counts),
             eligible=draft.eligible,
-            transfers=packed.transfers,
+            transfers=transfers,
             is_restoration=True,
         )
 

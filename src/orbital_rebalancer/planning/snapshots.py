@@ -17,6 +17,7 @@ def build_initial_snapshot(world: World, held_counts: IntArray) -> PlannerInput:
         round_count=0,
         held_counts=held_counts,
         missing_counts=np.zeros_like(held_counts),
+        range_counts=np.count_nonzero(held_counts, axis=1),
         levels_wh=world.energy.initial_wh,
         silent=np.zeros(world.satellite_count, bool),
         failed_links=(),
@@ -42,7 +43,13 @@ def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerIn
         (missing_counts, transfers[is_restoration], "target", -1),
     ):
         np.add.at(counts, (rows[column], rows["class_index"]), sign * rows["tile_count"])
-    return msgspec.structs.replace(snapshot, held_counts=held_counts, missing_counts=missing_counts)
+    received_counts = np.bincount(transfers["target"][~is_restoration], minlength=len(held_counts))
+    return msgspec.structs.replace(
+        snapshot,
+        held_counts=held_counts,
+        missing_counts=missing_counts,
+        range_counts=snapshot.range_counts + received_counts,
+    )
 
 
 def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -> PlannerInput:

@@ -80,6 +80,7 @@ class CommittedState:
             round_count=self.model_version,
             held_counts=self.ownership.counts[0],
             missing_counts=self.ownership.counts[1],
+            range_counts=self.ownership.ranges_by_owner[1],
             levels_wh=self.levels_wh,
             silent=self.silent,
             failed_links=tuple(link[:2] for link in self.failed_links),

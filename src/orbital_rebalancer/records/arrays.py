@@ -32,16 +32,17 @@ class HopKind(IntEnum):
     BROADCAST = 0  # the plan, with or without the model
     REDUCE = 1  # the report, with or without a partial sum
     TILES = 2
+    MODEL = 3  # a stripe of the model on its way to the hub, or the whole model from the hub
 
 
 HOP = np.dtype(
     [
         ("kind", "u1"),
-        ("has_model", "?"),  # BROADCAST and REDUCE: charged model_bytes if true, else CONTROL_BYTES
+        ("has_model", "?"),  # whether the hop carries the model, a stripe or a partial sum
         ("source", "<i4"),
         ("target", "<i4"),
         ("contact", "<i4"),  # row index in the contact plan
-        ("transfer", "<i4"),  # row index in the transfers table, or -1
+        ("transfer", "<i4"),  # row index in the transfers table, stripe index, or -1
         ("start_s", "<f8"),
         ("end_s", "<f8"),
         ("bits", "<f8"),  # nominal
@@ -50,7 +51,10 @@ HOP = np.dtype(
 """Exclusive use of one direction of a link. Both ends draw radio power throughout."""
 
 CONTROL_BYTES = 64_000
-"""Nominal size of a plan or report that carries no model."""
+"""In format version 1, the nominal size of a plan or report that carries no model."""
+
+CHUNK_COUNT = 1024
+"""A relay forwards a tensor in this many equal chunks, each once it has arrived."""
 
 TRAINING = np.dtype([("satellite", "<i4"), ("start_s", "<f8"), ("end_s", "<f8")])
 """The interval in which a satellite trains and draws compute_w."""

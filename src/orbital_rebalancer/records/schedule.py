@@ -3,6 +3,7 @@
 import msgspec
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.records.recipe import Recipe
 
 
 class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
@@ -20,6 +21,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Tiles that a satellite owns and holds intact."""
     missing_counts: IntArray
     """Tiles that a satellite owns and has lost."""
+    range_counts: IntArray
+    """Id ranges that each satellite owns. They set the size of its part of a plan."""
     levels_wh: FloatArray
     silent: BoolArray
     """Satellites that missed their last plan. They are offered a leaf position only."""
@@ -41,9 +44,13 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
       bits / rate_bps. Hops from one node to another never overlap.
     - A satellite that acts has exactly one BROADCAST hop into it and one REDUCE hop out of it.
       Each kind forms a forest rooted at ground stations. The two forests may differ.
-    - A satellite's other actions start after its BROADCAST hop ends and end before its REDUCE hop
-      starts. A BROADCAST hop out of it only has to start after the one into it ends.
-    - Hops on the paths to and from a training satellite have has_model set.
+    - A hop arrives its contact's light_s after its end. A satellite's other actions start after
+      its BROADCAST hop has arrived, and arrive before its REDUCE hop starts.
+    - Tensors are the exception: a relay's hop starts after the first of CHUNK_COUNT chunks has
+      arrived, and ends one chunk after the last has.
+    - Hops on the paths to and from a training satellite have has_model set. With stripe_bounds,
+      MODEL hops instead carry whole stripes to one hub, and the model from there.
+    - A hop's bits cover its tensor's nominal size and the encoded size of everything else.
     - A transfer's hops are consecutive rows in route order, and no route visits a node twice.
       A relay forwards tile by tile: its hop starts and ends at least one tile time after the
       start and end of the hop before it.
@@ -64,6 +71,10 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     """The set against which min_participation and class coverage are measured."""
     transfers: RecordArray
     """TRANSFER rows."""
+    recipe: Recipe | None = None
+    """The round's arithmetic. None without a round."""
+    stripe_bounds: tuple[int, ...] = ()
+    """Stripe k holds the model's chunks from stripe_bounds[k] to stripe_bounds[k + 1]."""
     paused_satellite_s: float = 0.0
     """Time in this epoch, summed over satellites, in which lack of energy prevents training."""
     plan_age_s: float = 0.0

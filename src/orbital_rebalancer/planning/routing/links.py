@@ -28,6 +28,7 @@ class Links(NamedTuple):
     tile_s: FloatArray
     transmit_wh: FloatArray
     receive_wh: FloatArray
+    light_s: FloatArray
 
     def select(self, selection: BoolArray | IntArray) -> "Links":
         """Return the links that a mask or an index array selects."""
@@ -59,6 +60,7 @@ def find_links(
         tile_s,
         tile_s * transmit_w[sources] / SECONDS_PER_HOUR,
         tile_s * world.energy.receive_w[targets] / SECONDS_PER_HOUR,
+        rows["light_s"],
     )
 
 
@@ -73,7 +75,9 @@ def clip_to_windows(links: Links, state: RoutingState, node_count: int) -> Links
     ends = pad_ground(np.minimum(state.window_end_s, state.end_s), node_count, state.end_s)
     return links._replace(
         start_s=np.maximum(links.start_s, np.maximum(starts[links.sources], starts[links.targets])),
-        end_s=np.minimum(links.end_s, np.minimum(ends[links.sources], ends[links.targets])),
+        end_s=np.minimum(
+            links.end_s, np.minimum(ends[links.sources], ends[links.targets] - links.light_s)
+        ),
     )
 
 

@@ -25,11 +25,12 @@ class Channel(msgspec.Struct, gc=False):
     contact: int
     source: int
     target: int
+    gaps: tuple[tuple[float, float], ...]
+    """Free intervals in time order, each long enough for one tile."""
     tile_s: float
     transmit_wh: float
     receive_wh: float
-    gaps: tuple[tuple[float, float], ...]
-    """Free intervals in time order, each long enough for one tile."""
+    light_s: float
 
     def occupy(self, gap_index: int, start_s: float, end_s: float) -> None:
         """Remove [start_s, end_s] from the gap that it overlaps."""
@@ -54,10 +55,8 @@ class Reservations:
         self.links = clipped.select(clipped.end_s - clipped.start_s > clipped.tile_s)
         rows = zip(*(column.tolist() for column in self.links), strict=True)
         self.channels = {
-            contact: Channel(
-                contact, source, target, tile_s, transmit_wh, receive_wh, ((start_s, end_s),)
-            )
-            for contact, source, target, start_s, end_s, tile_s, transmit_wh, receive_wh in rows
+            contact: Channel(contact, source, target, ((start_s, end_s),), *costs)
+            for contact, source, target, start_s, end_s, *costs in rows
         }
         self.energies_wh: list[float] = pad_ground(
             state.energy_budgets_wh, node_count, np.inf
@@ -136,8 +135,9 @@ def _fit_hops(path: Sequence[Channel], tile_count: int) -> tuple[list[Placement]
         for gap_index, (gap_start_s, gap_end_s) in enumerate(channel.gaps):
             hop_start_s = gap_start_s if gap_start_s > earliest_s else earliest_s
             if hop_start_s + duration_s <= gap_end_s:
-                start_s, end_s, previous_tile_s = hop_start_s, hop_start_s + duration_s, tile_s
-                placements.append((channel, gap_index, start_s, end_s))
+                placements.append((channel, gap_index, hop_start_s, hop_start_s + duration_s))
+                start_s, previous_tile_s = hop_start_s + channel.light_s, tile_s
+                end_s = start_s + duration_s
                 break
         else:
             return [], min(

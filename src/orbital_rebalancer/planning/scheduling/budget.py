@@ -11,6 +11,7 @@ from orbital_rebalancer.planning.scheduling.forest import Forest, Roles
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.cost import RoundCost
 
 SLACK_WH = 1e-6
 """The least margin of a satellite that acts. It absorbs rounding in the satellite's own check."""
@@ -26,6 +27,17 @@ TYPICAL_LINK_WINDOW_S = 300.0
 
 MAX_RELAY_CAPACITY_SHARE = 0.25
 """Bound on the relay reserve, as a share of the battery's capacity above the floor."""
+
+
+def count_samples(cost: RoundCost, work: FloatArray) -> FloatArray:
+    """Return the samples that fit into work, which is in samples of plain SGD."""
+    return np.asarray(np.floor(np.maximum(work - cost.fixed_sample_cost, 0) / cost.sample_cost))
+
+
+def compute_work(cost: RoundCost, sample_totals: FloatArray | IntArray | float) -> FloatArray:
+    """Return the arithmetic of training on sample_totals, in samples of plain SGD."""
+    work = cost.fixed_sample_cost + cost.sample_cost * sample_totals
+    return np.asarray(np.where(sample_totals > 0, work, 0.0))
 
 
 def compute_radio_energy(world: World, hops: RecordArray) -> FloatArray:
@@ -62,8 +74,9 @@ def assign_roles(world: World, snapshot: PlannerInput, links: Links, bits: float
     The estimate uses each satellite's fastest link, so a forest still needs compute_margins.
     """
     energy = world.energy
-    rates_bps = np.full(len(world.node_names), np.finfo(np.float32).tiny, np.float64)
+    rates_bps = np.zeros(len(world.node_names))
     np.maximum.at(rates_bps, links.source, links.rate_bps)
+    rates_bps[rates_bps == 0] = np.inf  # energy does not exclude a satellite without a link
     durations_s = bits / rates_bps[: world.satellite_count]
     leaf_wh = durations_s * (energy.transmit_w + energy.receive_w) / HOUR_S
     spare_wh = snapshot.levels_wh - energy.get_floors(snapshot.time_s) - SLACK_WH
@@ -122,10 +135,8 @@ class EnergyBudget:
 
     def compute_affordable_samples(self, spare_wh: FloatArray, forest: Forest) -> FloatArray:
         """Return the samples that spare_wh buys after each satellite's model traffic."""
+        cost = forest.sizes.cost
         is_member = np.isfinite(forest.departures_s[: self._world.satellite_count])
-        traffic_wh = np.where(is_member, 0.0, self.leaf_wh)
-        for links in forest.broadcast_links, forest.reduce_links:
-            durations_s = links.compute_durations(self._model_bits)
-            traffic_wh += sum_radio_energy(self._world, links.source, links.target, durations_s)
-        training_wh = np.maximum(spare_wh - traffic_wh, 0)
-        return np.asarray(np.floor(training_wh / np.maximum(self.sample_wh, 1e-18)))
+        leaf_wh = self.leaf_wh * (cost.broadcast_bits + cost.update_bits) / (2 * self._model_bits)
+        traffic_wh = np.where(is_member, compute_radio_energy(self._world, forest.hops), leaf_wh)
+        return count_samples(cost, (spare_wh - traffic_wh) / np.maximum(self.sample_wh, 1e-18))

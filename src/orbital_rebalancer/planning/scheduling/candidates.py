@@ -7,10 +7,11 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.cost import RoundCost
 
 FAULT_SLACK_SHARE = 0.05
 """Spare trainers, as a share of those that min_participation does not need. Rounded up."""
@@ -21,8 +22,21 @@ SILENT_FAULT_SLACK_SHARE = 0.5
 MIN_CHARGED_SHARE = 0.5
 """If fewer satellites have stored energy for a batch, drained ones train on the round's income."""
 
+FIXED_SAMPLES_SHARE = 0.5
+"""With chosen participants and fixed samples_per_round, the deadline waits for this share."""
+
 RETURN_DEADLINE_COUNT = 6
-"""Deadlines at which the return path is tested. Doubtful satellites count as eligible."""
+"""Deadlines at which the return path is tested. One between two counts as eligible."""
+
+
+class RoundDemand(NamedTuple):
+    """What the algorithm needs of a round."""
+
+    cost: RoundCost
+    min_sample_count: int
+    """A satellite of median speed that can draw fewer does not train."""
+    ground_s: float
+    """From the last report's arrival to the commit."""
 
 
 class Candidate(NamedTuple):
@@ -48,9 +62,10 @@ class CandidateBuilder:
         snapshot: PlannerInput,
         search: ForestSearch,
         budget: EnergyBudget,
+        demand: RoundDemand,
     ) -> None:
         self._world, self._snapshot, self._search, self._budget = world, snapshot, search, budget
-        self._max_wait_s = training.max_contact_wait_s
+        self.demand, self.max_wait_s = demand, search.max_wait_s
         self._cache: dict[float, Candidate] = {}
         self._forests: dict[float, Forest] = {}
         limit = training.samples_per_round
@@ -58,19 +73,36 @@ class CandidateBuilder:
         self.max_totals = np.minimum(snapshot.held_counts.sum(1), limit)
         self.median_tiles_per_s = float(np.median(world.tiles_per_s))
         self.speed_shares = np.minimum(world.tiles_per_s / self.median_tiles_per_s, 1)
-        self.batch_totals = np.clip(self.max_totals, 1, training.batch_size)
+        self.batch_totals = np.clip(self.max_totals, 1, demand.min_sample_count)
         # A slow satellite takes part with a partial batch instead of delaying the deadline.
         self._min_totals = np.maximum(np.floor(self.batch_totals * self.speed_shares), 1)
-        self._min_training_s = self._min_totals / world.tiles_per_s
-        longest_s = max(training.batch_size / self.median_tiles_per_s, self._max_wait_s)
+        self._min_training_s = self.compute_training_times(self._min_totals)
+        longest_s = max(
+            self.compute_median_time(demand.min_sample_count), training.max_contact_wait_s
+        )
         self.reachable = np.isfinite(search.arrivals_s) & (self.max_totals > 0)
         self.reachable &= self._min_training_s <= longest_s
         self._can_return = self.reachable
         has_faults = snapshot.silent.any() or snapshot.failed_links
         self._slack_share = SILENT_FAULT_SLACK_SHARE if has_faults else FAULT_SLACK_SHARE
-        self._min_participation = training.min_contributor_share
+        self._required_share = training.min_contributor_share
+        if training.min_participation == "auto":
+            is_free = training.samples_per_round == "auto"
+            self._required_share, self._slack_share = 0.0 if is_free else FIXED_SAMPLES_SHARE, 0.0
         self._stored_wh = budget.compute_spare_energy(snapshot, snapshot.time_s)
         self._holds_class = snapshot.held_counts > 0
+
+    def compute_training_times(self, totals: FloatArray | IntArray) -> FloatArray:
+        return compute_work(self.demand.cost, totals) / self._world.tiles_per_s
+
+    def compute_median_time(self, sample_count: float) -> float:
+        """Return the time in which a satellite of median speed trains on sample_count samples."""
+        return float(compute_work(self.demand.cost, sample_count)) / self.median_tiles_per_s
+
+    def compute_min_duration(self) -> float:
+        """Return a lower bound on the duration of any round."""
+        ready_s = (self._search.arrivals_s + self._min_training_s)[self.reachable]
+        return float(ready_s.min()) - self._search.start_s + self.demand.ground_s
 
     def exclude_late_returns(self) -> None:
         """Make satellites ineligible whose update cannot reach the ground within the wait limit.
@@ -79,13 +111,13 @@ class CandidateBuilder:
         """
         count = self._world.satellite_count
         ready_s = self._search.arrivals_s + self._min_training_s - self._search.start_s
-        limits_s = np.where(self.reachable, ready_s + self._max_wait_s, 0)
+        limits_s = np.where(self.reachable, ready_s + self.max_wait_s, 0)
         bounds_s = limits_s[self.reachable]
         undecided, self._can_return = self.reachable.copy(), np.zeros(count, bool)
         for duration_s in np.linspace(bounds_s.min(), bounds_s.max(), RETURN_DEADLINE_COUNT):
             if not undecided.any():
                 break
-            forest = self._build_forest(float(duration_s))
+            forest = self._build_forest(float(duration_s) + self.demand.ground_s)
             returns = self._compute_time_limits(forest) >= self._min_totals
             self._can_return |= undecided & returns
             undecided &= ~returns & (limits_s > duration_s)
@@ -101,11 +133,11 @@ class CandidateBuilder:
         totals = np.minimum(totals, self.max_totals)
         trains = totals >= self._min_totals
         return_s = forest.deadline_s - forest.departures_s[: len(totals)]
-        eligible = self._can_return | (self.reachable & trains & (return_s <= self._max_wait_s))
+        eligible = self._can_return | (self.reachable & trains & (return_s <= self.max_wait_s))
         eligible &= affordable >= self.batch_totals
         trains &= eligible
         eligible_count = int(eligible.sum())
-        required_count = max(math.ceil(self._min_participation * eligible_count), 1)
+        required_count = max(math.ceil(self._required_share * eligible_count), 1)
         required_count += math.ceil(self._slack_share * (eligible_count - required_count))
         has_min_participation = bool(trains.sum() >= required_count) and self._covers(
             trains, eligible
@@ -119,11 +151,11 @@ class CandidateBuilder:
 
     def compute_shortfalls(self, forest: Forest, totals: FloatArray) -> FloatArray:
         """Return the seconds that each satellite lacks in forest to train on totals samples."""
-        windows_s = (forest.departures_s - forest.arrivals_s)[: len(totals)]
-        return np.asarray(totals / self._world.tiles_per_s - windows_s)
+        windows_s = (forest.departures_s - forest.model_arrivals_s)[: len(totals)]
+        return np.asarray(self.compute_training_times(totals) - windows_s)
 
     def _compute_affordable_samples(self, forest: Forest) -> FloatArray:
-        """Count the round's own income only if the stored energy is not plainly enough."""
+        """Count the round's own income only if stored energy buys under 2 * max_totals."""
         affordable = self._budget.compute_affordable_samples(self._stored_wh, forest)
         if (affordable >= 2 * self.max_totals).all():
             return affordable
@@ -145,9 +177,10 @@ class CandidateBuilder:
 
     def _build_forest(self, duration_s: float) -> Forest:
         if duration_s not in self._forests:
-            self._forests[duration_s] = self._search.build_forest(self._search.start_s + duration_s)
+            end_s = min(self._search.start_s + duration_s, self._world.contacts.end_s)
+            self._forests[duration_s] = self._search.build_forest(end_s - self.demand.ground_s)
         return self._forests[duration_s]
 
     def _compute_time_limits(self, forest: Forest) -> FloatArray:
-        windows_s = (forest.departures_s - forest.arrivals_s)[: self._world.satellite_count]
-        return np.asarray(np.floor(np.maximum(windows_s, 0) * self._world.tiles_per_s))
+        windows_s = (forest.departures_s - forest.model_arrivals_s)[: self._world.satellite_count]
+        return count_samples(self.demand.cost, windows_s * self._world.tiles_per_s)

@@ -12,14 +12,23 @@ from orbital_rebalancer.planning.scheduling.budget import (
     assign_roles,
     compute_margins,
 )
-from orbital_rebalancer.planning.scheduling.candidates import CandidateBuilder
-from orbital_rebalancer.planning.scheduling.forest import CONTROL_BITS, Forest, ForestSearch
-from orbital_rebalancer.planning.scheduling.links import Links, get_links
+from orbital_rebalancer.planning.scheduling.candidates import CandidateBuilder, RoundDemand
+from orbital_rebalancer.planning.scheduling.control_size import (
+    HEADER_BITS,
+    SLACK_S,
+    has_control_capacity,
+    reserve_sizes,
+)
+from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
+from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.round_shape import DeadlineSearch, RoundShape
 from orbital_rebalancer.prediction.predictor import Predictor
-from orbital_rebalancer.records.arrays import TRAINING
+from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput
-from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
+from orbital_rebalancer.training.cost import RoundCost
+from orbital_rebalancer.training.sampler import compute_expected_samples
 
 CONNECTED_SHARE = 0.95
 CONNECTED_HOP_COUNT = 50
@@ -29,12 +38,24 @@ MAX_REROUTE_COUNT = 12
 """Attempts to route around overdrawn relays before an epoch goes without a round."""
 
 
+MIN_LOOKAHEAD_S = 10.0
+LOOKAHEAD_ROUND_COUNT = 2
+"""The model is first offered the contacts of this many rounds, and later ones only if needed."""
+
+PARTICIPANT_STREAM = 0x9A27
+"""Separates the random stream of the participants from the seed's other uses."""
+
+NO_TENSORS = RoundCost(0.0, 0.0, 0.0, 1.0, 0.0, 0.0)
+
+
 class TransferReservation(NamedTuple):
     """What a round leaves to the flows that were adopted before it was drafted."""
 
     energy_wh: float | FloatArray = 0.0
     window_s: float = 0.0
     """Time between plan and report that a few tiles need."""
+    transfer_counts: int | IntArray = 0
+    """Transfers at each satellite, whose rows enlarge its plan and report."""
 
 
 class Draft(NamedTuple):
@@ -53,76 +74,161 @@ class Draft(NamedTuple):
 
 
 def draft_round(
-    training: TrainingSettings,
+    scenario: Scenario,
     world: World,
     predictor: Predictor,
     budget: EnergyBudget,
     snapshot: PlannerInput,
+    demand: RoundDemand,
     previous_s: float,
     reservation: TransferReservation,
 ) -> Draft | None:
     """Return the best affordable round, or None. previous_s is the last round's duration."""
+    training, cost = scenario.training, demand.cost
+    sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
+    waits_s = _list_waits(training, world, snapshot, previous_s)
+    for wait_s in waits_s:
+        links = get_links(world, snapshot.time_s, snapshot.time_s + wait_s, snapshot.failed_links)
+        roles = assign_roles(world, snapshot, links, (cost.broadcast_bits + cost.update_bits) / 2)
+        if snapshot.missing_counts.any():
+            # Relaying would use up the income that a depleted satellite needs for its restoration.
+            is_depleted = budget.compute_spare_energy(snapshot, snapshot.time_s) < 0
+            is_depleted &= snapshot.missing_counts.any(1)
+            roles = roles.restrict_roles(is_depleted & roles.may_relay)
+        search = ForestSearch(world, snapshot, roles, sizes, wait_s)
+        if wait_s == waits_s[-1] or _reaches_enough(training, world, snapshot, search):
+            draft = _draft_from_search(
+                scenario, predictor, budget, search, demand, previous_s, reservation
+            )
+            if draft is not None:
+                return draft
+    return None
+
+
+def _draft_from_search(
+    scenario: Scenario,
+    predictor: Predictor,
+    budget: EnergyBudget,
+    search: ForestSearch,
+    demand: RoundDemand,
+    previous_s: float,
+    reservation: TransferReservation,
+) -> Draft | None:
+    training, world, snapshot = scenario.training, search.world, search.snapshot
     levels_wh = snapshot.levels_wh - reservation.energy_wh
     unreserved = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
-    model_bits, max_wait_s = 8 * training.model_bytes, training.max_contact_wait_s
-    links = get_links(world, snapshot.time_s, snapshot.time_s + max_wait_s, snapshot.failed_links)
-    roles = assign_roles(world, snapshot, links, model_bits)
-    if snapshot.missing_counts.any():
-        # Relaying would use up the income that a depleted satellite needs for its restoration.
-        is_depleted = budget.compute_spare_energy(snapshot, snapshot.time_s) < 0
-        roles = roles.demote(snapshot.missing_counts.any(1) & is_depleted & roles.may_relay)
+    roles, sizes = search.roles, search.sizes
     for _ in range(MAX_REROUTE_COUNT):
-        search = ForestSearch(world, snapshot, roles, model_bits, model_bits, max_wait_s)
-        builder = CandidateBuilder(training, world, unreserved, search, budget)
-        shaper = DeadlineSearch(training, predictor, snapshot, builder)
-        shape = shaper.choose_shape(_is_connected(search, links, model_bits), previous_s)
+        builder = CandidateBuilder(training, world, unreserved, search, budget, demand)
+        deadlines = DeadlineSearch(training, predictor, snapshot, builder)
+        shape = deadlines.choose_shape(_is_connected(search), previous_s)
         if shape is None:
             return None
         if reservation.window_s:
-            shape = shaper.widen_windows(shape, reservation.window_s)
-        draft = _build_draft(world, snapshot, shape, builder, model_bits)
-        overdrawn = _find_overdrawn(draft)
-        if not overdrawn.any():
+            shape = deadlines.widen_windows(shape, reservation.window_s)
+        if training.min_participation == "auto":
+            shape = _select_participants(scenario, predictor, snapshot, shape)
+        draft = _build_draft(world, snapshot, shape, builder, reservation)
+        exceeds_energy_budget = _find_energy_deficits(draft)
+        if exceeds_energy_budget.any():
+            roles = roles.restrict_roles(exceeds_energy_budget)
+        elif _has_control_capacity(snapshot, draft):
             return draft
-        roles = roles.demote(overdrawn)
+        else:
+            sizes = sizes.double_control_bits()
+        search = ForestSearch(world, snapshot, roles, sizes, search.max_wait_s)
     return None
 
 
 def draft_control_epoch(
-    world: World, budget: EnergyBudget, snapshot: PlannerInput, duration_s: float
+    world: World,
+    budget: EnergyBudget,
+    snapshot: PlannerInput,
+    duration_s: float,
+    transfer_counts: int | IntArray = 0,
 ) -> Draft:
     """Return an epoch without a round whose forests reach as many satellites as possible."""
     deadline_s = min(snapshot.time_s + duration_s, world.contacts.end_s)
     links = get_links(world, snapshot.time_s, deadline_s, snapshot.failed_links)
-    roles = assign_roles(world, snapshot, links, CONTROL_BITS)
-    empty_mask = np.zeros(world.satellite_count, bool)
-    no_training = np.zeros(0, TRAINING)
+    roles = assign_roles(world, snapshot, links, HEADER_BITS)
+    sizes = reserve_sizes(snapshot, NO_TENSORS, transfer_counts)
+    eligible = np.zeros(world.satellite_count, bool)
+    totals, training = eligible.astype(np.int64), np.zeros(0, TRAINING)
     is_paused = budget.compute_spare_energy(snapshot, deadline_s) < budget.leaf_wh
     paused_s = duration_s * float((is_paused & snapshot.held_counts.any(1)).sum())
     while True:
-        search = ForestSearch(world, snapshot, roles, CONTROL_BITS, CONTROL_BITS, duration_s)
-        forest = search.build_forest(deadline_s)
-        hops = forest.build_hops(empty_mask, empty_mask, CONTROL_BITS)
-        margins_wh = compute_margins(world, snapshot, deadline_s, hops, no_training)
-        totals = empty_mask.astype(np.int64)
-        draft = Draft(forest, hops, no_training, totals, empty_mask, margins_wh, np.inf, paused_s)
-        overdrawn = _find_overdrawn(draft)
-        if not overdrawn.any():
+        forest = ForestSearch(world, snapshot, roles, sizes, duration_s).build_forest(deadline_s)
+        margins_wh = compute_margins(world, snapshot, deadline_s, forest.hops, training)
+        draft = Draft(forest, forest.hops, training, totals, eligible, margins_wh, np.inf, paused_s)
+        exceeds_energy_budget = _find_energy_deficits(draft)
+        if exceeds_energy_budget.any():
+            roles = roles.restrict_roles(exceeds_energy_budget)
+        elif _has_control_capacity(snapshot, draft):
             return draft
-        roles = roles.demote(overdrawn)
+        else:
+            sizes = sizes.double_control_bits()
 
 
-def _find_overdrawn(draft: Draft) -> BoolArray:
+def _list_waits(
+    training: TrainingSettings, world: World, snapshot: PlannerInput, previous_s: float
+) -> list[float]:
+    """Return growing limits on the model's delivery. Distant contacts are slow to generate."""
+    short_s = max(LOOKAHEAD_ROUND_COUNT * previous_s, MIN_LOOKAHEAD_S)
+    max_wait_s = min(
+        training.max_contact_wait_s, max(training.horizon_s - snapshot.time_s, short_s)
+    )
+    orbit_s = float(world.energy.period_s.max())
+    return sorted({min(wait_s, max_wait_s) for wait_s in (short_s, orbit_s, max_wait_s)})
+
+
+def _reaches_enough(
+    training: TrainingSettings,
+    world: World,
+    snapshot: PlannerInput,
+    search: ForestSearch,
+) -> bool:
+    """Return whether a round need not wait for satellites that search does not reach."""
+    is_reached, holds_class = np.isfinite(search.arrivals_s), snapshot.held_counts > 0
+    if search.max_wait_s >= world.energy.period_s.max():
+        return bool(holds_class[is_reached].any())
+    forest = search.build_forest(search.start_s + search.max_wait_s)
+    is_reached = np.isfinite(forest.model_arrivals_s[: len(is_reached)])
+    if training.min_participation == "auto":
+        return np.array_equal(
+            holds_class[is_reached].any(0), holds_class[search.roles.may_join].any(0)
+        )
+    return bool(is_reached[search.roles.may_join].all())
+
+
+def _find_energy_deficits(draft: Draft) -> BoolArray:
     is_member = np.isfinite(draft.forest.arrivals_s[: len(draft.margins_wh)])
     return np.asarray((draft.margins_wh < 0) & is_member)
 
 
-def _is_connected(search: ForestSearch, links: Links, model_bits: float) -> bool:
-    waits_s = search.arrivals_s[np.isfinite(search.arrivals_s)] - search.start_s
-    if len(waits_s) == 0:
+def _has_control_capacity(snapshot: PlannerInput, draft: Draft) -> bool:
+    senders, transfers = draft.sample_totals > 0, np.zeros(0, TRANSFER)
+    return has_control_capacity(snapshot, draft.forest.sizes, senders, draft.hops, transfers)
+
+
+def _is_connected(search: ForestSearch) -> bool:
+    links, cost = search.links, search.sizes.cost
+    arrivals_s = search.arrivals_s[np.isfinite(search.arrivals_s)]
+    if len(arrivals_s) == 0:
         return False
-    hop_s = max(model_bits, CONTROL_BITS) / float(links.rate_bps.mean())
-    return bool(np.mean(waits_s <= CONNECTED_HOP_COUNT * hop_s) >= CONNECTED_SHARE)
+    hop_s = float(np.median(links.compute_durations(cost.broadcast_bits) + links.light_s))
+    is_prompt = arrivals_s <= arrivals_s.min() + CONNECTED_HOP_COUNT * (hop_s + SLACK_S)
+    return bool(is_prompt.mean() >= CONNECTED_SHARE)
+
+
+def _select_participants(
+    scenario: Scenario, predictor: Predictor, snapshot: PlannerInput, shape: RoundShape
+) -> RoundShape:
+    totals = shape.candidate.sample_totals
+    samples = compute_expected_samples(snapshot.held_counts, totals, scenario.training.sampler)
+    rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
+    is_chosen, predicted_rounds = choose_participants(predictor, samples, rng)
+    candidate = shape.candidate._replace(sample_totals=totals * is_chosen, eligible=is_chosen)
+    return RoundShape(shape.duration_s, candidate, predicted_rounds)
 
 
 def _build_draft(
@@ -130,32 +236,33 @@ def _build_draft(
     snapshot: PlannerInput,
     shape: RoundShape,
     builder: CandidateBuilder,
-    model_bits: float,
+    reservation: TransferReservation,
 ) -> Draft:
     candidate = shape.candidate
-    forest, totals = candidate.forest, candidate.sample_totals
-    trains = totals > 0
-    hops = forest.build_hops(trains, trains, model_bits)
-
+    totals = candidate.sample_totals
+    trains, training_s = totals > 0, builder.compute_training_times(totals)
+    forest = candidate.forest.select_satellites(trains, trains)
+    if not reservation.window_s:
+        forest = forest.shorten_windows(training_s)
+    deadline_s = min(forest.deadline_s + builder.demand.ground_s, world.contacts.end_s)
     # Training as late as possible lets the round's own income pay for it.
     trainers = trains.nonzero()[0]
     training = np.zeros(len(trainers), TRAINING)
     training["satellite"], training["end_s"] = trainers, forest.departures_s[trainers]
-    training_s = totals[trainers] / world.tiles_per_s[trainers]
-    training["start_s"] = np.maximum(training["end_s"] - training_s, forest.arrivals_s[trainers])
-    margins_wh = compute_margins(world, snapshot, forest.deadline_s, hops, training)
-
-    usable_s = np.minimum(builder.max_totals / world.tiles_per_s, shape.duration_s)
+    training["start_s"] = np.maximum(
+        training["end_s"] - training_s[trainers], forest.model_arrivals_s[trainers]
+    )
+    margins_wh = compute_margins(world, snapshot, deadline_s, forest.hops, training)
+    usable_s = np.minimum(builder.compute_training_times(builder.max_totals), shape.duration_s)
     affordable = candidate.affordable_totals
-    affordable_s = np.where(affordable >= builder.batch_totals, affordable / world.tiles_per_s, 0)
-    paused_s = float(np.maximum(usable_s - affordable_s, 0).sum())
+    affordable_s = builder.compute_training_times(affordable * (affordable >= builder.batch_totals))
     return Draft(
-        forest,
-        hops,
+        forest._replace(deadline_s=deadline_s),
+        forest.hops,
         training,
         totals,
         candidate.eligible,
         margins_wh,
         shape.predicted_rounds,
-        paused_s,
+        float(np.maximum(usable_s - affordable_s, 0).sum()),
     )

@@ -10,11 +10,17 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.links import Links, get_links, search_arrivals
-from orbital_rebalancer.records.arrays import CONTROL_BYTES, HopKind
+from orbital_rebalancer.planning.scheduling.broadcast import Broadcast, search_broadcast
+from orbital_rebalancer.planning.scheduling.control_size import MessageSizes
+from orbital_rebalancer.planning.scheduling.links import (
+    ROUNDING_MARGIN_S,
+    Links,
+    get_links,
+    search_arrivals,
+)
+from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
-
-CONTROL_BITS = 8.0 * CONTROL_BYTES
 
 
 class Forest(NamedTuple):
@@ -23,61 +29,86 @@ class Forest(NamedTuple):
     deadline_s: float
     members: IntArray
     arrivals_s: FloatArray
-    """End of the BROADCAST hop: the epoch's start at a station, inf outside the forest."""
+    """Arrival of the plan: the epoch's start at a station, inf outside the forest."""
+    model_arrivals_s: FloatArray
+    """Later than arrivals_s only if the model is striped."""
     departures_s: FloatArray
-    """Start of the REDUCE hop: deadline_s at a station, -inf outside the forest."""
-    broadcast_links: Links
-    """The link into each member."""
+    """Start of the REDUCE hop: the last arrival at a station, -inf outside the forest."""
+    hops: RecordArray
+    sizes: MessageSizes
+    broadcast: Broadcast
     reduce_links: Links
-    """The link out of each member."""
+    """The link out of each member, in reversed time."""
 
-    def mark_ancestors(self, marked: BoolArray, parents: IntArray) -> BoolArray:
-        """Extend marked[members] to their ancestors, given the members' parent nodes."""
-        closure = np.zeros(len(self.arrivals_s), bool)
-        frontier = marked
-        while frontier.any():
-            closure[self.members[frontier]] = True
-            is_parent = np.zeros_like(closure)
-            is_parent[parents[frontier]] = True
-            frontier = (is_parent & ~closure)[self.members]
-        return closure[self.members]
+    def select_satellites(
+        self, receivers: BoolArray, senders: BoolArray, required: BoolArray | None = None
+    ) -> "Forest":
+        """Send the model only to receivers[N], and partial sums only from senders[N].
 
-    def prune(self, required: BoolArray) -> "Forest":
-        """Keep the required[N] satellites and the relays that they depend on, transitively."""
-        kept = required[self.members]
-        while True:
-            closure = self.mark_ancestors(kept, self.broadcast_links.source)
-            closure = self.mark_ancestors(closure, self.reduce_links.target)
-            if np.array_equal(closure, kept):
-                break
-            kept = closure
-        arrivals_s, departures_s = self.arrivals_s.copy(), self.departures_s.copy()
-        arrivals_s[self.members[~kept]] = np.inf
-        departures_s[self.members[~kept]] = -np.inf
-        broadcast_links, reduce_links = (
-            self.broadcast_links.select(kept),
-            self.reduce_links.select(kept),
-        )
-        members = self.members[kept]
-        return Forest(
-            self.deadline_s, members, arrivals_s, departures_s, broadcast_links, reduce_links
+        Given required[N], keep only those members and the relays that they depend on.
+        """
+        is_member = np.isfinite(self.arrivals_s)
+        if required is not None:
+            is_member[: len(required)] &= required
+            while not all(
+                is_member[links.source[is_member[links.target]]].all()
+                for links in (self.broadcast.plans.links, self.reduce_links)
+            ):
+                for links in self.broadcast.plans.links, self.reduce_links:
+                    is_member[links.source[is_member[links.target]]] = True
+        links = self.reduce_links.select(is_member[self.reduce_links.target])
+        return _place_hops(
+            self.broadcast, links, self.sizes, self.deadline_s, is_member, receivers, senders
         )
 
-    def build_hops(
-        self, receivers: BoolArray, senders: BoolArray, model_bits: float
-    ) -> RecordArray:
-        """Return the hops. The model goes to receivers[N]; partial sums come from senders[N]."""
-        down, up = self.broadcast_links, self.reduce_links
-        has_model = self.mark_ancestors(receivers[self.members], down.source)
-        has_sum = self.mark_ancestors(senders[self.members], up.target)
-        down_start_s = np.maximum(self.arrivals_s[down.source], down.start_s)
-        down_bits = np.where(has_model, model_bits, CONTROL_BITS)
-        up_bits = np.where(has_sum, model_bits, CONTROL_BITS)
-        broadcast_hops = down.build_hops(HopKind.BROADCAST, down_start_s, down_bits, has_model)
-        reduce_hops = up.build_hops(
-            HopKind.REDUCE, self.departures_s[self.members], up_bits, has_sum
+    def shorten_windows(self, training_s: FloatArray) -> "Forest":
+        """Move all reports and the deadline forward as far as training_s[N] and contacts allow."""
+        hops, links = self.hops.copy(), self.reduce_links.reverse_time()
+        is_report = hops["kind"] == HopKind.REDUCE
+        start_s = hops["start_s"][is_report]
+        ready_s = self.model_arrivals_s[links.source] + training_s[links.source]
+        slack_s = start_s - np.maximum(ready_s, links.start_s)
+        shift_s = max(float(slack_s.min()) - ROUNDING_MARGIN_S, 0.0)
+        hops["start_s"][is_report] -= shift_s
+        hops["end_s"][is_report] -= shift_s
+        return self._replace(
+            deadline_s=self.deadline_s - shift_s,
+            departures_s=self.departures_s - shift_s,
+            hops=hops,
         )
-        return np.concatenate([broadcast_hops, reduce_hops])
+
+
+def _place_hops(
+    broadcast: Broadcast,
+    reduce_links: Links,
+    sizes: MessageSizes,
+    deadline_s: float,
+    is_member: BoolArray,
+    receivers: BoolArray,
+    senders: BoolArray,
+) -> Forest:
+    hops, arrivals_s, model_arrivals_s = broadcast.build_hops(is_member, receivers)
+    tree = Tree(reduce_links.source, reduce_links.target)
+    sum_bits = sizes.compute_sum_bits(tree.sum_subtrees(senders))
+    report_bits = sizes.reports.compute_hop_bits(tree, reduce_links)
+    reversed_times_s = compute_hop_times(tree, reduce_links, -deadline_s, sum_bits, report_bits)
+    end_s, start_s = (-time_s - reduce_links.light_s for time_s in reversed_times_s)
+    reduce_hops = reduce_links.reverse_time().build_hops(
+        HopKind.REDUCE, start_s, sum_bits + report_bits, sum_bits > 0, end_s - ROUNDING_MARGIN_S / 8
+    )
+    departures_s = np.where(is_member, deadline_s, -np.inf)
+    departures_s[reduce_links.target] = start_s
+    return Forest(
+        deadline_s,
+        reduce_links.target,
+        arrivals_s,
+        model_arrivals_s,
+        departures_s,
+        np.concatenate([hops, reduce_hops]),
+        sizes,
+        broadcast,
+        reduce_links,
+    )
 
 
 class Roles(NamedTuple):
@@ -86,95 +117,81 @@ class Roles(NamedTuple):
     may_join: BoolArray
     may_relay: BoolArray
 
-    def demote(self, satellites: BoolArray) -> "Roles":
+    def restrict_roles(self, satellites: BoolArray) -> "Roles":
         """Turn the given relays into leaves, and remove the given leaves."""
         return Roles(self.may_join & (self.may_relay | ~satellites), self.may_relay & ~satellites)
 
 
 class ForestSearch:
-    """Builds forests from one snapshot for any deadline.
-
-    A plan must arrive within max_wait_s. down_bits and up_bits size the hops' time slots.
-    """
+    """Builds forests from one snapshot for any deadline. The model arrives within max_wait_s."""
 
     def __init__(
         self,
         world: World,
         snapshot: PlannerInput,
         roles: Roles,
-        down_bits: float,
-        up_bits: float,
+        sizes: MessageSizes,
         max_wait_s: float,
     ) -> None:
-        self.start_s = snapshot.time_s
-        self._world, self._failed_links = world, snapshot.failed_links
-        self._down_bits, self._up_bits = max(down_bits, CONTROL_BITS), max(up_bits, CONTROL_BITS)
+        self.start_s, self.max_wait_s = snapshot.time_s, max_wait_s
+        self.world, self.snapshot, self.sizes, self.roles = world, snapshot, sizes, roles
         self._is_station = np.arange(len(world.node_names)) >= world.satellite_count
         self._may_join = np.zeros_like(self._is_station)
         self._may_join[: world.satellite_count] = roles.may_join
         self._may_relay = self._is_station.copy()
         self._may_relay[: world.satellite_count] = roles.may_relay & roles.may_join
-        self._links_end_s = self._last_arrival_s = self.start_s + max_wait_s
-        self._links = get_links(world, self.start_s, self._links_end_s, self._failed_links)
-        self._down = self._search_down(self._may_join)
-        self.arrivals_s = self._down[0][: world.satellite_count]
+        self._load_links(self.start_s + max_wait_s)
+        self._broadcast = self._search_broadcast(self._may_join)
+        self.arrivals_s = self._broadcast.model_arrivals_s[: world.satellite_count]
 
     def build_forest(self, deadline_s: float) -> Forest:
-        """Return the largest forest that completes by deadline_s or the contact plan's end."""
-        deadline_s = min(deadline_s, self._world.contacts.end_s)
+        """Return the largest forest that completes by deadline_s or the contact plan's end.
+
+        Every member that the model can reach receives it and sends an update.
+        """
+        deadline_s = min(deadline_s, self.world.contacts.end_s)
         if deadline_s > self._links_end_s:
-            self._links_end_s = deadline_s + (deadline_s - self.start_s) / 2
-            self._links = get_links(
-                self._world, self.start_s, self._links_end_s, self._failed_links
-            )
-        arrivals_s, down_edges, broadcast_links = self._down
+            self._load_links(deadline_s + min((deadline_s - self.start_s) / 2, self.max_wait_s))
+        broadcast = self._broadcast
         while True:
-            departures_s, up_edges, reduce_links = self._search_up(arrivals_s, deadline_s)
-            can_report = np.isfinite(departures_s)
-            members = (can_report & ~self._is_station).nonzero()[0]
-            if can_report[broadcast_links.source[down_edges[members]]].all():
+            departures_s, reduce_links = self._search_reduce(broadcast.ready_s, deadline_s)
+            is_member = np.isfinite(departures_s)
+            if broadcast.includes_relays(is_member):
                 break
             # A relay that cannot report may not act: route around it.
-            arrivals_s, down_edges, broadcast_links = self._search_down(can_report & self._may_join)
-        return Forest(
-            deadline_s,
-            members,
-            np.where(can_report, arrivals_s, np.inf),
-            departures_s,
-            broadcast_links.select(down_edges[members]),
-            reduce_links.select(up_edges[members]),
+            broadcast = self._search_broadcast(is_member & self._may_join)
+        trains = is_member & np.isfinite(broadcast.model_arrivals_s)
+        forest = _place_hops(
+            broadcast, reduce_links, self.sizes, deadline_s, is_member, trains, trains
+        )
+        return forest._replace(model_arrivals_s=np.where(trains, forest.model_arrivals_s, np.inf))
+
+    def _load_links(self, end_s: float) -> None:
+        self._links_end_s = end_s
+        self.links = get_links(self.world, self.start_s, end_s, self.snapshot.failed_links)
+
+    def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
+        links, sizes, end_s = self.links, self.sizes, self.start_s + self.max_wait_s
+        is_usable = self._may_relay[links.source] & may_join[links.target] & (links.start_s < end_s)
+        links = links.select(is_usable.nonzero()[0])
+        return search_broadcast(
+            links._replace(end_s=np.minimum(links.end_s, end_s - links.light_s)),
+            self._is_station,
+            self.start_s,
+            sizes.cost.broadcast_bits,
+            sizes.plans,
+            self.snapshot.epoch,
         )
 
-    def _search_down(self, may_join: BoolArray) -> tuple[FloatArray, IntArray, Links]:
-        links = self._links
-        links = links.select((self._may_relay[links.source] & may_join[links.target]).nonzero()[0])
-        arrivals_s, edges = search_arrivals(
-            np.where(self._is_station, self.start_s, np.inf),
-            links.source,
-            links.target,
-            links.start_s,
-            np.minimum(links.end_s, self._last_arrival_s),
-            links.compute_durations(self._down_bits),
-        )
-        return arrivals_s, edges, links
-
-    def _search_up(
-        self, arrivals_s: FloatArray, deadline_s: float
-    ) -> tuple[FloatArray, IntArray, Links]:
+    def _search_reduce(self, ready_s: FloatArray, deadline_s: float) -> tuple[FloatArray, Links]:
         """Run the earliest-arrival search backwards in time, from the deadline."""
-        links = self._links
-        # Both ends need their plan before a report can cross the link.
-        start_s = np.maximum(arrivals_s[links.source], arrivals_s[links.target])
-        np.maximum(start_s, links.start_s, out=start_s)
-        usable = self._may_join[links.source] & self._may_relay[links.target]
-        rows = (usable & (start_s < np.minimum(links.end_s, deadline_s))).nonzero()[0]
-        links = links.select(rows)
-        negated_departures_s, edges = search_arrivals(
+        links, sizes = self.links, self.sizes
+        is_usable = self._may_join[links.source] & self._may_relay[links.target]
+        links = links.select((is_usable & (links.start_s < deadline_s)).nonzero()[0])
+        links = links.delay_until(ready_s).reverse_time()
+        return search_arrivals(
             np.where(self._is_station, -deadline_s, np.inf),
-            links.target,
-            links.source,
-            -links.end_s,
-            -start_s[rows],
-            links.compute_durations(self._up_bits),
+            links,
+            float(sizes.compute_sum_bits(int((ready_s[~self._is_station] < deadline_s).sum()))),
+            sizes.reports.bound_hop_bits(links),
         )
-        return -negated_departures_s, edges, links

@@ -6,10 +6,13 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, HOP, HopKind
 
 ROUNDING_MARGIN_S = 1e-7
 """Added to every hop so that end_s - start_s >= bits / rate_bps holds in floating point."""
+
+PACE_QUANTILE = 0.25
+"""The search assumes that a stream runs no faster than this quantile of the relays' rates."""
 
 
 class Links(NamedTuple):
@@ -21,6 +24,7 @@ class Links(NamedTuple):
     start_s: FloatArray
     end_s: FloatArray
     rate_bps: FloatArray
+    light_s: FloatArray
 
     def select(self, rows: BoolArray | IntArray) -> "Links":
         return Links._make(column[rows] for column in self)
@@ -28,15 +32,35 @@ class Links(NamedTuple):
     def compute_durations(self, bits: float | FloatArray) -> FloatArray:
         return bits / self.rate_bps + ROUNDING_MARGIN_S
 
+    def reverse_time(self) -> "Links":
+        """Return the links backwards in negated time, as their receivers see them."""
+        return self._replace(
+            source=self.target,
+            target=self.source,
+            start_s=-self.end_s - self.light_s,
+            end_s=-self.start_s - self.light_s,
+        )
+
+    def delay_until(self, ready_s: FloatArray) -> "Links":
+        """Return the links from the time at which both ends are ready, without the empty ones."""
+        start_s = np.maximum(np.maximum(ready_s[self.source], ready_s[self.target]), self.start_s)
+        return self._replace(start_s=start_s).select((start_s < self.end_s).nonzero()[0])
+
     def build_hops(
-        self, kind: HopKind, start_s: FloatArray, bits: float | FloatArray, has_model: BoolArray
+        self,
+        kind: HopKind,
+        start_s: FloatArray,
+        bits: float | FloatArray,
+        has_model: bool | BoolArray,
+        end_s: FloatArray | None = None,
     ) -> RecordArray:
-        """Return one HOP row per link."""
+        """Return one HOP row per link. Without end_s, each runs at its link's rate."""
         hops = np.zeros(len(self.contact), HOP)
         hops["kind"], hops["has_model"], hops["transfer"], hops["bits"] = kind, has_model, -1, bits
         hops["source"], hops["target"], hops["contact"] = self.source, self.target, self.contact
-        hops["start_s"] = start_s
-        hops["end_s"] = start_s + bits / self.rate_bps + ROUNDING_MARGIN_S / 2
+        if end_s is None:
+            end_s = start_s + bits / self.rate_bps + ROUNDING_MARGIN_S / 2
+        hops["start_s"], hops["end_s"] = start_s, np.minimum(end_s, self.end_s)
         return hops
 
 
@@ -53,6 +77,7 @@ def get_links(
         rows["start_s"].copy(),
         rows["end_s"].copy(),
         rows["rate_bps"].copy(),
+        rows["light_s"].copy(),
     )
     if not failed_links:
         return links
@@ -63,33 +88,42 @@ def get_links(
 
 
 def search_arrivals(
-    root_times_s: FloatArray,
-    source: IntArray,
-    target: IntArray,
-    start_s: FloatArray,
-    end_s: FloatArray,
-    durations_s: FloatArray,
-) -> tuple[FloatArray, IntArray]:
-    """Return each node's earliest arrival time and its incoming edge (inf and -1 if none).
+    root_times_s: FloatArray, links: Links, tensor_bits: float, control_bits: float | FloatArray
+) -> tuple[FloatArray, Links]:
+    """Return a bound on each node's earliest arrival (inf if none), and the links of that tree.
 
-    root_times_s is finite at the roots. A message may wait at a node, and crosses an edge within
-    [start_s, end_s]. This is Bellman-Ford with one vectorized relaxation per hop count.
+    root_times_s is finite at the roots. A message may wait at a node, and a relay forwards the
+    tensor chunk by chunk. One label stands for two times: the last chunk arrives by the label, and
+    the first by overlap_s before it. This is Bellman-Ford with one relaxation per hop count.
     """
+    source, target = links.source, links.target
+    improved = np.isfinite(root_times_s)
+    overlap_s = tensor_bits / _get_pace_rate_bps(links.rate_bps[~improved[source]])
+    leads_s = np.where(improved[source], 0.0, overlap_s)
+    durations_s = links.compute_durations(tensor_bits + control_bits)
+    lags_s = links.compute_durations(tensor_bits / CHUNK_COUNT + control_bits)
     arrivals_s = root_times_s.copy()
-    improved = np.isfinite(arrivals_s)
-    while len(edges := improved[source].nonzero()[0]):
-        candidates_s = np.maximum(arrivals_s[source[edges]], start_s[edges]) + durations_s[edges]
-        candidates_s[candidates_s > end_s[edges]] = np.inf
-        previous_s = arrivals_s.copy()
-        np.minimum.at(arrivals_s, target[edges], candidates_s)
-        improved = arrivals_s < previous_s
 
-    candidates_s = np.maximum(arrivals_s[source], start_s) + durations_s
-    tight_edges = ((candidates_s == arrivals_s[target]) & (candidates_s <= end_s)).nonzero()[0]
+    def relax_edges(edges: IntArray | slice) -> FloatArray:
+        labels_s, lag_s = arrivals_s[source[edges]], lags_s[edges]
+        start_s = np.maximum(labels_s - leads_s[edges], links.start_s[edges])
+        end_s = np.maximum(start_s + durations_s[edges], labels_s + lag_s)
+        end_s[end_s > links.end_s[edges]] = np.inf
+        return np.asarray(np.maximum(end_s, start_s + lag_s + overlap_s) + links.light_s[edges])
+
+    while len(edges := improved[source].nonzero()[0]):
+        previous_s = arrivals_s.copy()
+        np.minimum.at(arrivals_s, target[edges], relax_edges(edges))
+        improved = arrivals_s < previous_s
+    candidates_s = relax_edges(slice(None))
+    tight_edges = ((candidates_s == arrivals_s[target]) & (candidates_s < np.inf)).nonzero()[0]
     # Equal rates produce ties. A multiplicative hash spreads the children over the tied parents.
     tie_breakers = (source[tight_edges] * 40503 + 1) * (target[tight_edges] * 9973 + 7) % 65521
     ordered_edges = tight_edges[np.argsort(tie_breakers, kind="stable")]
-    reached_nodes, first_positions = np.unique(target[ordered_edges], return_index=True)
-    incoming_edges = np.full(len(arrivals_s), -1)
-    incoming_edges[reached_nodes] = ordered_edges[first_positions]
-    return arrivals_s, incoming_edges
+    _, first_positions = np.unique(target[ordered_edges], return_index=True)
+    return arrivals_s, links.select(ordered_edges[first_positions])
+
+
+def _get_pace_rate_bps(rates_bps: FloatArray) -> float:
+    index = int(PACE_QUANTILE * len(rates_bps))
+    return float(np.partition(rates_bps, index)[index]) if len(rates_bps) else np.inf

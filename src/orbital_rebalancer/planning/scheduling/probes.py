@@ -5,7 +5,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
-from orbital_rebalancer.planning.scheduling.forest import CONTROL_BITS, Forest
+from orbital_rebalancer.planning.scheduling.forest import Forest
 from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -25,16 +25,17 @@ def build_probe_hops(
     is_silent[: world.satellite_count] = snapshot.silent
     links = get_links(world, snapshot.time_s, forest.deadline_s)
 
+    plan_bits, report_bits = forest.sizes.plans.shared_bits, forest.sizes.reports.shared_bits
     up = links.select(is_silent[links.source])
-    up_start_s = np.minimum(up.end_s, forest.departures_s[up.target])
-    up_start_s -= up.compute_durations(CONTROL_BITS)
+    up_start_s = np.minimum(up.end_s, forest.departures_s[up.target] - up.light_s)
+    up_start_s -= up.compute_durations(report_bits)
     up_start_s[up_start_s < np.maximum(up.start_s, forest.arrivals_s[up.target])] = -np.inf
     departures_s = np.full(len(is_silent), -np.inf)
     np.maximum.at(departures_s, up.source, up_start_s)
 
     down = links.select(is_silent[links.target])
     down_start_s = np.maximum(down.start_s, forest.arrivals_s[down.source])
-    down_end_s = down_start_s + down.compute_durations(CONTROL_BITS)
+    down_end_s = down_start_s + down.compute_durations(plan_bits) + down.light_s
     is_feasible = down_end_s <= np.minimum(down.end_s, departures_s[down.target])
     down_rows = _rotate_choices(down.target, is_feasible.nonzero()[0], snapshot.epoch)
     down = down.select(down_rows)
@@ -49,9 +50,9 @@ def build_probe_hops(
 
     no_model = np.zeros(len(down_rows), bool)
     broadcast_hops = down.build_hops(
-        HopKind.BROADCAST, down_start_s[down_rows], CONTROL_BITS, no_model
+        HopKind.BROADCAST, down_start_s[down_rows], plan_bits, no_model
     )
-    reduce_hops = up.build_hops(HopKind.REDUCE, up_start_s[up_rows], CONTROL_BITS, no_model)
+    reduce_hops = up.build_hops(HopKind.REDUCE, up_start_s[up_rows], report_bits, no_model)
     costs_wh = compute_radio_energy(world, np.concatenate([broadcast_hops, reduce_hops]))
     can_afford = np.ones(len(is_silent), bool)
     can_afford[: world.satellite_count] = costs_wh <= spare_wh

@@ -20,7 +20,7 @@ from orbital_rebalancer.training.sampler import compute_expected_samples
 STEP_RATIO = 1.15
 """Ratio of consecutive durations that are compared by predicted mission time."""
 
-SCAN_CUTOFF = 2.0
+SCAN_CUTOFF = 1.6
 """A scan ends at the first duration whose predicted mission time is this far above the best."""
 
 
@@ -49,9 +49,12 @@ class DeadlineSearch:
     ) -> None:
         self._training, self._predictor = training, predictor
         self._snapshot, self._builder = snapshot, builder
-        self._longest_training_s = float(builder.max_totals.max()) / builder.median_tiles_per_s
-        self._highest_s = 2 * training.max_contact_wait_s + self._longest_training_s
-        self._highest_s += training.batch_size / builder.median_tiles_per_s
+        training_s = builder.compute_median_time(float(builder.max_totals.max()))
+        min_training_s = builder.compute_median_time(builder.demand.min_sample_count)
+        if training.samples_per_round == "auto":
+            training_s = min(training_s, max(training.horizon_s - snapshot.time_s, 0))
+        self._highest_s = 2 * builder.max_wait_s + training_s + min_training_s
+        self._highest_s += builder.demand.ground_s
         self._evaluate = cache(self._evaluate_duration)
 
     def choose_shape(self, is_connected: bool, previous_s: float) -> RoundShape | None:
@@ -67,7 +70,14 @@ class DeadlineSearch:
         if is_connected and is_auto and previous_s > 0:
             shape = self._evaluate(min(previous_s, self._highest_s))
             if shape.candidate.has_min_participation:
-                return self._climb(shape)
+                return self._search_local_minimum(shape)
+        if (
+            not is_connected
+            and self._training.min_participation == "auto"
+            and is_auto
+            and (shape_or_none := self._scan())
+        ):
+            return shape_or_none
         if not is_connected:
             builder.exclude_late_returns()
         shape_or_none = (
@@ -96,7 +106,7 @@ class DeadlineSearch:
         )
         return RoundShape(duration_s, candidate, self._predictor.predict_rounds(samples))
 
-    def _climb(self, best: RoundShape) -> RoundShape:
+    def _search_local_minimum(self, best: RoundShape) -> RoundShape:
         for ratio in 1 / STEP_RATIO, STEP_RATIO:
             start = best
             while best.duration_s * ratio <= self._highest_s:
@@ -111,7 +121,7 @@ class DeadlineSearch:
     def _scan(self) -> RoundShape | None:
         builder = self._builder
         self._evaluate.cache_clear()
-        lowest_s = float(builder.batch_totals[builder.reachable].min()) / builder.median_tiles_per_s
+        lowest_s = builder.compute_min_duration()
         shortest_s = find_shortest_duration(
             lambda trial_s: builder.build_candidate(trial_s).has_min_participation,
             lowest_s,
@@ -158,8 +168,9 @@ class DeadlineSearch:
             trial_s = self._extrapolate_duration(guess_s, required_sample_counts)
             if is_sufficient(trial_s) and not is_energy_bound(trial_s):
                 return self._evaluate(trial_s)
-        lowest_s = float(np.median(builder.max_totals[builder.reachable]))
-        lowest_s /= builder.median_tiles_per_s
+        lowest_s = builder.compute_median_time(
+            float(np.median(builder.max_totals[builder.reachable]))
+        )
         duration_s = find_shortest_duration(is_sufficient, lowest_s, self._highest_s)
         if duration_s is None:
             # The contacts are too short for samples_per_round.

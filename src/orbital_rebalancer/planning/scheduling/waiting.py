@@ -40,20 +40,21 @@ def require_feasibility(world: World, snapshot: PlannerInput) -> None:
             )
 
 
-def require_model_capacity(scenario: Scenario, world: World) -> None:
-    """Raise InfeasibleError if no contact from a ground station can carry the whole model."""
-    max_wait_s = scenario.training.max_contact_wait_s
-    capacity_bits = scenario.ground.rate_bps * max_wait_s
+def require_model_capacity(scenario: Scenario, world: World, model_bits: float) -> None:
+    """Raise InfeasibleError if all uplinks together cannot carry model_bits in time."""
+    ground, max_wait_s = scenario.ground, scenario.training.max_contact_wait_s
+    link_count = len(ground.stations) * min(ground.terminal_count, world.satellite_count)
+    capacity_bits = (ground.uplink_rate_bps or ground.rate_bps) * link_count * max_wait_s
     if not world.contacts.is_computed:
         rows = world.contacts.rows
         rows = rows[rows["source"] >= world.satellite_count]
         durations_s = np.minimum(rows["end_s"] - rows["start_s"], max_wait_s)
-        capacity_bits = float((rows["rate_bps"] * durations_s).max(initial=0))
-    if capacity_bits < 8 * scenario.training.model_bytes:
+        capacity_bits = float(rows["rate_bps"] @ durations_s)
+    if capacity_bits < model_bits:
         raise InfeasibleError(
-            f"training.model_bytes = {scenario.training.model_bytes:g} fits in no contact from a "
-            f"ground station: the largest carries {capacity_bits / 8:g} bytes within "
-            f"training.max_contact_wait_s = {max_wait_s:g}"
+            f"training.model_bytes = {scenario.training.model_bytes:g} makes a broadcast of "
+            f"{model_bits / 8:g} bytes, but the uplinks carry at most {capacity_bits / 8:g} bytes "
+            f"within training.max_contact_wait_s = {max_wait_s:g}"
         )
 
 

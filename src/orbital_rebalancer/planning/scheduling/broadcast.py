@@ -1,0 +1,157 @@
+"""The paths on which plans and the model reach the satellites soonest."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
+from orbital_rebalancer.planning.scheduling.control_size import (
+    HEADER_BITS,
+    HOP_BITS,
+    ControlSize,
+)
+from orbital_rebalancer.planning.scheduling.links import Links, search_arrivals
+from orbital_rebalancer.planning.scheduling.stripes import Stripes, plan_stripes
+from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
+from orbital_rebalancer.records.arrays import HopKind
+
+SLOW_UPLINK_RATIO = 4.0
+"""Stripes are tried if the median crosslink is this much faster than the median uplink."""
+
+MODEL_HOP_COUNT = 2
+STRIPE_HOP_COUNT = 6
+"""Further HOP rows that a striped round's plans reserve, per satellite and per open uplink."""
+
+
+class Delivery:
+    """A tree that carries one message from its roots to every node that links reach."""
+
+    def __init__(
+        self,
+        kind: HopKind,
+        is_root: BoolArray,
+        start_s: float,
+        links: Links,
+        model_bits: float,
+        control: ControlSize,
+    ) -> None:
+        self._kind, self._start_s, self._model_bits = kind, start_s, model_bits
+        self._root_times_s = np.where(is_root, start_s, np.inf)
+        _, self.links = search_arrivals(
+            self._root_times_s, links, model_bits, control.bound_hop_bits(links)
+        )
+        self._tree = Tree(self.links.source, self.links.target)
+        self._control_bits = control.compute_hop_bits(self._tree, self.links)
+        all_nodes = np.ones_like(is_root)
+        _, self.arrivals_s = self.build_hops(all_nodes, all_nodes)
+        """Per node. No node's message arrives later if fewer nodes take part."""
+
+    def build_hops(
+        self, members: BoolArray, receivers: BoolArray
+    ) -> tuple[RecordArray, FloatArray]:
+        """Return the hops to members and their arrival times. The model goes to receivers."""
+        links = self.links
+        model_bits = np.where(self._tree.sum_subtrees(receivers) > 0, self._model_bits, 0.0)
+        start_s, end_s = compute_hop_times(
+            self._tree, links, self._start_s, model_bits, self._control_bits
+        )
+        bits = model_bits + self._control_bits
+        hops = links.build_hops(self._kind, start_s, bits, model_bits > 0, end_s)
+        is_used = self._tree.sum_subtrees(members) > 0
+        arrivals_s = self._root_times_s.copy()
+        arrivals_s[links.target[is_used]] = (end_s + links.light_s)[is_used]
+        return hops[is_used], arrivals_s
+
+    def includes_relays(self, members: BoolArray) -> bool:
+        """Return whether the parent of each of members[node] is one of them."""
+        return bool((members[self.links.source] >= members[self.links.target]).all())
+
+
+class Broadcast:
+    """Plans and model in the same hops."""
+
+    stripe_bounds: tuple[int, ...] = ()
+
+    def __init__(self, plans: Delivery) -> None:
+        self.plans = plans
+        self.model_arrivals_s = self.ready_s = plans.arrivals_s
+        """ready_s is the time from which a node may send or receive a report."""
+
+    def includes_relays(self, members: BoolArray) -> bool:
+        """Return whether members[node] include every relay that they depend on."""
+        return self.plans.includes_relays(members)
+
+    def build_hops(
+        self, members: BoolArray, receivers: BoolArray
+    ) -> tuple[RecordArray, FloatArray, FloatArray]:
+        """Return the hops, and each node's plan arrival and ready time."""
+        hops, arrivals_s = self.plans.build_hops(members, receivers)
+        return hops, arrivals_s, arrivals_s
+
+
+class StripedBroadcast(Broadcast):
+    """Plans first, then stripes to a hub, then the model from the hub."""
+
+    def __init__(self, plans: Delivery, stripes: Stripes, links: Links, model_bits: float) -> None:
+        self.plans, self._stripes, self.stripe_bounds = plans, stripes, stripes.bounds
+        node_count = len(plans.arrivals_s)
+        is_hub = np.arange(node_count) == stripes.hub
+        header = ControlSize(np.zeros(node_count), HEADER_BITS)
+        self._model = Delivery(HopKind.MODEL, is_hub, stripes.arrival_s, links, model_bits, header)
+        self.model_arrivals_s = self._model.arrivals_s
+        self.ready_s = self._compute_ready_times(plans.arrivals_s, self.model_arrivals_s)
+
+    def includes_relays(self, members: BoolArray) -> bool:
+        if not members[np.isfinite(self.model_arrivals_s)].any():
+            return super().includes_relays(members)
+        has_stripes = bool(members[self._stripes.hops["target"]].all())
+        return has_stripes and all(
+            tree.includes_relays(members) for tree in (self.plans, self._model)
+        )
+
+    def build_hops(
+        self, members: BoolArray, receivers: BoolArray
+    ) -> tuple[RecordArray, FloatArray, FloatArray]:
+        plan_hops, arrivals_s = self.plans.build_hops(members, receivers)
+        model_hops, model_arrivals_s = self._model.build_hops(receivers, receivers)
+        hops = np.concatenate([plan_hops, self._stripes.hops, model_hops])
+        return hops, arrivals_s, self._compute_ready_times(arrivals_s, model_arrivals_s)
+
+    def _compute_ready_times(self, plans_s: FloatArray, models_s: FloatArray) -> FloatArray:
+        ready_s = np.where(np.isfinite(models_s), models_s, self._stripes.arrival_s)
+        return np.asarray(np.maximum(plans_s, ready_s))
+
+
+def search_broadcast(
+    links: Links,
+    is_station: BoolArray,
+    start_s: float,
+    model_bits: float,
+    control: ControlSize,
+    epoch: int,
+) -> Broadcast:
+    """Return the direct or the striped broadcast, whichever delivers sooner to more satellites."""
+    direct = Broadcast(Delivery(HopKind.BROADCAST, is_station, start_s, links, model_bits, control))
+    is_uplink = is_station[links.source]
+    if not model_bits or not is_uplink.any():
+        return direct
+    uplink_bps = np.median(links.rate_bps[is_uplink])
+    crosslink_bps = 0.0 if is_uplink.all() else np.median(links.rate_bps[~is_uplink])
+    if len(direct.plans.links.contact) and crosslink_bps < SLOW_UPLINK_RATIO * uplink_bps:
+        return direct
+    open_count = np.count_nonzero(is_uplink & (links.start_s <= start_s))
+    control = ControlSize(
+        control.satellite_bits + MODEL_HOP_COUNT * HOP_BITS,
+        control.shared_bits + STRIPE_HOP_COUNT * HOP_BITS * int(open_count),
+    )
+    plans = Delivery(HopKind.BROADCAST, is_station, start_s, links, 0.0, control)
+    links = links.delay_until(plans.arrivals_s)
+    is_uplink = is_station[links.source]
+    crosslinks = links.select(~is_uplink)
+    stripes = plan_stripes(links.select(is_uplink), crosslinks, model_bits, len(is_station), epoch)
+    if stripes is None:
+        return direct
+    striped = StripedBroadcast(plans, stripes, crosslinks, model_bits)
+    sooner_count = np.count_nonzero(striped.model_arrivals_s < direct.model_arrivals_s)
+    later_count = np.count_nonzero(
+        (striped.model_arrivals_s > direct.model_arrivals_s) & ~is_station
+    )
+    return striped if sooner_count > later_count else direct

@@ -1,0 +1,145 @@
+"""Bounds on the encoded sizes of plans and reports, and the bits that hops reserve for them."""
+
+from bisect import bisect_left
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.planning.scheduling.links import Links
+from orbital_rebalancer.planning.scheduling.tree import Tree
+from orbital_rebalancer.records.arrays import HOP, PLAN_NODE, SHIPMENT, HopKind
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.training.cost import RoundCost
+
+HEADER_BITS = 8.0 * 1024
+"""Everything in a message besides its tensor and the satellites' parts or reports."""
+
+SLACK_S = 0.0005
+MAX_SLACK_BITS = 8.0 * 64_000
+"""Each hop reserves SLACK_S, up to this many bits, for rows that the draft did not foresee."""
+
+EXPECTED_HOP_COUNT = 5
+"""HOP rows reserved in a satellite's part. Over a whole forest the mean is 4."""
+
+HOP_BITS = 8.0 * HOP.itemsize
+
+
+def bound_plan_bits(
+    snapshot: PlannerInput, hop_counts: IntArray | int, transfer_counts: IntArray | int
+) -> FloatArray:
+    """Return the size of each satellite's part, if it sends transfer_counts transfers."""
+    range_counts, class_count = snapshot.range_counts, snapshot.held_counts.shape[1]
+    shipment_counts = transfer_counts + range_counts * (transfer_counts > 0)
+    byte_counts = PLAN_NODE.itemsize + 24 + 8 * class_count + 16 * range_counts
+    byte_counts = byte_counts + SHIPMENT.itemsize * shipment_counts
+    return np.asarray(8.0 * byte_counts + HOP_BITS * hop_counts)
+
+
+def bound_report_bits(
+    snapshot: PlannerInput, hop_counts: IntArray | int, transfer_counts: IntArray | int
+) -> FloatArray:
+    """Return the size of each satellite's report, if it receives transfer_counts transfers."""
+    row_counts = snapshot.range_counts + 2 * transfer_counts
+    class_count = snapshot.held_counts.shape[1]
+    return np.asarray(8.0 * (64 + 5 * (class_count + hop_counts) + 16 * row_counts))
+
+
+class ControlSize(NamedTuple):
+    """The bits reserved for plans, or for reports."""
+
+    satellite_bits: FloatArray
+    shared_bits: float = HEADER_BITS
+    """Reserved on every hop."""
+
+    def bound_hop_bits(self, links: Links) -> FloatArray:
+        """Return the most that a hop on each link reserves, whatever its subtree."""
+        return self._add_slack(links, float(self.satellite_bits.sum()))
+
+    def compute_hop_bits(self, tree: Tree, links: Links) -> FloatArray:
+        """Return what the hop on each of tree's links reserves."""
+        return self._add_slack(links, tree.sum_subtrees(self.satellite_bits))
+
+    def _add_slack(self, links: Links, bits: float | FloatArray) -> FloatArray:
+        slack_bits = np.minimum(links.rate_bps * SLACK_S, MAX_SLACK_BITS)
+        return np.asarray(np.ceil(bits + self.shared_bits + slack_bits))
+
+
+class MessageSizes(NamedTuple):
+    """The nominal bits of an epoch's messages."""
+
+    plans: ControlSize
+    reports: ControlSize
+    cost: RoundCost
+
+    def compute_sum_bits(self, update_counts: FloatArray | int) -> FloatArray:
+        """Return the size of sums of update_counts updates, which is 0 for none."""
+        carry_counts = np.ceil(np.log2(np.maximum(update_counts, 1)))
+        bits = self.cost.update_bits + self.cost.carry_bits * carry_counts
+        return np.asarray(np.where(np.asarray(update_counts) > 0, bits, 0.0))
+
+    def double_control_bits(self) -> "MessageSizes":
+        plans, reports = (ControlSize(2 * bits, 2 * shared_bits) for bits, shared_bits in self[:2])
+        return MessageSizes(plans, reports, self.cost)
+
+
+def reserve_sizes(
+    snapshot: PlannerInput, cost: RoundCost, transfer_counts: IntArray | int = 0
+) -> MessageSizes:
+    """Reserve bits for transfer_counts transfers at each satellite, and for probing suspects."""
+    hop_counts = EXPECTED_HOP_COUNT + 2 * transfer_counts
+    plans, reports = (
+        ControlSize(bits, HEADER_BITS + float(bits[snapshot.silent].sum()))
+        for bits in (
+            bound_plan_bits(snapshot, hop_counts, transfer_counts),
+            bound_report_bits(snapshot, hop_counts, transfer_counts),
+        )
+    )
+    return MessageSizes(plans, reports, cost)
+
+
+def has_control_capacity(
+    snapshot: PlannerInput,
+    sizes: MessageSizes,
+    senders: BoolArray,
+    hops: RecordArray,
+    transfers: RecordArray,
+) -> bool:
+    """Return whether each plan and report fits its hop. senders[N] contribute an update."""
+    satellite_count = len(senders)
+
+    def count_rows(nodes: IntArray) -> IntArray:
+        return np.bincount(nodes, minlength=satellite_count)[:satellite_count]
+
+    hop_counts = count_rows(hops["source"]) + count_rows(hops["target"])
+    plans, reports = (hops[hops["kind"] == kind] for kind in (HopKind.BROADCAST, HopKind.REDUCE))
+    bits = bound_plan_bits(snapshot, hop_counts, count_rows(transfers["source"]))
+    bits = Tree(plans["source"], plans["target"]).sum_subtrees(bits)
+    if (bits + HEADER_BITS + plans["has_model"] * sizes.cost.broadcast_bits > plans["bits"]).any():
+        return False
+    tree = Tree(reports["target"], reports["source"])
+    bits = bound_report_bits(snapshot, hop_counts, count_rows(transfers["target"]))
+    bits = tree.sum_subtrees(bits) + sizes.compute_sum_bits(tree.sum_subtrees(senders))
+    return bool((bits + HEADER_BITS <= reports["bits"]).all())
+
+
+def limit_transfers(
+    snapshot: PlannerInput,
+    sizes: MessageSizes,
+    senders: BoolArray,
+    hops: RecordArray,
+    transfers: RecordArray,
+) -> tuple[RecordArray, RecordArray]:
+    """Return hops and transfers without the last transfers, if their rows do not fit the plans."""
+
+    def drop_transfers(dropped_count: int) -> tuple[RecordArray, RecordArray]:
+        kept_count = len(transfers) - dropped_count
+        is_kept = (hops["kind"] != HopKind.TILES) | (hops["transfer"] < kept_count)
+        return hops[is_kept], transfers[:kept_count]
+
+    def is_sufficient(dropped_count: int) -> bool:
+        return has_control_capacity(snapshot, sizes, senders, *drop_transfers(dropped_count))
+
+    if len(transfers) == 0 or is_sufficient(0):
+        return hops, transfers
+    return drop_transfers(bisect_left(range(len(transfers)), True, key=is_sufficient))
