@@ -18,7 +18,7 @@ class Recipe(
 
     algorithm: str = "fedavgm"
     batch_size: int = 32
-    broadcast_bits: int = FLOAT_BITS
+    broadcast_bits: float = FLOAT_BITS
     update_bits: int = EXACT_BITS
     has_recovery: bool = False
     """Whether the server recovers from divergence and stalls. If not, divergence is an error."""

@@ -8,9 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
-from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Tensors
-from orbital_rebalancer.training.model_codec import ModelCodec
+from orbital_rebalancer.training.model_codec import MatrixFactors, ModelCodec
 
 
 class Broadcast(NamedTuple):
@@ -29,18 +28,24 @@ class BroadcastCodec:
     """A header of float32 values, and then each flat vector."""
 
     def __init__(
-        self, layout: ParameterLayout, bits: int, range_count: int, vector_names: tuple[str, ...]
+        self,
+        model_codec: ModelCodec,
+        class_count: int,
+        range_count: int,
+        vector_names: tuple[str, ...],
     ) -> None:
-        self.model_codec = ModelCodec(layout, bits)
-        self._class_count, self._vector_names = layout.class_count, vector_names
-        self._header_bytes = 4 * (2 + layout.class_count + range_count)
+        self.model_codec = model_codec
+        self._class_count, self._vector_names = class_count, vector_names
+        self._header_bytes = 4 * (2 + class_count + range_count)
         self.byte_count = self._header_bytes + (1 + len(vector_names)) * self.model_codec.byte_count
 
-    def encode(self, broadcast: Broadcast) -> ByteArray:
+    def encode(self, broadcast: Broadcast, factors: MatrixFactors) -> ByteArray:
         scalars = [broadcast.rate_factor, broadcast.max_sample_count]
         header = np.concatenate([scalars, broadcast.class_mix, broadcast.ranges], dtype=np.float32)
         vectors = [broadcast.server_vectors[name] for name in self._vector_names]
-        parts = map(self.model_codec.encode, [broadcast.parameters, *vectors])
+        parts = [
+            self.model_codec.encode(item, factors) for item in [broadcast.parameters, *vectors]
+        ]
         return np.concatenate([header.view(np.uint8), *parts])
 
     def decode(self, payload: ByteArray) -> Broadcast:

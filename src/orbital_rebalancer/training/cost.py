@@ -4,9 +4,11 @@ from typing import NamedTuple
 
 from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.factors import count_factor_flops
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import count_packed_bytes
 from orbital_rebalancer.training.round import get_components
+from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
 
 CODEC_FLOPS = 8
 """Operations to round and pack one value, or to unpack and scale it."""
@@ -38,18 +40,22 @@ def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:
 
 def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenario) -> RoundCost:
     """Training n samples takes (fixed_sample_cost + sample_cost * n) / tiles_per_s."""
-    client, server, update_codec, broadcast_codec = get_components(layout, recipe)
+    client, server, update_codec, broadcast_codec, is_shaped = get_components(layout, recipe)
     ratio = compute_nominal_ratio(layout, scenario)
     plane_bits = 8 * count_packed_bytes(update_codec.value_count, 1)
     sample_flops, round_flops = client.count_flops()
     codec_flops = CODEC_FLOPS * update_codec.value_count
     if recipe.broadcast_bits != FLOAT_BITS:
         codec_flops += CODEC_FLOPS * layout.size * (1 + len(server.broadcast_names))
+    server_flops = server.count_flops() + codec_flops
+    if is_shaped:
+        factor_flops = count_factor_flops(layout, client.recipe)
+        server_flops += 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
     return RoundCost(
         broadcast_bits=ratio * 8 * broadcast_codec.byte_count,
         update_bits=ratio * (64 * update_codec.exact_count + recipe.update_bits * plane_bits),
         carry_bits=ratio * plane_bits,
         sample_cost=1 + sample_flops / layout.sample_flops,
         fixed_sample_cost=(round_flops + codec_flops) / layout.sample_flops,
-        server_s=ratio * (server.count_flops() + codec_flops) / scenario.ground.flops,
+        server_s=ratio * server_flops / scenario.ground.flops,
     )

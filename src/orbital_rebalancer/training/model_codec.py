@@ -5,6 +5,9 @@ few or sensitive (normalization scales, variances, frozen weights), stay float32
 """
 
 import math
+from collections.abc import Mapping
+from dataclasses import replace
+from typing import Protocol, TypeAlias
 
 import numpy as np
 
@@ -21,24 +24,41 @@ from orbital_rebalancer.training.packing import (
 STEP_SIZES = np.exp2(np.arange(256, dtype=np.float32) / 8 - 26)
 """The step size that each one-byte code stands for."""
 
+MatrixFactors: TypeAlias = Mapping[str, tuple[list[Float32Array], list[Float32Array]]]
+"""The diagonal blocks of the input and output factors, by the matrix's name."""
 
-class ModelCodec:
+
+class ModelCodec(Protocol):
+    byte_count: int
+
+    def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
+        """Return byte_count bytes. factors may be empty."""
+
+    def decode(self, payload: ByteArray) -> Float32Array: ...
+
+
+def list_other_ranges(layout: ParameterLayout) -> list[slice]:
+    """Return the ranges of the flat vector that are in no matrix."""
+    is_in_matrix = np.zeros(layout.size, np.float32)
+    for matrix in layout.matrices:
+        matrix.write(is_in_matrix, np.broadcast_to(np.float32(1), matrix.shape))
+    edges = np.flatnonzero(np.diff(is_in_matrix == 0, prepend=False, append=False))
+    return [slice(*pair) for pair in edges.reshape(-1, 2).tolist()]
+
+
+class GridCodec:
     def __init__(self, layout: ParameterLayout, bits: int) -> None:
         self._size, self._bits = layout.size, bits
         self._matrices = () if bits == FLOAT_BITS else layout.matrices
         self._center = (2**bits - 1) / 2
-        is_rounded = np.zeros(layout.size, np.float32)
-        for matrix in self._matrices:
-            matrix.write(is_rounded, np.broadcast_to(np.float32(1), matrix.shape))
-        edges = np.flatnonzero(np.diff(is_rounded == 0, prepend=False, append=False))
-        self._float_ranges = [slice(*pair) for pair in edges.reshape(-1, 2).tolist()]
+        self._float_ranges = list_other_ranges(replace(layout, matrices=self._matrices))
         sizes = [4 * (part.stop - part.start) for part in self._float_ranges]
         for matrix in self._matrices:
             sizes += [matrix.output_count, count_packed_bytes(math.prod(matrix.shape), bits)]
         self._boundaries = np.cumsum(sizes)[:-1]
         self.byte_count = sum(sizes)
 
-    def encode(self, vector: Float32Array) -> ByteArray:
+    def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
         parts = [vector[part].view(np.uint8) for part in self._float_ranges]
         for matrix in self._matrices:
             weights = matrix.read(vector)

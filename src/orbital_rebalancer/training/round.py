@@ -14,6 +14,8 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, 
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.aggregation import DivergenceError
+from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors, ensure_factors
+from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.algorithms.interface import (
     ClientAlgorithm,
     LocalTask,
@@ -25,6 +27,7 @@ from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.model_codec import GridCodec, ModelCodec
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.recovery import get_backoff, supervise_round
 from orbital_rebalancer.training.server_state import (
@@ -35,12 +38,16 @@ from orbital_rebalancer.training.server_state import (
     get_scalar,
     select_prefix,
 )
+from orbital_rebalancer.training.shaped_codec import ShapedCodec
 from orbital_rebalancer.training.update_codec import (
     MAX_MAGNITUDE,
     Update,
     UpdateCodec,
     build_update_codec,
 )
+
+MIN_GRID_BITS = 6
+"""Narrower broadcasts use ShapedCodec."""
 
 
 class ClientResult(NamedTuple):
@@ -65,17 +72,24 @@ class RoundComponents(NamedTuple):
     server: ServerOptimizer
     update_codec: UpdateCodec
     broadcast_codec: BroadcastCodec
+    is_shaped: bool
 
 
 @lru_cache(maxsize=64)
 def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     algorithm = load_algorithm(recipe.algorithm)
     client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
+    is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and bool(layout.matrices)
+    model_codec: ModelCodec
+    if is_shaped:
+        client, model_codec = ensure_factors(client), ShapedCodec(layout, recipe.broadcast_bits)
+    else:
+        model_codec = GridCodec(layout, math.ceil(recipe.broadcast_bits))
     update_codec = build_update_codec(layout, client.get_statistic_shapes(), recipe.update_bits)
     broadcast_codec = BroadcastCodec(
-        layout, recipe.broadcast_bits, update_codec.range_count, server.broadcast_names
+        model_codec, layout.class_count, update_codec.range_count, server.broadcast_names
     )
-    return RoundComponents(client, server, update_codec, broadcast_codec)
+    return RoundComponents(client, server, update_codec, broadcast_codec, is_shaped)
 
 
 def build_broadcast(
@@ -101,7 +115,8 @@ def build_broadcast(
     )
     if len(broadcast.ranges) != (range_count := components.update_codec.range_count):
         broadcast = broadcast._replace(ranges=np.zeros(range_count, np.float32))
-    return components.broadcast_codec.encode(broadcast)
+    factors = collect_factors(components.client, select_prefix(state, "factors"))
+    return components.broadcast_codec.encode(broadcast, factors)
 
 
 def compute_update(
@@ -163,10 +178,13 @@ def apply_update(
     evaluate: Callable[[Float32Array], FloatArray],
 ) -> RoundResult:
     """Take the server's step. evaluate maps parameters to recalls, and is called once."""
-    mean, ranges = get_components(layout, recipe).update_codec.decode(update_sum)
+    components = get_components(layout, recipe)
+    mean, ranges = components.update_codec.decode(update_sum)
     with np.errstate(all="ignore"):
         next_state = _take_server_step(layout, state, recipe, mean)
     next_state[f"{recipe.algorithm}/ranges"] = ranges
+    for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
+        next_state[f"factors/{name}"] = mean.statistics[name]
     is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())
     if not is_finite:
         if not recipe.has_recovery:

@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.interface import LocalTask
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
-from orbital_rebalancer.training.model import Tensors
+from orbital_rebalancer.training.model import Tensors, TensorShapes
 
 INPUT_AXIS, OUTPUT_AXIS = 0, 1
 
@@ -41,6 +41,26 @@ def list_blocks(matrix: Matrix, recipe: Recipe) -> tuple[Block, ...]:
             name = f"{matrix.name}/{axis}/{start}"
             blocks.append(Block(name, axis, slice(start, stop), stop - start))
     return tuple(blocks)
+
+
+def get_factor_shapes(layout: ParameterLayout, recipe: Recipe) -> TensorShapes:
+    """Return the shapes of the packed factors."""
+    return {
+        block.name: (block.size * (block.size + 1) // 2,)
+        for matrix in layout.matrices
+        for block in list_blocks(matrix, recipe)
+    }
+
+
+@cache
+def _get_triangle(size: int) -> BoolArray:
+    return np.tri(size, dtype=np.bool_)
+
+
+def unpack_factor(triangle: Float32Array, size: int) -> Float32Array:
+    factor = np.empty((size, size), np.float32)
+    factor[_get_triangle(size)] = factor.T[_get_triangle(size)] = triangle
+    return factor
 
 
 def get_layer_ratio(layout: ParameterLayout, recipe: Recipe, matrix: Matrix) -> float:
@@ -88,6 +108,10 @@ class FactorEstimator:
                 self.factors[block.name] = product
 
         return task.compute_gradient(batch, observe)
+
+    def pack_factors(self) -> Tensors:
+        """Return the lower triangle of each factor."""
+        return {name: factor[_get_triangle(len(factor))] for name, factor in self.factors.items()}
 
     def _build_input_rows(self, matrix: Matrix, inputs: Float32Array) -> Float32Array:
         """Append the bias input, and for a convolution each tile's mean row.

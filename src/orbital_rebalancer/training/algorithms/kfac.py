@@ -1,18 +1,19 @@
 """One gradient a round, and K-FAC (Martens and Grosse 2015) on the server."""
 
 import math
-from functools import cache
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, Float32Array, IntArray
+from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.training.algorithms.factors import (
     Block,
     FactorEstimator,
     apply_inverses,
     count_factor_flops,
+    get_factor_shapes,
     get_layer_ratio,
     list_blocks,
+    unpack_factor,
 )
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import LocalTask, ServerOptimizer, ServerTask
@@ -24,11 +25,6 @@ MIN_WEIGHT_NORM = 1.0
 NOISE_DAMPING = 1.0
 
 
-@cache
-def _get_triangle(size: int) -> BoolArray:
-    return np.tri(size, dtype=np.bool_)
-
-
 class KfacClient(OneGradient):
     """Sends one triangle of each factor beside the gradient."""
 
@@ -36,8 +32,7 @@ class KfacClient(OneGradient):
         tile_count = math.ceil(self.recipe.statistics_share * len(task.labels))
         self._estimator = FactorEstimator(self.recipe, tile_count)
         change = super().train(task)
-        for name, factor in self._estimator.factors.items():
-            task.statistics[name] = factor[_get_triangle(len(factor))]
+        task.statistics = self._estimator.pack_factors()
         del self._estimator
         return change
 
@@ -45,11 +40,7 @@ class KfacClient(OneGradient):
         return self._estimator.compute_gradient(task, batch)
 
     def get_statistic_shapes(self) -> TensorShapes:
-        return {
-            block.name: (block.size * (block.size + 1) // 2,)
-            for matrix in self.layout.matrices
-            for block in list_blocks(matrix, self.recipe)
-        }
+        return get_factor_shapes(self.layout, self.recipe)
 
     def count_flops(self) -> tuple[float, float]:
         flops = count_factor_flops(self.layout, self.recipe).estimation
@@ -91,9 +82,7 @@ class KfacServer(ServerOptimizer):
         recipe, triangle = self.recipe, task.statistics[block.name]
         if recipe.second_moment_decay:
             triangle = task.update_average(block.name, triangle, recipe.second_moment_decay)
-        factor = np.zeros((block.size, block.size))
-        factor[_get_triangle(block.size)] = triangle
-        values, vectors = np.linalg.eigh(factor, "L")
+        values, vectors = np.linalg.eigh(unpack_factor(triangle, block.size).astype(np.float64))
         damping = (recipe.input_damping, recipe.output_damping)[block.axis] * abs(values.mean())
         # A negative eigenvalue is rounding noise, so smaller ones than its size mean nothing.
         values = np.maximum(values, 0) + max(damping, -NOISE_DAMPING * values[0], 1e-12)

@@ -1,0 +1,74 @@
+"""Adds the Kronecker factors that ShapedCodec needs to the update of any client algorithm."""
+
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.training.algorithms.factors import (
+    FactorEstimator,
+    count_factor_flops,
+    get_factor_shapes,
+    list_blocks,
+    unpack_factor,
+)
+from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
+from orbital_rebalancer.training.model import Tensors, TensorShapes
+from orbital_rebalancer.training.model_codec import MatrixFactors
+
+TILE_COUNT = 8
+MAX_FACTOR_SIZE = 320
+
+
+@dataclass
+class FactorReporter(ClientAlgorithm):
+    """After training, it passes a few of the round's tiles through the model again.
+
+    That pass yields only the factors. Its gradient is discarded, so no tile counts twice.
+    """
+
+    inner: ClientAlgorithm
+
+    def train(self, task: LocalTask) -> Float32Array:
+        change = self.inner.train(task).copy()
+        parameters, batch = task.model.parameters.copy(), task.order[:TILE_COUNT]
+        estimator = FactorEstimator(self.recipe, len(batch))
+        estimator.compute_gradient(replace(task), batch)
+        task.model.parameters[:] = parameters  # restores the buffers
+        task.statistics |= estimator.pack_factors()
+        return change
+
+    def get_batch_size(self, sample_count: int) -> int:
+        return self.inner.get_batch_size(sample_count)
+
+    def get_statistic_shapes(self) -> TensorShapes:
+        return {**self.inner.get_statistic_shapes(), **get_factor_shapes(self.layout, self.recipe)}
+
+    def count_flops(self) -> tuple[float, float]:
+        sample_flops, round_flops = self.inner.count_flops()
+        estimation = count_factor_flops(self.layout, self.recipe).estimation
+        return sample_flops, round_flops + TILE_COUNT * (self.layout.sample_flops + estimation)
+
+
+def ensure_factors(client: ClientAlgorithm) -> ClientAlgorithm:
+    """Return a client that sends both factors, in the blocks that its recipe defines."""
+    layout, recipe = client.layout, client.recipe
+    names = get_factor_shapes(layout, recipe).keys()
+    if recipe.output_damping and names <= client.get_statistic_shapes().keys():
+        return client
+    recipe = msgspec.structs.replace(recipe, output_damping=1.0, max_factor_size=MAX_FACTOR_SIZE)
+    return FactorReporter(layout, recipe, client)
+
+
+def collect_factors(client: ClientAlgorithm, triangles: Tensors) -> MatrixFactors:
+    """Unpack the factors of the matrices for which triangles has every block of client."""
+    factors = {}
+    for matrix in client.layout.matrices:
+        blocks = list_blocks(matrix, client.recipe)
+        sides: tuple[list[Float32Array], list[Float32Array]] = ([], [])
+        for block in blocks:
+            if len(triangles.get(block.name, ())) == block.size * (block.size + 1) // 2:
+                sides[block.axis].append(unpack_factor(triangles[block.name], block.size))
+        if blocks and sum(map(len, sides)) == len(blocks):
+            factors[matrix.name] = sides
+    return factors
