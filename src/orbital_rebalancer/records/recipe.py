@@ -20,6 +20,8 @@ class Recipe(
     batch_size: int = 32
     broadcast_bits: float = FLOAT_BITS
     update_bits: int = EXACT_BITS
+    range_headroom: float = 2.0
+    """A tensor's range over the satellites' mean largest magnitude in the round before."""
     has_recovery: bool = False
     """Whether the server recovers from divergence and stalls. If not, divergence is an error."""
 

@@ -179,10 +179,10 @@ def apply_update(
 ) -> RoundResult:
     """Take the server's step. evaluate maps parameters to recalls, and is called once."""
     components = get_components(layout, recipe)
-    mean, ranges = components.update_codec.decode(update_sum)
+    mean, magnitudes = components.update_codec.decode(update_sum)
     with np.errstate(all="ignore"):
         next_state = _take_server_step(layout, state, recipe, mean)
-    next_state[f"{recipe.algorithm}/ranges"] = ranges
+    next_state[f"{recipe.algorithm}/ranges"] = recipe.range_headroom * magnitudes
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
     is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())

@@ -26,8 +26,6 @@ MAX_SAMPLE_COUNT = 2**29 - 1
 """With these bounds no sum of updates overflows: 2^24 * 2^10 * (2^29 - 1) < 2^63."""
 SCALAR_SCALE = 2**32
 """Fixed-point scale of the unquantized values beside a quantized update, whose weight is near 1."""
-RANGE_HEADROOM = 2.0
-"""A tensor's range over the mean of the satellites' largest magnitudes in the last round."""
 
 
 class Update(NamedTuple):
@@ -56,7 +54,7 @@ class UpdateCodec(Protocol):
         """Encode a finite update. All of a round's satellites share max_sample_count and ranges."""
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
-        """Return the mean of the updates in total, and the ranges for the next round."""
+        """Return the mean of the updates in total, and that of each tensor's largest magnitude."""
 
 
 class FixedPointCodec:
@@ -167,8 +165,7 @@ class StochasticCodec:
             buffer.write(change, scalars[offset : offset + buffer.size])
             offset += buffer.size
         statistics = dict(zip(self._statistic_shapes, tensors, strict=True))
-        next_ranges = (RANGE_HEADROOM * magnitudes).astype(np.float32)
-        return Update(change, statistics, float(scalars[1])), next_ranges
+        return Update(change, statistics, float(scalars[1])), magnitudes.astype(np.float32)
 
 
 def build_update_codec(
