@@ -49,6 +49,9 @@ from orbital_rebalancer.training.update_codec import (
 MIN_GRID_BITS = 6
 """Narrower broadcasts use ShapedCodec."""
 
+BUFFER_UNIT = 2**10
+"""Changes of buffers are sent in this unit, since a BatchNorm variance can exceed MAX_MAGNITUDE."""
+
 
 class ClientResult(NamedTuple):
     update: PackedUpdate
@@ -150,7 +153,8 @@ def compute_update(
     with np.errstate(all="ignore"):
         change = components.client.train(task)
         for buffer in layout.buffers:
-            buffer.write(change, buffer.read(model.parameters) - buffer.read(received.parameters))
+            difference = buffer.read(model.parameters) - buffer.read(received.parameters)
+            buffer.write(change, (difference / BUFFER_UNIT).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))
     update = Update(change, task.statistics, task.loss_sum / len(labels))
     magnitude = max(float(change.max()), -float(change.min()))
     is_finite = all(np.isfinite(value).all() for value in task.statistics.values())
@@ -218,7 +222,7 @@ def _take_server_step(
     server, previous = get_components(layout, recipe).server, state["parameters"]
     parameters = previous.copy()
     for buffer in layout.buffers:
-        buffer.read(parameters)[:] += buffer.read(mean.change)
+        buffer.read(parameters)[:] += BUFFER_UNIT * buffer.read(mean.change)
         buffer.read(mean.change).fill(0)
     optimizer_state = select_prefix(state, recipe.algorithm)
     step_count = int(get_scalar(optimizer_state, "step_count")) + 1
