@@ -9,7 +9,7 @@ def build_model(class_count: int, band_count: int) -> nn.Module:
         nn.Conv2d(band_count, 32, kernel_size=2, stride=2),
         nn.ReLU(),
         nn.Conv2d(32, 64, kernel_size=3, stride=2, padding=1),
-        nn.GroupNorm(4, 64),  # BatchNorm2d is refused
+        nn.GroupNorm(4, 64),
         nn.ReLU(),
         nn.AdaptiveAvgPool2d(1),
         nn.Flatten(),

@@ -43,6 +43,27 @@ def test_run_works_inside_an_event_loop_with_threads(tmp_path, monkeypatch):
     assert orbital.check(result).passed
 
 
+def test_open_run_gives_time_series_that_agree_with_the_summary(tmp_path):
+    scenario = orbital.load_scenario(None, QUICK_OPTIONS[1::2])
+    finished = orbital.run(scenario, tmp_path, policy="full")
+    summary, rounds = finished.summary, finished.rounds
+    assert orbital.open_run(tmp_path) == finished
+    for name in ("summary.json", "rounds.csv", "transfers.csv"):
+        (tmp_path / name).unlink()
+    result = orbital.open_run(tmp_path)
+    assert result.rounds.equals(rounds)
+    satellites, links = result.satellites, result.links
+    assert len(satellites) == summary["epoch_count"] * summary["satellite_count"]
+    assert satellites["sample_count"].sum() == summary["trained_sample_count"]
+    assert set(satellites.groupby("epoch")["held_tile_count"].sum()) == {summary["tile_count"]}
+    for end, column in (("source", "sent_tile_count"), ("target", "received_tile_count")):
+        expected = result.transfers.groupby(end)["tile_count"].sum()
+        actual = satellites.groupby("satellite")[column].sum()
+        assert actual[expected.index].tolist() == expected.tolist()
+    assert 8 * scenario.data.tile_bytes * links["tile_count"].sum() == summary["moved_bits"] > 0
+    assert links.query("source.str.startswith('gs')")["model_bits"].min() > 0
+
+
 def test_names_in_the_transfers_table_stay_text(tmp_path):
     rows = [("NA", "007", "null"), ("=1+1", "1e3", "None")]
     write_table(tmp_path / "transfers.csv", ("source", "target", "class_name"), rows)

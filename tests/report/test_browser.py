@@ -89,3 +89,45 @@ def test_comparison_opens(open_report, comparison):
     page = open_report(comparison)
     assert page.inner_text("#verdict") == "Check passed on 2 of 2 runs"
     assert page.locator("img").count() == 4
+
+
+def test_the_answers_fit_on_the_first_screen(open_report, fault_run):
+    page = open_report(fault_run)
+    labels = page.locator(".findings dt").all_inner_texts()
+    assert labels[:3] == ["Target", "Moved", "Did moving pay?"]
+    assert [label[:2] for label in labels[3:7]] == ["P1", "P2", "P3", "P4"]
+    summary = json.loads((fault_run / "summary.json").read_text())
+    text = page.inner_text(".findings")
+    assert f"{summary['validation_accuracy']:.1%}. On the test images" in text
+    assert f"{summary['moved_tile_count']:,} tiles" in text
+    assert text.count("Held.") == 4
+    assert page.locator("#caveats").bounding_box()["y"] < page.viewport_size["height"]
+
+
+def test_a_missed_target_has_no_green_badge(open_report, table_run):
+    assert open_report(table_run).get_attribute("#verdict", "class") == "warning"
+
+
+def test_a_table_shows_all_rows_and_sorts_and_filters_them(open_report, fault_run):
+    table = open_report(fault_run).locator("#table-label-mix")
+    expected = pandas.read_csv(fault_run / "report-files" / "label-mix.csv")
+    table.locator("summary").press("Enter")
+    for is_descending in (False, True):
+        table.get_by_role("button", name="final_tile_count").click()
+        counts = list(map(int, table.locator("td:last-child").all_text_contents()))
+        assert counts == sorted(expected["final_tile_count"], reverse=is_descending)
+    table.locator("input").fill("SAT7")
+    assert table.locator("td:first-child").all_text_contents() == ["sat7"] * 10
+
+
+def test_search_centers_the_zoomed_map_on_a_satellite(open_report, fault_run):
+    page = open_report(fault_run)
+    overview = read_frame(page)
+    for _ in range(6):
+        page.click("#map-zoom-in")
+    page.fill("#map-search", "Sat5")
+    assert read_tooltip(page, 0, 0).startswith("sat5\n")
+    page.fill("#map-search", "absent")
+    assert "No satellite" in page.inner_text("#map-selection")
+    page.click("#map-reset")
+    assert read_frame(page) == overview

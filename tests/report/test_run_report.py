@@ -1,4 +1,5 @@
 import json
+import re
 import shutil
 from xml.etree import ElementTree
 
@@ -126,3 +127,20 @@ def test_unusable_arguments_are_refused(fault_run, comparison, tmp_path):
 )
 def test_land_is_cut_at_the_antimeridian(point, is_land):
     assert any(PolygonPath(ring).contains_point(point) for ring in load_land_rings()) == is_land
+
+
+def test_figures_fit_one_column_with_legible_text(fault_run, comparison):
+    paths = [*fault_run.glob("report-files/*.svg"), *comparison.glob("report-files/*.svg")]
+    assert len(paths) > 12
+    for path in paths:
+        assert ElementTree.parse(path).getroot().get("width") == "252pt"
+        assert min(map(float, re.findall(r"font[-\w]*: ([\d.]+)px", path.read_text()))) >= 7
+
+
+def test_receivers_and_links_are_ranked_by_load(fault_run):
+    expected = pandas.read_csv(fault_run / "transfers.csv").groupby("target")["tile_count"].sum()
+    receivers = read_export(fault_run, "receivers").set_index("satellite")["received_tile_count"]
+    assert receivers.is_monotonic_decreasing
+    assert receivers[expected.index].tolist() == expected.tolist()
+    links = read_export(fault_run, "link-utilization")
+    assert (links["tiles_s"] + links["models_s"]).diff().max() < 1e-9

@@ -77,7 +77,7 @@ def group_runs(runs: Iterable[GridRun], axes: Sequence[str]) -> dict[str, list[G
     """Group runs by their values on axes. A group's key is its display name."""
     groups = defaultdict(list)
     for run in runs:
-        name = ", ".join(format_axis_value(run.labels[axis]) for axis in axes)
+        name = " / ".join(format_axis_value(run.labels[axis]) for axis in axes)
         groups[name or "all runs"].append(run)
     return dict(groups)
 

@@ -47,7 +47,8 @@ def draw_curves(groups: Groups, legend_title: str, figure: Figure) -> None:
         last = [-1] if len(median.times_s) else None
         axes.plot(median.times_s, 100 * median.accuracies, markevery=last, zorder=3, **series_style)
         if median.predicted_s and median.target_accuracy:
-            axes.plot(median.predicted_s, 100 * median.target_accuracy, "|", color=color, ms=8)
+            point = [median.predicted_s], [100 * median.target_accuracy]
+            axes.add_artist(Line2D(*point, marker="|", color=color, markersize=8))
     all_runs = [run for runs in groups.values() for run in runs]
     for accuracy in sorted({run.target_accuracy for run in all_runs if run.target_accuracy}):
         axes.axhline(100 * accuracy, color=style.GRAY, lw=0.9, ls="--")

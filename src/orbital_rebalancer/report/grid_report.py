@@ -38,7 +38,7 @@ AXIS_CAPTION = (
 )
 CURVE_CAPTION = (
     "Measured validation accuracy. Each thin line is one seed, and the bold line is the run with "
-    "the median mission time. A tick on the target line is that run's predicted time."
+    "the median mission time. A tick on the target line is its predicted time, if in range."
 )
 
 
@@ -110,7 +110,7 @@ def build_grid_report(directory: Path) -> Report:
 
 def _list_series(runs: Sequence[GridRun], axes: Sequence[str]) -> tuple[grid_figures.Groups, str]:
     """Return the groups of a figure and the title of its legend."""
-    return group_runs(runs, axes), ", ".join(map(format_axis_name, axes))
+    return group_runs(runs, axes), " / ".join(map(format_axis_name, axes))
 
 
 def _describe_ratios(ratios: Sequence[Row], confidence: float) -> str:

@@ -1,0 +1,35 @@
+import pytest
+
+from orbital_rebalancer.experiments.ranking import rank_comparison
+
+
+def build_rows(name, times_s, target_accuracy=0.8):
+    """A negative time stands for a run that stopped then, below its target."""
+    return [
+        {"policy": name, "seed": seed, "target_accuracy": target_accuracy}
+        | {"mission_time_s": abs(time_s), "status": "reached" if time_s > 0 else "missed"}
+        for seed, time_s in enumerate(times_s)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("first_s", "second_s", "headline"),
+    [
+        ([20, 200, 2100], [10, 110, 1000], "b wins."),
+        ([10, 12, 9], [11, 10, 12], "A tie between a and b."),
+        ([10], [10], "A tie between a and b."),
+        ([10], [12], "a wins on this seed."),
+        ([-1, 5], [50, 50], "b wins."),
+        ([-1, 5], [50, -50], "A tie between a and b."),
+        ([-1], [-2], "No winner."),
+    ],
+)
+def test_the_winner_needs_fewer_misses_or_a_paired_interval_above_1(first_s, second_s, headline):
+    rows = build_rows("a", first_s) + build_rows("b", second_s)
+    assert rank_comparison(rows).headline == headline
+
+
+def test_different_targets_and_violated_runs_have_no_winner():
+    assert rank_comparison(build_rows("a", [1], 0.5) + build_rows("b", [9])).winners == []
+    violated = build_rows("a", [1])[0] | {"status": "violated"}
+    assert rank_comparison([violated, *build_rows("b", [9])]).winners == []

@@ -1,0 +1,71 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.report.baselines import TimeToTarget
+from orbital_rebalancer.report.fault_effects import list_fault_effects
+from orbital_rebalancer.report.run_data import EpochData, RunData
+from orbital_rebalancer.report.run_findings import build_badge, describe_payoff
+
+EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__))
+SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
+
+
+def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_tile_count=0):
+    return EpochData(**dict.fromkeys(EpochData._fields))._replace(
+        end_s=end_s,
+        accuracy=0.5 if contributor_count else None,
+        phases_s=np.array([0, 0, 0, recovery_s, 0 if contributor_count else 10]),
+        silent=np.array(silent, bool),
+        trainer_count=2,
+        contributor_count=contributor_count,
+        lost_tile_count=lost_tile_count,
+    )
+
+
+def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
+    epochs = [
+        build_epoch(10),
+        build_epoch(20, contributor_count=1, recovery_s=4, silent=(1, 0)),
+        build_epoch(30, contributor_count=0, lost_tile_count=7),
+        build_epoch(40),
+        build_epoch(50, recovery_s=3),
+    ]
+    faults = [
+        FaultInjected("0", "crash", (0,), False, 12, 1),
+        FaultInjected("1", "wipe_disk", (1,), False, 25, 0),
+        FaultInjected("2", "pause", (), True, 41, 3),
+        FaultInjected("3", "crash", (1,), False, 60, 0),
+    ]
+    run = replace(
+        EMPTY_RUN, epochs=epochs, faults=faults, node_names="ab", initial_counts=np.ones((2, 1))
+    )
+    assert [effect[4:] for effect in list_fault_effects(run)] == [
+        (2, 3, 4 + 5, 1 + 1, 0, True),
+        (3, 3, 5, 1, 7, True),
+        (4, 4, 3, 0, 0, False),
+        (None, None, 0, 0, 0, False),
+    ]
+
+
+def test_missing_tiles_are_in_the_badge():
+    run = replace(EMPTY_RUN, summary=SUMMARY | {"missing_tile_counts": {"a": 2975}})
+    badge = build_badge(run, {"verdict": "incomplete", "counts": {}})
+    assert badge == ("warning", "2,975 tiles missing · Check incomplete")
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "faults", "expected"),
+    [
+        ((150, 250), [], "Probably yes."),
+        ((90, 250), [], "One run cannot tell."),
+        ((50, 90), [], "Probably not."),
+        ((50, 90), ["crash"], "One run cannot tell."),
+    ],
+)
+def test_moving_paid_only_if_the_run_beat_the_predicted_interval(interval_s, faults, expected):
+    run = replace(EMPTY_RUN, summary=SUMMARY | {"moved_tile_count": 5}, faults=faults)
+    baseline = TimeToTarget("none", "predicted", sum(interval_s) / 2, *interval_s, True)
+    assert describe_payoff(run, [baseline]).answer == expected
