@@ -3,6 +3,7 @@
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.geometry import (
     DAY_S,
     EQUATORIAL_RADIUS_KM,
@@ -16,6 +17,7 @@ SAMPLE_STEP_S = 600.0
 _MAX_ROOT_ITERATION_COUNT = 30
 _ROOT_TOLERANCE_S = 0.02
 _SAMPLES_PER_BATCH = 100_000
+_MIN_PARALLEL_BATCH_COUNT = 4
 
 
 def compute_sunlight(orbits: Orbits, end_s: float) -> tuple[RecordArray, BoolArray]:
@@ -24,19 +26,21 @@ def compute_sunlight(orbits: Orbits, end_s: float) -> tuple[RecordArray, BoolArr
     The second result marks the satellites with a position at every sample. The others have no rows.
     """
     grid_s = np.arange(-1, np.ceil(end_s / SAMPLE_STEP_S) + 2) * SAMPLE_STEP_S
-    is_valid = np.empty(len(orbits.names), bool)
     batch_size = max(1, _SAMPLES_PER_BATCH // len(grid_s))
-    tables = []
-    for first in range(0, len(is_valid), batch_size):
-        satellites = np.arange(first, min(first + batch_size, len(is_valid)))
-        batch = orbits.select(satellites)
+
+    def compute_batch(first: int) -> tuple[RecordArray, BoolArray]:
+        batch = orbits.select(np.arange(first, min(first + batch_size, len(orbits.names))))
         values = _compute_clearances(batch, batch.compute_tracks(grid_s), grid_s)
-        is_valid[satellites] = np.isfinite(values).all(axis=1)
-        values[~is_valid[satellites]] = -1
+        has_positions = np.asarray(np.isfinite(values).all(axis=1))
+        values[~has_positions] = -1
         table = _find_sunlit_intervals(batch, grid_s, values)
         table["satellite"] += first
-        tables.append(table)
-    rows = np.concatenate(tables)
+        return table, has_positions
+
+    firsts = range(0, len(orbits.names), batch_size)
+    worker_count = len(firsts) if len(firsts) >= _MIN_PARALLEL_BATCH_COUNT else 1
+    results = map_in_workers(compute_batch, firsts, worker_count)
+    rows, is_valid = map(np.concatenate, zip(*results, strict=True))
     for column in ("start_s", "end_s"):
         rows[column] = rows[column].round(3).clip(0, end_s)
     # SGP4 can also fail between samples, at the perigee of a decaying orbit.

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.segments import accumulate_maximum, expand_ranges
 from orbital_rebalancer.constellation.income import HOUR_S, IncomeProfile
 from orbital_rebalancer.records.arrays import LOAD
@@ -55,9 +55,13 @@ class EnergyModel:
             self.end_s,
         )
 
+    @cached_property
+    def _sunlight_offsets(self) -> IntArray:
+        return self.sunlight["satellite"].searchsorted(np.arange(len(self.period_s) + 1))
+
     def select(self, satellite: int) -> "EnergyModel":
         """Return the model of one satellite, which has index 0 in it."""
-        first, stop = np.searchsorted(self.sunlight["satellite"], [satellite, satellite + 1])
+        first, stop = self._sunlight_offsets[satellite : satellite + 2]
         sunlight = self.sunlight[first:stop].copy()
         sunlight["satellite"] = 0
         parameters = {

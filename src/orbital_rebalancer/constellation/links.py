@@ -1,7 +1,6 @@
 """Simulates terminal assignment step by step and emits the resulting contacts."""
 
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
 
 import numpy as np
 
@@ -166,16 +165,17 @@ class LinkSimulator:
         self._link_sets = [OpenLinks(rule) for rule in rules]
         self._time_s = -WARM_UP_S
         self._complete_before_s = 0.0
+        self._frames: list[Frame] = []
 
     def generate_rows(self, until_s: float) -> RecordArray:
         """Return the next rows, up to at least the last one that starts at or before until_s."""
         tables = [np.empty(0, CONTACT)]
         while self._complete_before_s <= until_s:
-            for frame, next_frame in pairwise(self._compute_frames()):
-                tables += [
-                    links.advance(self._time_s, frame, next_frame) for links in self._link_sets
-                ]
-                self._time_s += STEP_S
+            if len(self._frames) < 2:
+                self._frames = list(self._compute_frames())
+            frame, next_frame = self._frames.pop(0), self._frames[0]
+            tables += [links.advance(self._time_s, frame, next_frame) for links in self._link_sets]
+            self._time_s += STEP_S
             self._complete_before_s = min(
                 links.row_starts_s.min(initial=self._time_s) for links in self._link_sets
             )
