@@ -80,3 +80,43 @@ The comparison with Skyfield passed at five iterations and did not reveal this t
 grid, the final version finds the same 14,216 intervals, and each satellite's sunlit time is within
 2 ms. Eclipses are now most of Starlink's 3 s `build_world`; they are computed for the whole horizon,
 because the idle-load check needs them.
+
+## Light time
+A hop of 1,800 km takes 6 ms to arrive, which is no longer small beside a round of about a second.
+Each contact row holds one light time, and it must never be too low, or a gain would be uncharged.
+
+| Option | Why not, or the cost |
+|---|---|
+| From the range at each hop's time | The scheduler and the checker would need orbits. Not built. |
+| From the mean range, which the rate already uses | Too low for part of every contact. |
+| From `max_range_km` | Safe, but unrelated to the link, and ground links have no such limit. |
+| **Largest range at the 10 s steps, plus 0.26 km** | The margin is 2 g x (10 s)² / 8 plus the interpolation error. Against 300 exact samples a contact: 0 to 0.3 km too high. |
+
+In a table, merged contacts get the largest light time, with a notice. Splitting a row where the
+range changes would be exact, but a hop must fit in one row, and stored runs name contacts by row
+index. The 33,462 rows of the built-in scenario's first 5,000 s are
+bit-identical to those without light time.
+
+ION and HDTN store whole seconds. Rounding 6 ms up would make each hop of an exported plan 1 s
+slower, so exports round to the nearest second and say so. ION before 4.1.4 ignored 44% of an
+exported plan, because it treats adjacent contacts as overlapping. The second now starts 1 s later,
+which costs a 300 s contact 0.3%; merging the two would have lowered one's rate throughout.
+
+With `links.max_contact_s`, the links that open together in the first step get lifetimes spread by
+multiples of the golden ratio. Later links inherit the phases. In a ring of 40 satellites, the number
+of open links stays within 2 of the duty cycle's lower bound.
+
+## Start-up
+A run of 30 s of mission time still builds a day of eclipses and 1,500 s of links. Seconds, in three
+alternating runs on 32 cores at a load average near 40. All results are bit-identical.
+
+| Step | Change | Walker 600, before | After | Starlink 10,476, before | After |
+|---|---|---|---|---|---|
+| `build_world` | Eclipse batches in forked workers, from 4 batches on | 0.05 to 0.07 | 0.04 to 0.07 | 3.4 to 3.7 | 1.1 to 1.5 |
+| Contacts to 30 s | Stop at the last needed step, not at the end of a 300 s batch | 0.12 to 0.14 | 0.12 to 0.19 | 1.5 to 2.0 | 1.3 to 2.2 |
+| Every satellite's energy model | Row offsets found once; `searchsorted` copied the strided column for each | 0.09 to 0.11 | 0.07 to 0.11 | 3.3 to 4.1 | 1.4 to 2.1 |
+
+The second change generates 29% fewer rows for Starlink, but light times and expiries were added to
+the same loop, and no net gain shows above the noise. The rest is sequential: 900 s of warm-up, and up
+to 600 s ahead to learn when each contact ends. Shortening either would change every result. The
+cached EuroSAT data set loads in 7 to 15 ms and was left alone.

@@ -54,7 +54,13 @@ checked for changes. Checking only the directories' times would miss an image ed
   unlinked files as evictable.
 - A segment is valid only if the manifest, published after the segments are synced, has its size and
   modification time. This also catches a write through a run's link, which the read-only mode does
-  not prevent for root. Silent media corruption is left to the per-tile checksums.
+  not prevent for root.
+- Leaving other damage to the per-tile checksums was a mistake: a file that kept its size and time
+  was linked into every later run. The manifest now holds an XXH3 digest, verified before each use.
+  1.86 GB in the page cache take 0.16 to 0.17 s and 0.7 core-seconds (14 workers, load average 40).
+  The change time is no substitute, because every new hard link changes it and a media error does
+  not. Evicting the file when a satellite finds a bad checksum would cost nothing, but would still
+  spoil one run.
 - Lock files are never deleted, because that races with waiters. Keys share 4,096 of them.
 - Workers are plain forks. A `multiprocessing` pool cannot start inside a daemonic worker, and
   executor workers can outlive a killed parent.

@@ -189,3 +189,10 @@ def test_numbered_exports_name_their_nodes(create_world, tmp_path):
     assert (names["1"], names["26"]) == ("sat0", "gs0")
     export_contacts(world, tmp_path / "plan.ionrc", None, 100)
     assert "# node 26: gs0\n" in (tmp_path / "plan.ionrc").read_text()
+
+
+@pytest.mark.parametrize("file_format", ["ion", "hdtn"])
+def test_content_selects_the_format_of_other_suffixes(load_plan, write_file, tmp_path, file_format):
+    world = load_plan(write_file("a.ionrc", RANGE_PLAN))
+    export_contacts(world, tmp_path / "plan.txt", file_format, 999)
+    assert list_contacts(load_plan(tmp_path / "plan.txt")) == list_contacts(world)

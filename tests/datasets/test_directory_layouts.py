@@ -50,12 +50,14 @@ def test_spellings_of_a_class_are_merged_across_splits():
 
 def test_sibling_directories_that_differ_in_case_stay_apart():
     expected = {"train/a": "a", "train/A": "A", "test/a": "a", "test/A": "A"}
-    assert label_directories(expected)[0] == expected
+    labels, notices = label_directories(expected)
+    assert labels == expected
+    assert notices[0].endswith("separate classes: A, a")
 
 
 def test_a_second_plausible_class_level_is_named():
     notices = label_directories(["east/crop", "east/sea", "west/crop", "west/sea"])[1]
-    assert "classes are east, west, each with the subdirectories crop, sea" in notices[0]
+    assert "classes east, west each have the subdirectories crop, sea" in notices[0]
 
 
 @pytest.mark.parametrize(
@@ -64,3 +66,16 @@ def test_a_second_plausible_class_level_is_named():
 def test_layouts_without_classes_are_refused(directories):
     with pytest.raises(InputError, match="are not classes"):
         label_directories(directories.split())
+
+
+@pytest.mark.parametrize(
+    "patterns", ["east/{} west/{}", "a/{} b/{} train/{}", "{}/images {}/masks"]
+)
+def test_ambiguous_class_levels_are_refused(patterns):
+    with pytest.raises(InputError, match=r"ambiguous: .* each have the subdirectories"):
+        label_directories(p.format(name) for p in patterns.split() for name in CLASS_NAMES)
+
+
+def test_a_class_name_that_is_not_utf_8_is_refused():
+    with pytest.raises(InputError, match=r"'for\\udceat' is not UTF-8"):
+        label_directories(["for\udceat", "mer"])

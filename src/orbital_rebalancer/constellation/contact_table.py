@@ -27,10 +27,11 @@ from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT
-from orbital_rebalancer.scenario.tables import fold_name
+from orbital_rebalancer.scenario.tables import fold_name, read_text
+from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES
 
 FORMATS_BY_SUFFIX = {".json": "hdtn", ".ionrc": "ion", ".rc": "ion"}
-"""Any other suffix means CSV."""
+"""Any other suffix is exported as CSV."""
 _STATION_PATTERN = re.compile(r"gs(?!(at|tar|sap)(?![a-z]))")
 """Folded ids that start with gs, except those of the satellite series GSAT, GStar and GSSAP."""
 
@@ -39,9 +40,19 @@ def get_contact_format(path: Path) -> str:
     return FORMATS_BY_SUFFIX.get(path.suffix.lower(), "csv")
 
 
+def detect_contact_format(path: Path) -> str:
+    """Return the format of an existing file: by its suffix if that is known, else by content."""
+    if path.suffix.lower() in (*FORMATS_BY_SUFFIX, ".csv", *WORKBOOK_SUFFIXES):
+        return get_contact_format(path)
+    text = read_text(path)
+    if re.search(r"(?m)^[ \t]*a[ \t]+contact[ \t]+[+\d]", text):
+        return "ion"
+    return "hdtn" if text.lstrip().startswith("{") else "csv"
+
+
 def read_contact_list(path: Path, origin: datetime | None) -> ContactList:
-    """Read a contact plan in the format of its suffix. origin is mission time 0, if known."""
-    file_format = get_contact_format(path)
+    """Read a contact plan. origin is mission time 0, if known."""
+    file_format = detect_contact_format(path)
     if file_format == "ion":
         return read_ion(path, origin)
     return read_hdtn(path) if file_format == "hdtn" else read_contacts_csv(path)

@@ -12,7 +12,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import (
     build_contact_rows,
     classify_nodes,
-    get_contact_format,
+    detect_contact_format,
     read_contact_list,
 )
 from orbital_rebalancer.constellation.contacts import ContactPlan
@@ -52,7 +52,7 @@ def get_start_time(scenario: Scenario) -> datetime:
         return settings.start_time
     if settings.elements is not None:
         return find_newest_epoch(read_element_sets(Path(settings.elements)))
-    if settings.contacts is not None and get_contact_format(Path(settings.contacts)) == "ion":
+    if settings.contacts is not None and detect_contact_format(Path(settings.contacts)) == "ion":
         return read_contact_list(Path(settings.contacts), None).origin or DEFAULT_START_TIME
     return DEFAULT_START_TIME
 

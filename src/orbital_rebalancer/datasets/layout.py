@@ -27,7 +27,14 @@ def find_classes(source: Path, image_names: Iterable[str], notices: list[str]) -
     """Return the class of each image that is in a class directory."""
     tree = {name: PurePosixPath(name).parts[:-1] for name in image_names}
     remarks: list[str] = []
-    labels = _label_tree(tree, remarks)
+    try:
+        labels = _label_tree(tree, remarks)
+        "".join(set(labels.values())).encode()
+    except UnicodeEncodeError as error:
+        name = next(name for name in labels.values() if error.object[error.start] in name)
+        raise InputError(f"{source}: the class name {name!a} is not UTF-8. Rename it") from error
+    except ValueError as error:
+        raise InputError(f"{source}: {error}") from error
     if not labels and (directories := sorted(_strip_wrappers(tree))):
         raise InputError(
             f"{source}: the directories {summarize_names(directories)} are not classes, and hold "
@@ -41,6 +48,10 @@ def _is_split_name(name: str) -> bool:
     """Whether a word of name denotes a split, as in train_set, seg_test or ValData."""
     words = re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)
     return any(_SPLIT_WORD.fullmatch(word.lower()) for word in words)
+
+
+def _is_content_name(name: str) -> bool:
+    return name.lower().removesuffix("s") in _CONTENT_NAMES
 
 
 def _fold_class_name(name: str) -> str:
@@ -83,16 +94,28 @@ def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
     )
     if splits and is_split_level:
         return _merge_splits({name: subtrees[name] for name in splits}, remarks)
-    if all(name.lower().removesuffix("s") in _CONTENT_NAMES for name in subtrees):
+    if all(map(_is_content_name, subtrees)):
         return {}
-    first, *others = children.values()
-    is_repeated = len(first) > 1 and all(other == first for other in others)
-    if is_repeated and not all(map(_is_split_name, first)):
-        remarks.append(
-            f"the classes are {summarize_names(sorted(subtrees))}, each with the subdirectories "
-            f"{summarize_names(first)}. If those are the classes, move them to the top level"
-        )
+    _check_class_level(children, remarks)
     return {name: directory for directory, subtree in subtrees.items() for name in subtree}
+
+
+def _check_class_level(children: dict[str, list[str]], remarks: list[str]) -> None:
+    """Remark on, or refuse, class directories whose common subdirectories may be the classes."""
+    names = sorted(children)
+    key_counts = Counter(map(_fold_class_name, names))
+    if similar := [name for name in names if key_counts[_fold_class_name(name)] > 1]:
+        remarks.append(f"these similar names are separate classes: {summarize_names(similar)}")
+    key_sets = (set(map(_fold_class_name, subdirectories)) for subdirectories in children.values())
+    common = sorted(key for key in set.intersection(*key_sets) if not _is_split_name(key))
+    if len(common) < 2:
+        return
+    subject = f"{summarize_names(names)} each have the subdirectories {summarize_names(common)}"
+    has_more_names = sum(key.isalpha() for key in common) > len(names)
+    has_split = any(map(_SPLIT_WORD.fullmatch, key_counts))
+    if has_more_names or any(map(_is_content_name, common)) or has_split:
+        raise ValueError(f"ambiguous: {subject}. Lay the images out as CLASS/IMAGE")
+    remarks.append(f"the classes {subject}. If those are the classes, move them to the top level")
 
 
 def _merge_splits(splits: dict[str, _Tree], remarks: list[str]) -> dict[str, str]:

@@ -1,6 +1,7 @@
 """Matches a table's header cells to column names, and converts the units that they state."""
 
 import re
+import unicodedata
 from decimal import Decimal
 
 NOTE_COLUMNS = ("comment", "description", "note", "remark")
@@ -37,7 +38,7 @@ _TRAILING_UNIT = re.compile(r"(.+)[\s_.](\S+)")
 
 def normalize_name(name: str) -> str:
     """Drop letter case, spaces and punctuation, so that 'Start (s)' equals 'start_s'."""
-    return re.sub(r"[\W_]+", "", name).casefold()
+    return re.sub(r"[\W_]+", "", unicodedata.normalize("NFC", name)).casefold()
 
 
 def is_note_column(header: str) -> bool:

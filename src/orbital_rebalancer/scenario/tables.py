@@ -6,6 +6,7 @@ import functools
 import itertools
 import math
 import re
+import unicodedata
 from collections.abc import Callable, Iterable, Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -38,7 +39,7 @@ _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
 
 def fold_name(name: str) -> str:
     """Drop letter case and spaces. Ids keep their punctuation: sat1-11 is not sat11-1."""
-    return "".join(name.split()).casefold()
+    return "".join(unicodedata.normalize("NFC", name).split()).casefold()
 
 
 def escape_text(text: str) -> str:
