@@ -53,9 +53,9 @@ class ConstellationSettings(Section, frozen=True):
         float, Meta(ge=0, le=180), describe_key("Inclination of every plane.")
     ] = 53.0
     phasing: Annotated[int, Meta(ge=0, le=10**8), describe_key("Walker phasing factor.")] = 1
-    elements: Annotated[
-        str | None, describe_file("TLE or OMM (CSV, JSON) file. Replaces the Walker keys.")
-    ] = None
+    elements: Annotated[str | None, describe_file("TLE or OMM file. Replaces the Walker keys.")] = (
+        None
+    )
     start_time: Annotated[
         datetime | None,
         describe_key(
