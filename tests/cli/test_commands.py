@@ -113,7 +113,8 @@ def test_validate_names_the_classes_that_no_satellite_holds():
 
 def test_predict_accepts_one_image_and_replaces_its_own_table(finished_run, tmp_path):
     Image.new("RGB", (40, 30), "navy").save(tmp_path / "sea.png")
-    (tmp_path / "out.csv").write_text("path,class_name,probability\nold.png,Forest,1\n")
+    Image.new("RGB", (40, 30), "green").save(tmp_path / "old.png")
+    run_command("predict", finished_run[0], "old.png", "--output", "out.csv", cwd=tmp_path)
     run_command("predict", finished_run[0], "sea.png", "--output", "out.csv", cwd=tmp_path)
     assert pandas.read_csv(tmp_path / "out.csv")["path"].tolist() == ["sea.png"]
 

@@ -30,7 +30,8 @@ def test_axis_values_are_read_like_overrides():
 @pytest.mark.parametrize(
     ("axes", "expected"),
     [
-        ({"energy.reserve_wh": [48, 500]}, "reserve_wh = 500 is above"),
+        ({"energy.reserve_wh": [500]}, "reserve_wh=500 seed=0: energy.reserve_wh = 500 is above"),
+        ({"planner.policy": "none,ful"}, "planner.policy=ful seed=0: .* Did you mean 'full'"),
         ({"variant": ["absent"]}, "unknown variant"),
         ({"data.label_counts": ["absent.csv"]}, "does not exist"),
         ({"seed": []}, "has 0 runs"),

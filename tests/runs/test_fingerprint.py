@@ -1,29 +1,71 @@
+import shutil
 import sys
 
-from orbital_rebalancer.runs.fingerprint import compute_fingerprint
+import pytest
+
+from orbital_rebalancer.runs import fingerprint
+from orbital_rebalancer.runs.fingerprint import Fingerprinter
+from orbital_rebalancer.scenario.keys import get_keys
 from orbital_rebalancer.scenario.loader import load_scenario
+
+MODULES = {
+    "own_package/__init__.py": "",
+    "own_package/policy.py": "import numpy, yaml_absent\nfrom . import sibling\n",
+    "own_package/sibling.py": "def compute_floor():\n    from own_namespace.inner import helper\n",
+    "own_namespace/inner/helper.py": "from own_constants import FLOOR\nimport own_package.policy\n",
+    "own_constants.py": "FLOOR = 1\n",
+}
 
 
 def get_fingerprint(overrides):
-    return compute_fingerprint(load_scenario(None, overrides), {})
+    return Fingerprinter().compute_fingerprint(load_scenario(None, overrides))
 
 
-def test_fingerprint_follows_file_content_and_not_location(tmp_path):
-    for name, text in {"a": "same", "b": "same", "c": "other"}.items():
-        (tmp_path / name).write_text(text)
+def test_fingerprint_follows_file_content_and_not_location_or_blank_lines(tmp_path):
+    contents = {"a": b"x,1\ny,2", "b": b"\xef\xbb\xbfx,1\r\n\r\ny,2\r\n \r\n", "c": b"x,1y,2"}
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
     a, b, c = (get_fingerprint({"data.label_counts": tmp_path / name}) for name in "abc")
     assert a == b != c
 
 
-def test_fingerprint_follows_settings():
+def test_fingerprint_follows_images_behind_a_symbolic_link(tmp_path):
+    for name in ("images", "forest"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "images/forest").symlink_to(tmp_path / "forest")
+    fingerprints = set()
+    for content in (b"1", b"2"):
+        (tmp_path / "forest/0.png").write_bytes(content)
+        fingerprints.add(get_fingerprint({"data.source": tmp_path / "images"}))
+    assert len(fingerprints) == 2
+
+
+def test_fingerprint_follows_every_setting_and_default():
     assert get_fingerprint({"seed": 0}) == get_fingerprint({}) != get_fingerprint({"seed": 1})
+    settings = Fingerprinter().describe_job(load_scenario()).settings
+    assert get_keys().keys() - settings.keys() == {"import_directories"}
 
 
-def test_editing_a_policy_module_changes_the_fingerprint(tmp_path, monkeypatch):
+@pytest.mark.parametrize("name", ["planning/planner.py", "scenario/builtin.toml"])
+def test_fingerprint_follows_the_code_of_the_product(tmp_path, monkeypatch, name):
+    original = get_fingerprint({})
+    copy = shutil.copytree(fingerprint.PACKAGE_DIRECTORY, tmp_path / "package")
+    monkeypatch.setattr(fingerprint, "PACKAGE_DIRECTORY", copy)
+    assert get_fingerprint({}) == original
+    (copy / name).write_text((copy / name).read_text() + "edited = 1\n")
+    assert get_fingerprint({}) != original
+
+
+@pytest.mark.parametrize("edited_name", MODULES)
+def test_fingerprint_follows_user_modules_transitively(tmp_path, monkeypatch, edited_name):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(sys, "path", list(sys.path))
-    fingerprints = set()
-    for text in ("floor = 1", "floor = 2"):
-        (tmp_path / "edited_policy.py").write_text(text)
-        fingerprints.add(get_fingerprint({"planner.policy": "edited_policy:Policy"}))
-    assert len(fingerprints) == 2
+    for name, text in MODULES.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    fingerprints = []
+    for addition in ("", "\n# a comment\n", "edited = 1\n"):
+        (tmp_path / edited_name).write_text(MODULES[edited_name] + addition)
+        fingerprints.append(get_fingerprint({"planner.policy": "own_package.policy:Policy"}))
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+    assert "own_package" not in sys.modules

@@ -1,5 +1,8 @@
 """Errors that map to the command's exit status."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class InputError(ValueError):
     """Bad input (exit status 2). The message names the file, row or key."""
@@ -7,3 +10,13 @@ class InputError(ValueError):
 
 class InfeasibleError(RuntimeError):
     """The job cannot make progress (exit status 3). The message gives the reason."""
+
+
+@contextmanager
+def translate_file_errors() -> Iterator[None]:
+    """Raise InputError for a refusal of the operating system, such as a full disk."""
+    try:
+        yield
+    except OSError as error:
+        subject = "" if error.filename is None else f"{error.filename}: "
+        raise InputError(f"{subject}{error.strerror or error}.") from error

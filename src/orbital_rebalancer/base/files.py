@@ -1,22 +1,39 @@
 """Atomic and durable file writes."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
+
+TEMPORARY_PATTERN = ".*.tmp"
+
+
+@contextmanager
+def replace_file(path: Path, is_durable: bool = True) -> Iterator[Path]:
+    """Yield a temporary path, which then replaces path atomically. The caller syncs the directory.
+
+    An OSError names path.
+    """
+    temporary_path = path.with_name(f".{path.name[:50]}.{os.getpid()}.tmp")
+    try:
+        yield temporary_path
+        if is_durable:
+            sync_path(temporary_path)
+        temporary_path.replace(path)
+    except OSError as error:
+        if error.filename in (None, str(temporary_path)):
+            error.filename, error.filename2 = str(path), None
+        raise
+    finally:
+        if os.path.lexists(temporary_path):
+            temporary_path.unlink()
 
 
 def publish_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:
-    """Atomically replace path with a synced, read-only file. The caller syncs the directory."""
-    temporary_path = path.with_name(f"{path.name}.{os.getpid()}.tmp")
-    try:
-        with temporary_path.open("wb") as file:
-            file.writelines(chunks)
-            file.flush()
-            os.fchmod(file.fileno(), 0o444)
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
+    """Replace path with a read-only file."""
+    with replace_file(path) as temporary_path, temporary_path.open("wb") as file:
+        file.writelines(chunks)
+        os.fchmod(file.fileno(), 0o444)
 
 
 def sync_path(path: Path) -> None:

@@ -1,6 +1,5 @@
 """Verifies a host's stores in parallel, and passes the result from other hosts to host 0."""
 
-import os
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import chain
@@ -8,6 +7,7 @@ from itertools import chain
 import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
@@ -72,12 +72,8 @@ def write_inventory(
     ) as await_stores:
         inventory = Inventory(FORMAT_VERSION, await_stores())
     path = directory.history / f"host-{host_index}.inventory.json"
-    temporary_path = path.with_name(f".{path.name}.tmp")
-    with temporary_path.open("wb") as file:
-        file.write(msgspec.json.encode(inventory))
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
+    with replace_file(path) as temporary_path:
+        temporary_path.write_bytes(msgspec.json.encode(inventory))
 
 
 def read_inventories(directory: RunDirectory) -> Stores:

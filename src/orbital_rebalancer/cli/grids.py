@@ -19,6 +19,7 @@ from orbital_rebalancer.cli.options import (
 )
 from orbital_rebalancer.cli.output import (
     EXIT_FAILURE,
+    EXIT_INCOMPLETE,
     format_cell,
     print_json,
     print_message,
@@ -154,16 +155,23 @@ def _build_options(
 
 def _print_progress(results: "Sequence[CellResult]", index: int | None) -> None:
     done_count = sum(result.status != "pending" for result in results)
-    if index is None:
-        directory = results[0].directory.parents[1]
-        print_message(f"{len(results)} runs in {directory}, {done_count} already finished")
+    if index is not None:
+        print_message(f"[{done_count}/{len(results)}] {_describe_result(results[index])}")
         return
-    result = results[index]
-    labels = " ".join(f"{name}={value}" for name, value in result.cell.labels.items())
+    directory = results[0].directory.parents[1]
+    print_message(f"{len(results)} runs in {directory}, {done_count} already finished")
+    for result in results:
+        if result.status == "infeasible":
+            print_message(_describe_result(result))
+
+
+def _describe_result(result: "CellResult") -> str:
+    from orbital_rebalancer.experiments.preflight import format_labels
+
     detail = result.summary.get("reason", "")
     if result.status == "reached":
         detail = f"{result.summary['mission_time_s']:,.0f} s"
-    print_message(f"[{done_count}/{len(results)}] {labels}: {result.status}, {detail}")
+    return f"{format_labels(result.cell.labels)}: {result.status}, {detail}"
 
 
 def _print_comparison(comparison: dict[str, Any]) -> None:
@@ -197,8 +205,13 @@ def _format_ratio(row: dict[str, Any]) -> tuple[Any, ...]:
 
 def _finish_grid(grid: dict[str, Any]) -> None:
     print_message(f"Runs: {format_cell(grid['status_counts'])}. Tables: {grid['directory']}")
-    bad_runs = [row for row in grid["runs"] if row["status"] in ("failed", "violated")]
-    for row in bad_runs:
-        print_message(f"{row['status']}: {grid['directory'] / 'runs' / row['run_id']}")
-    if bad_runs:
-        raise typer.Exit(EXIT_FAILURE)
+    exit_statuses = set()
+    for row in grid["runs"]:
+        path = grid["directory"] / "runs" / row["run_id"]
+        if row["status"] in ("failed", "violated"):
+            print_message(f"{row['status']}: {path}")
+            exit_statuses.add(EXIT_FAILURE)
+        elif (row["status"], row["verdict"]) == ("reached", "incomplete"):
+            print_message(f"incomplete: {path}")
+            exit_statuses.add(EXIT_INCOMPLETE)
+    raise typer.Exit(min(exit_statuses, default=0))

@@ -3,6 +3,7 @@
 Command modules import their implementation inside the function, so that --help needs no NumPy.
 """
 
+import io
 import os
 import sys
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from typing import Annotated
 
 import typer
 
-from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError, translate_file_errors
 from orbital_rebalancer.cli import (
     calibration,
     cluster,
@@ -22,6 +23,7 @@ from orbital_rebalancer.cli import (
     run_files,
     scenario_files,
 )
+from orbital_rebalancer.cli.heartbeat import HEARTBEAT
 from orbital_rebalancer.cli.output import EXIT_BAD_INPUT, EXIT_FAILURE, EXIT_NOT_REACHED, print_json
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 
@@ -72,18 +74,24 @@ def print_version(is_requested: bool) -> None:
 
 @app.callback()
 def read_global_options(
+    context: typer.Context,
     version: Annotated[
         bool,
         typer.Option("--version", callback=print_version, is_eager=True, help="Print the version."),
     ] = False,
 ) -> None:
     """Train one classifier across simulated satellites and move only the tiles that pay off."""
+    if context.invoked_subcommand == "etcd":  # a server, which nobody waits for
+        HEARTBEAT.show_line = lambda text: None
 
 
 def main() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+    if isinstance(sys.stdout, io.TextIOWrapper):  # A file name need not be valid text.
+        sys.stdout.reconfigure(errors="surrogateescape")
     try:
-        app(prog_name="orbital-rebalancer")
+        with translate_file_errors(), HEARTBEAT.run_timer():
+            app(prog_name="orbital-rebalancer")
     except InputError as error:
         _exit_with_error("error", error, EXIT_BAD_INPUT)
     except InfeasibleError as error:

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.cli.options import JsonOption
 from orbital_rebalancer.cli.output import print_json, print_message, print_table
 
@@ -24,22 +25,19 @@ def predict_classes(
     as_json: JsonOption = False,
 ) -> None:
     """Classify a directory of images with a trained model."""
-    from orbital_rebalancer.runs.outputs import (
-        prepare_output_file,
-        require_replaceable_table,
-    )
+    from orbital_rebalancer.runs.output_files import require_replaceable, write_output
     from orbital_rebalancer.scenario.tables import write_table
     from orbital_rebalancer.training.export import Prediction, predict_images
 
     if output is not None:
-        require_replaceable_table(output, Prediction._fields)
-    with redirect_stdout(sys.stderr):  # A user's model may print.
+        require_replaceable(output)
+    with redirect_stdout(sys.stderr), enter_stage("Classifying"):  # A user's model may print.
         predictions = predict_images(
             model / MODEL_FILE if model.is_dir() else model, images, factory
         )
     if output is not None:
-        with prepare_output_file(output):
-            write_table(output, Prediction._fields, predictions)
+        with write_output(output) as temporary_path:
+            write_table(temporary_path, Prediction._fields, predictions)
         print_message(f"Wrote {len(predictions):,} predictions to {output}")
     if as_json:
         print_json({"predictions": [prediction._asdict() for prediction in predictions]})

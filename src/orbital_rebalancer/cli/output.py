@@ -4,6 +4,8 @@ import sys
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
+from orbital_rebalancer.cli.heartbeat import HEARTBEAT
+
 EXIT_FAILURE = 1
 EXIT_BAD_INPUT = 2
 EXIT_NOT_REACHED = 3
@@ -28,6 +30,7 @@ def print_json(value: Any) -> None:
 
 
 def print_message(message: str) -> None:
+    HEARTBEAT.record_output()
     print(message, file=sys.stderr, flush=True)
 
 

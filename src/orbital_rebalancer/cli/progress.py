@@ -5,11 +5,12 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from rich.console import Console
+from rich.console import Console, Group
 from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.table import Table
 
+from orbital_rebalancer.cli.heartbeat import HEARTBEAT
 from orbital_rebalancer.cli.output import print_message
 from orbital_rebalancer.runs.run import Progress
 
@@ -52,12 +53,21 @@ def display_progress(target_accuracy: float) -> Iterator[Callable[[Progress], No
         redirect_stdout=False,
         redirect_stderr=False,
     ) as live:
+        latest_line = live.renderable
 
         def update_line(progress: Progress) -> None:
+            nonlocal latest_line
+            HEARTBEAT.record_output()
             line = Table.grid(padding=(0, 2))
             bar = ProgressBar(target_accuracy, progress.accuracy or 0, width=16)
             line.add_row(bar, describe_progress(progress, target_accuracy))
             live.update(line, refresh=True)
+            latest_line = line
 
         live.refresh()
-        yield update_line
+        show_line = HEARTBEAT.show_line
+        HEARTBEAT.show_line = lambda text: live.update(Group(latest_line, text), refresh=True)
+        try:
+            yield update_line
+        finally:
+            HEARTBEAT.show_line = show_line

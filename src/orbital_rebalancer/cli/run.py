@@ -68,11 +68,26 @@ def run_job(
 
 
 def resume_job(
-    directory: RunDirectoryArgument, check: CheckOption = False, as_json: JsonOption = False
+    directory: RunDirectoryArgument,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--set",
+            metavar="SECTION.KEY=VALUE",
+            help="Change when the run stops, such as a later training.horizon_s, or the path of "
+            "an input that has moved. Repeatable.",
+        ),
+    ] = None,
+    finish: Annotated[
+        bool,
+        typer.Option("--finish", help="End the run at its last commit, and write its results."),
+    ] = False,
+    check: CheckOption = False,
+    as_json: JsonOption = False,
 ) -> None:
-    """Continue a stopped run from its last commit."""
+    """Continue a stopped run from its last commit, or restore the tiles that a run lacks."""
     from orbital_rebalancer.cli.progress import display_progress
-    from orbital_rebalancer.runs.run import resume_run
+    from orbital_rebalancer.runs.resume import resume_run
     from orbital_rebalancer.runs.status import require_run_directory
     from orbital_rebalancer.scenario.stored import read_stored_scenario
 
@@ -81,7 +96,7 @@ def resume_job(
         redirect_stdout(sys.stderr),
         display_progress(scenario.training.target_accuracy) as on_progress,
     ):
-        summary = resume_run(directory, on_progress)
+        summary = resume_run(directory, on_progress, assignments or (), finish)
     finish_run(directory, summary, check, as_json)
 
 

@@ -1,5 +1,6 @@
 """The commands that work on a scenario without running it."""
 
+import os
 import sys
 from contextlib import redirect_stdout
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.cli.options import (
     JsonOption,
     PolicyOption,
@@ -48,7 +50,7 @@ def write_scenario(
     path = path or output or Path.cwd()
     if path.is_dir() or not path.suffix:
         path /= "scenario.toml"
-    if path.exists():
+    if os.path.lexists(path):
         raise InputError(f"{path} exists, and is never overwritten.")
     with prepare_output_file(path):
         path.write_text(text, encoding="utf-8")
@@ -120,7 +122,7 @@ def write_contact_plan(
     from orbital_rebalancer.scenario.reference import format_value
 
     world = build_world(scenario)
-    with prepare_output_file(output):
+    with prepare_output_file(output), enter_stage("Computing and writing the contacts"):
         result = export_contacts(world, output, file_format, scenario.training.horizon_s)
     notices = [*world.notices, *result.notices]
     for notice in notices:

@@ -4,51 +4,93 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
-from orbital_rebalancer.runs.check import build_check_report
-from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.outputs import (
-    FORMAT_VERSION,
-    RESULT_FILE,
-    read_json,
-    write_json,
-)
-from orbital_rebalancer.runs.run import run_scenario
+from orbital_rebalancer.experiments.read_files import are_files_unchanged, record_read_files
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fingerprint import Fingerprinter
+from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.runs.status import get_cell_lock_path
 from orbital_rebalancer.scenario.schema import Scenario
 
 KEPT_SUFFIXES = (".csv", ".json", ".toml", ".safetensors")
 
 
-def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> dict[str, Any]:
-    """Return the cell's result. Whatever an interrupted attempt left in directory is deleted."""
+class DisturbedRunError(RuntimeError):
+    """A fault of the machine has changed or stopped the run, so it must be repeated."""
+
+
+def read_cell_record(directory: Path) -> dict[str, Any] | None:
+    """Return the content of result.json, or None for a cell without a result."""
+    return read_json(directory / RESULT_FILE) if (directory / RESULT_FILE).exists() else None
+
+
+def is_cell_current(directory: Path, keep_run: bool) -> bool:
+    """Whether directory has a valid result, and if keep_run the whole run behind it."""
+    if (record := read_cell_record(directory)) is None:
+        return False
+    if keep_run and "check" in record and not RunDirectory(directory).commit_log.exists():
+        return False
+    return are_files_unchanged(record.get("read_files", {}))
+
+
+def write_infeasible_cell(directory: Path, reason: str) -> None:
+    """Record a cell whose settings allow no run."""
+    summary = {"reached_target": False, "outcome": "infeasible", "reason": reason}
+    directory.mkdir(parents=True, exist_ok=True)
+    write_json(
+        directory / RESULT_FILE,
+        {"format_version": FORMAT_VERSION, "status": "infeasible", "summary": summary},
+    )
+
+
+def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
+    """Run the cell unless it is current. An earlier result stays until the new one exists."""
     # The run's processes inherit the lock, so it also outlasts those of a killed attempt.
     with lock_file(get_cell_lock_path(directory)):
-        if not (directory / RESULT_FILE).exists():
-            if directory.exists():
-                shutil.rmtree(directory)
-            directory.mkdir()
-            result = _run_and_check(scenario, directory)
-            if not keep_run and result["status"] != "violated":
-                _prune_run(directory)
-            write_json(directory / RESULT_FILE, result)
-        return read_json(directory / RESULT_FILE)
+        if is_cell_current(directory, keep_run):
+            return
+        is_repeat = (directory / RESULT_FILE).exists()
+        attempt_directory = directory.with_name(f".{directory.name}") if is_repeat else directory
+        if attempt_directory.exists():
+            shutil.rmtree(attempt_directory)
+        attempt_directory.mkdir()
+        record = _run_and_check(scenario, attempt_directory)
+        if Fingerprinter().compute_fingerprint(scenario) != directory.name:
+            raise InputError("an input file or the code changed while the grid ran.")
+        if not keep_run and record["check"]["verdict"] == "passed":
+            _prune_run(attempt_directory)
+        if is_repeat:
+            for path in list(attempt_directory.iterdir()):
+                shutil.rmtree(directory / path.name, ignore_errors=True)
+                path.replace(directory / path.name)
+            attempt_directory.rmdir()
+        write_json(directory / RESULT_FILE, record)
 
 
 def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
+    """The imports are local because only a worker needs the cluster and the checker."""
+    from orbital_rebalancer.runs.check import build_check_report
+    from orbital_rebalancer.runs.inputs import load_inputs
+    from orbital_rebalancer.runs.run import run_scenario
+
     try:
-        summary = run_scenario(load_inputs(scenario), directory)
-    except InfeasibleError as error:
-        summary = {"reached_target": False, "reason": str(error)}
-        return {"format_version": FORMAT_VERSION, "status": "infeasible", "summary": summary}
+        with record_read_files(scenario, directory) as read_files:
+            summary = run_scenario(load_inputs(scenario), directory)
+    except InfeasibleError as error:  # An infeasible job has a summary, so the cluster stalled.
+        raise DisturbedRunError(str(error)) from error
     check = build_check_report(directory)
     status = "reached" if summary["reached_target"] else "missed"
+    if check["violations"]:
+        status = "violated"
+    elif fault_count := summary["unscheduled_fault_count"]:
+        raise DisturbedRunError(f"the run had unscheduled_fault_count = {fault_count}")
     return {
         "format_version": FORMAT_VERSION,
-        "status": "violated" if check["violations"] else status,
+        "status": status,
         "summary": summary,
         "check": check,
+        "read_files": read_files,
     }
 
 

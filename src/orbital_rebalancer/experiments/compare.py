@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import (
+    RESULTS_FILE,
     Cell,
     CellResult,
     GridOptions,
@@ -13,7 +14,6 @@ from orbital_rebalancer.experiments.grid import (
     run_grid,
 )
 from orbital_rebalancer.experiments.grid_table import (
-    RESULTS_FILE,
     Row,
     build_result_row,
     count_statuses,
@@ -25,7 +25,8 @@ from orbital_rebalancer.experiments.statistics import (
     compute_geometric_mean,
     find_time_to_accuracy,
 )
-from orbital_rebalancer.runs.outputs import FORMAT_VERSION, write_json
+from orbital_rebalancer.runs.output_files import write_output
+from orbital_rebalancer.runs.outputs import FORMAT_VERSION, format_json
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_table
@@ -47,6 +48,7 @@ class Measurement(NamedTuple):
     """Mission time to an accuracy. If the run missed it, the time is a lower bound."""
 
     time_s: float
+    """0 for a run that stopped before its first commit, which no mean includes."""
     is_missed: bool
 
 
@@ -82,7 +84,9 @@ def run_comparison(
                 )
                 for seed in seed_values
             ]
-    directory, results = run_grid("comparison", cells, options or GridOptions())
+    directory, results = run_grid(
+        "comparison", cells, options or GridOptions(), [RESULTS_FILE, RATIOS_FILE, COMPARISON_FILE]
+    )
     rows = [build_result_row(result) for result in results]
     ratios = [
         row
@@ -102,7 +106,8 @@ def run_comparison(
     }
     write_rows(directory / RESULTS_FILE, rows)
     write_rows(directory / RATIOS_FILE, ratios)
-    write_json(directory / COMPARISON_FILE, comparison)
+    with write_output(directory / COMPARISON_FILE) as temporary_path:
+        temporary_path.write_text(format_json(comparison), encoding="utf-8")
     return comparison
 
 
@@ -125,8 +130,9 @@ def compute_ratios(
         is_reference = name == names[0]
         reference = times if is_reference else reference
         pairs = [(times[seed], reference[seed]) for seed in times if seed in reference]
-        mean_time = compute_geometric_mean([time.time_s for time in times.values()])
-        ratio = compute_geometric_mean([time.time_s / other.time_s for time, other in pairs])
+        timed_pairs = [(time, other) for time, other in pairs if time.time_s and other.time_s]
+        mean_time = compute_geometric_mean([time.time_s for time in times.values() if time.time_s])
+        ratio = compute_geometric_mean([time.time_s / other.time_s for time, other in timed_pairs])
         missed = (
             any(time.is_missed for time, _ in pairs),
             any(other.is_missed for _, other in pairs),
@@ -139,7 +145,7 @@ def compute_ratios(
             "mission_time_s": mean_time.value,
             "mission_time_low_s": mean_time.low,
             "mission_time_high_s": mean_time.high,
-            "pair_count": len(pairs),
+            "pair_count": len(timed_pairs),
             "ratio": ratio.value,
             "ratio_low": ratio.low,
             "ratio_high": ratio.high,
@@ -170,7 +176,9 @@ def _get_lowest_target(results: Sequence[CellResult], name: str) -> float:
 
 def _measure_time(result: CellResult, accuracy: float) -> Measurement:
     training = result.cell.scenario.training
-    end_s = result.summary.get("mission_time_s") or training.horizon_s
+    end_s = result.summary.get("mission_time_s", 0.0)
+    if result.summary.get("outcome") == "horizon":
+        end_s = training.horizon_s
     if accuracy == training.target_accuracy or result.status == "infeasible":
         return Measurement(end_s, result.status != "reached")
     rounds = read_table(result.directory / "rounds.csv", ["mission_time_s", "validation_accuracy"])

@@ -4,11 +4,14 @@ A cell's directory is named by a hash of everything that defines its run, so a r
 or sharded grid finds the finished cells, and never reuses one whose inputs have changed.
 """
 
+import itertools
+import os
 import shutil
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -16,15 +19,23 @@ from xxhash import xxh3_64_hexdigest
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.experiments.cells import (
+    DisturbedRunError,
+    is_cell_current,
+    read_cell_record,
+    write_infeasible_cell,
+)
+from orbital_rebalancer.experiments.preflight import validate_cells
 from orbital_rebalancer.experiments.worker import (
     POLL_INTERVAL_S,
     TaskName,
     Worker,
     WorkerError,
-    execute_task,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import compute_fingerprint
+from orbital_rebalancer.runs.fingerprint import Fingerprinter
+from orbital_rebalancer.runs.output_files import has_user_content
 from orbital_rebalancer.runs.outputs import (
     DEFAULT_OUTPUT_ROOT,
     ERROR_FILE,
@@ -33,18 +44,16 @@ from orbital_rebalancer.runs.outputs import (
     RESULT_FILE,
     read_json,
     require_empty_directory,
+    require_writable_directory,
     write_json,
-)
-from orbital_rebalancer.runs.resources import (
-    Resources,
-    measure_available_resources,
-    require_resources,
 )
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_CELL_COUNT = 100_000
 CORES_PER_JOB = 2
-USABLE_RESOURCE_SHARE = 0.8
+MAX_ATTEMPT_COUNT = 3
+"""Attempts at a run without an unscheduled fault."""
+RESULTS_FILE = "results.csv"
 
 
 @dataclass(frozen=True)
@@ -64,6 +73,7 @@ class CellResult:
     """reached, missed, infeasible, violated (check failed), failed (no result) or pending."""
     summary: dict[str, Any]
     violation_count: int | None = None
+    verdict: str | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -83,55 +93,71 @@ class GridOptions:
 
 
 def run_grid(
-    kind: str, cells: Sequence[Cell], options: GridOptions
+    kind: str, cells: Sequence[Cell], options: GridOptions, table_names: Sequence[str]
 ) -> tuple[Path, list[CellResult]]:
     """Run the unfinished cells of this shard. Return the directory and every cell's result."""
     if not 0 <= options.shard_index < options.shard_count:
         raise InputError(f"shard {options.shard_index}/{options.shard_count}: expected 0 <= I < N.")
-    file_hashes: dict[str, str] = {}
-    run_ids = [compute_fingerprint(cell.scenario, file_hashes) for cell in cells]
+    with enter_stage("Hashing the inputs"):
+        run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
     directory = options.output_directory or _get_default_directory(kind, run_ids)
     _require_own_directory(directory, kind)
     results = [
-        read_cell_result(cell, directory / "runs" / run_id)
+        read_cell_result(cell, path)
+        if is_cell_current(path := directory / "runs" / run_id, options.keep_runs)
+        else CellResult(cell, path, "pending", {})
         for cell, run_id in zip(cells, run_ids, strict=True)
     ]
-    pending = _select_pending(results, options)
-    job_count = _choose_job_count([cells[index] for index in pending], directory, options)
+    job_count = _validate_pending(results, directory, options)
     directory.mkdir(parents=True, exist_ok=True)
+    _archive_tables(directory, run_ids, table_names)
     manifest = [{"run_id": item.directory.name, "labels": item.cell.labels} for item in results]
     write_json(
         directory / MANIFEST_FILE,
         {"format_version": FORMAT_VERSION, "kind": kind, "cells": manifest},
     )
+    for index, result in enumerate(results):
+        if result.status == "infeasible":
+            write_infeasible_cell(result.directory, result.summary["reason"])
+            results[index] = read_cell_result(result.cell, result.directory)
+    _execute_pending(results, job_count, options)
+    return directory, results
+
+
+def _execute_pending(results: list[CellResult], job_count: int, options: GridOptions) -> None:
     report_progress = options.on_progress or (lambda results, index: None)
     report_progress(results, None)
     task_name: TaskName = "run_and_keep_cell" if options.keep_runs else "run_cell"
+    pending = _select_pending(results, options)
     workers: dict[int, Worker] = {}
+    attempt_counts: Counter[int] = Counter()
     try:
         while pending or workers:
             while pending and len(workers) < job_count:
                 index = pending.popleft()
-                workers[index] = Worker(
-                    task_name, [cells[index].scenario], results[index].directory
-                )
-            time.sleep(POLL_INTERVAL_S)
+                attempt_counts[index] += 1
+                result = results[index]
+                workers[index] = Worker(task_name, [result.cell.scenario], result.directory)
+            with enter_stage(f"Runs in progress: {len(workers)}, waiting: {len(pending)}"):
+                while all(worker.is_running() for worker in workers.values()):
+                    time.sleep(POLL_INTERVAL_S)
             for index in [index for index, worker in workers.items() if not worker.is_running()]:
                 with workers.pop(index) as worker:
-                    results[index] = _collect_result(worker, results[index])
+                    may_repeat = attempt_counts[index] < MAX_ATTEMPT_COUNT
+                    results[index] = _collect_result(worker, results[index], may_repeat)
+                if results[index].status == "pending":
+                    pending.append(index)
                 report_progress(results, index)
     finally:
         for worker in workers.values():
             worker.close()
-    return directory, results
 
 
 def read_cell_result(cell: Cell, directory: Path) -> CellResult:
-    if not (directory / RESULT_FILE).exists():
+    if (record := read_cell_record(directory)) is None:
         return CellResult(cell, directory, "pending", {})
-    record = read_json(directory / RESULT_FILE)
-    violation_count = record["check"]["violation_count"] if "check" in record else None
-    return CellResult(cell, directory, record["status"], record["summary"], violation_count)
+    check_values = map(record.get("check", {}).get, ("violation_count", "verdict"))
+    return CellResult(cell, directory, record["status"], record["summary"], *check_values)
 
 
 def require_cell_count(cell_count: int) -> None:
@@ -148,6 +174,24 @@ def _require_own_directory(directory: Path, kind: str) -> None:
         require_empty_directory(directory)
     elif (other_kind := read_json(directory / MANIFEST_FILE).get("kind")) != kind:
         raise InputError(f"output directory {directory} holds a {other_kind}, not a {kind}.")
+    require_writable_directory(directory)
+
+
+def _archive_tables(directory: Path, run_ids: Sequence[str], table_names: Sequence[str]) -> None:
+    """Move the tables to previous-N/ if the new ones would lose a run's row or a user's edit."""
+    paths = [directory / name for name in table_names]
+    if not any(path.exists() for path in paths):
+        return
+    previous_ids = {cell["run_id"] for cell in read_json(directory / MANIFEST_FILE)["cells"]}
+    if previous_ids.issubset(run_ids) and not any(map(has_user_content, paths)):
+        return
+    archives = (directory / f"previous-{number}" for number in itertools.count(1))
+    archive = next(path for path in archives if not path.exists())
+    archive.mkdir(exist_ok=True)
+    shutil.copy(directory / MANIFEST_FILE, archive)
+    for path in paths:
+        with suppress(FileNotFoundError):
+            path.rename(archive / path.name)
 
 
 def _select_pending(results: Sequence[CellResult], options: GridOptions) -> deque[int]:
@@ -161,31 +205,28 @@ def _select_pending(results: Sequence[CellResult], options: GridOptions) -> dequ
     return deque(index for index in shard if results[index].status == "pending")
 
 
-def _choose_job_count(cells: Sequence[Cell], directory: Path, options: GridOptions) -> int:
-    """Validate one seed of each setting, and return how many of the largest run fit at once."""
-    if not cells:
+@enter_stage("Validating the settings")
+def _validate_pending(results: list[CellResult], directory: Path, options: GridOptions) -> int:
+    """Give the infeasible cells their results, and return the number of simultaneous runs."""
+    if all(result.status != "pending" for result in results):
         return 1
-    settings = {repr(cell.labels | {"seed": 0}): cell.scenario for cell in reversed(cells)}
-    reports = execute_task("validate", list(settings.values()), directory)
-    required = Resources(
-        max(report["estimated_memory_bytes"] for report in reports),
-        max(report["estimated_disk_bytes"] for report in reports),
-    )
-    available = measure_available_resources(directory)
-    require_resources(required, available)
-    fitting_count = USABLE_RESOURCE_SHARE * min(
-        available.memory_bytes / required.memory_bytes, available.disk_bytes / required.disk_bytes
-    )
-    return max(1, min(options.job_count or get_core_count() // CORES_PER_JOB, int(fitting_count)))
+    cells = [(result.cell.labels, result.cell.scenario) for result in results]
+    reasons, fitting_count = validate_cells(cells, directory)
+    for index, (result, reason) in enumerate(zip(results, reasons, strict=True)):
+        if reason is not None:
+            results[index] = replace(result, status="infeasible", summary={"reason": reason})
+    return max(1, min(options.job_count or get_core_count() // CORES_PER_JOB, fitting_count))
 
 
-def _collect_result(worker: Worker, result: CellResult) -> CellResult:
+def _collect_result(worker: Worker, result: CellResult, may_repeat: bool) -> CellResult:
     try:
         worker.wait_for_result()
-    except (InputError, WorkerError) as error:
-        if result.directory.is_dir():
-            shutil.rmtree(RunDirectory(result.directory).satellites, ignore_errors=True)
-            (result.directory / ERROR_FILE).write_text(str(error), encoding="utf-8")
+    except (InputError, WorkerError, DisturbedRunError) as error:
         reason = str(error).strip().splitlines()[-1]
+        if may_repeat and (isinstance(error, DisturbedRunError) or worker.was_killed()):
+            return replace(result, summary={"reason": f"to be repeated: {reason}"})
+        if result.directory.is_dir() and not (result.directory / RESULT_FILE).exists():
+            shutil.rmtree(RunDirectory(result.directory).satellites, ignore_errors=True)
+            (result.directory / ERROR_FILE).write_bytes(os.fsencode(str(error)))
         return CellResult(result.cell, result.directory, "failed", {"reason": reason})
     return read_cell_result(result.cell, result.directory)

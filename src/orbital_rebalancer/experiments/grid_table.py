@@ -6,10 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.experiments.grid import CellResult
+from orbital_rebalancer.runs.output_files import write_output
 from orbital_rebalancer.scenario.reference import format_value
 from orbital_rebalancer.scenario.tables import write_table
 
-RESULTS_FILE = "results.csv"
 Row = dict[str, Any]
 
 
@@ -20,6 +20,7 @@ def build_result_row(result: CellResult) -> Row:
         for name, value in result.cell.labels.items()
     }
     row |= {"status": result.status, "violation_count": result.violation_count}
+    row["verdict"] = result.verdict
     for name, value in result.summary.items():
         if not isinstance(value, list | dict) and name != "format_version":
             row.setdefault(name, value)
@@ -29,7 +30,8 @@ def build_result_row(result: CellResult) -> Row:
 def write_rows(path: Path, rows: Sequence[Row]) -> None:
     """Write rows as a CSV with the union of their columns."""
     column_names = list(dict.fromkeys(name for row in sorted(rows, key=len)[::-1] for name in row))
-    write_table(path, column_names, ([row.get(name) for name in column_names] for row in rows))
+    with write_output(path) as temporary_path:
+        write_table(temporary_path, column_names, (map(row.get, column_names) for row in rows))
 
 
 def count_statuses(rows: Sequence[Row]) -> dict[str, int]:

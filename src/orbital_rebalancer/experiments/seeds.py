@@ -40,4 +40,4 @@ def apply_seed(scenario: Scenario, seed: int, vary_start_time: bool) -> Scenario
         delay_s = int(random.Random(f"start_time {seed}").random() * START_TIME_SPREAD_S)
         start_time = get_start_time(scenario) + timedelta(seconds=delay_s)
         overrides["constellation.start_time"] = start_time
-    return apply_overrides(scenario, overrides)
+    return apply_overrides(scenario, overrides, validate=False)

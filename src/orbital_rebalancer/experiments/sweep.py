@@ -2,13 +2,19 @@
 
 import itertools
 import math
+import os
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.experiments.grid import Cell, GridOptions, require_cell_count, run_grid
-from orbital_rebalancer.experiments.grid_table import (
+from orbital_rebalancer.experiments.grid import (
     RESULTS_FILE,
+    Cell,
+    GridOptions,
+    require_cell_count,
+    run_grid,
+)
+from orbital_rebalancer.experiments.grid_table import (
     build_result_row,
     count_statuses,
     write_rows,
@@ -38,7 +44,7 @@ def parse_axes(assignments: Sequence[str]) -> dict[str, list[Any]]:
 
 def run_sweep(
     scenario: Scenario,
-    axes: Mapping[str, Iterable[Any]],
+    axes: Mapping[str, Any],
     seeds: str | Iterable[int] | None = None,
     vary_start_time: bool = True,
     options: GridOptions | None = None,
@@ -46,7 +52,7 @@ def run_sweep(
     """Run every combination of the axes' values, for each of seeds or the scenario's own seed."""
     if seeds is not None and "seed" in axes:
         raise InputError("the seed is given twice: as seeds and as an axis.")
-    values = {name: list(axis) for name, axis in axes.items()}
+    values = {name: _list_axis_values(name, axis) for name, axis in axes.items()}
     seed_values = [None] if seeds is None else parse_seeds(seeds)
     require_cell_count(math.prod(map(len, values.values())) * len(seed_values))
     cells = []
@@ -56,14 +62,25 @@ def run_sweep(
         variant = (
             get_variant(scenario.variants, labels[VARIANT_AXIS]) if VARIANT_AXIS in labels else {}
         )
-        setting = apply_overrides(scenario, variant | overrides)
+        setting = apply_overrides(scenario, variant | overrides, validate=False)
         for seed in seed_values:
             seeded = setting if seed is None else apply_seed(setting, seed, vary_start_time)
             cells.append(Cell(labels | {"seed": seeded.seed}, seeded))
-    directory, results = run_grid("sweep", cells, options or GridOptions())
+    directory, results = run_grid("sweep", cells, options or GridOptions(), [RESULTS_FILE])
     rows = [build_result_row(result) for result in results]
     write_rows(directory / RESULTS_FILE, rows)
     return {"directory": directory, "status_counts": count_statuses(rows), "runs": rows}
+
+
+def _list_axis_values(name: str, axis: Any) -> list[Any]:
+    """A string is read as in --vary, and any other single value is an axis of one."""
+    if isinstance(axis, str):
+        (values,) = parse_axes([f"{name}={axis}"]).values()
+    else:
+        is_single = isinstance(axis, Mapping) or not isinstance(axis, Iterable)
+        values = [axis] if is_single else list(axis)
+    values = [os.fspath(value) if isinstance(value, os.PathLike) else value for value in values]
+    return list({repr(value): value for value in values}.values())
 
 
 def _split_values(text: str) -> list[str]:

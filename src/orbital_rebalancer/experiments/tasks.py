@@ -1,12 +1,12 @@
 """The worker's side of worker.py: the entry point and the tasks."""
 
 import os
+import pickle
 import sys
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
+from orbital_rebalancer.base.errors import InfeasibleError, InputError, translate_file_errors
 from orbital_rebalancer.experiments.cells import execute_cell
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
 from orbital_rebalancer.runs.check import build_check_report
@@ -14,14 +14,17 @@ from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.outputs import format_json
 from orbital_rebalancer.runs.plan import build_plan_report
 from orbital_rebalancer.runs.resources import prepare_run
-from orbital_rebalancer.runs.run import resume_run, run_scenario
+from orbital_rebalancer.runs.resume import resume_run
+from orbital_rebalancer.runs.run import run_scenario
 from orbital_rebalancer.runs.validate import validate_inputs
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.validation import validate_scenario
 
 
 def serve_task(task_descriptor: int) -> None:
     """Read a Task from task_descriptor and write its Outcome to standard output."""
     with os.fdopen(task_descriptor, "rb") as task_file:
-        task = msgspec.json.decode(task_file.read(), type=Task)
+        task = pickle.load(task_file)  # written by the parent, to an unnamed file
     with os.fdopen(os.dup(sys.stdout.fileno()), "w", encoding="utf-8") as outcome_file:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # User code may print.
         try:
@@ -32,11 +35,20 @@ def serve_task(task_descriptor: int) -> None:
         outcome_file.write(format_json(outcome))
 
 
+def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
+    try:
+        validate_scenario(scenario)
+        return validate_inputs(load_inputs(scenario), directory)
+    except (InputError, InfeasibleError) as error:
+        return {"valid": False, "reason": str(error)}
+
+
+@translate_file_errors()
 def _execute(task: Task) -> Any:
     path = Path(task.path)
     match task.name:
         case "validate":
-            return [validate_inputs(load_inputs(item), path) for item in task.scenarios]
+            return [_validate_setting(scenario, path) for scenario in task.scenarios]
         case "plan":
             return build_plan_report(load_inputs(task.scenarios[0]))
         case "plan_and_save":
@@ -44,11 +56,12 @@ def _execute(task: Task) -> Any:
         case "run":
             return run_scenario(prepare_run(task.scenarios[0], path), path)
         case "resume":
-            return resume_run(path)
+            return resume_run(path, **task.options)
         case "check":
             return build_check_report(path)
         case "run_cell" | "run_and_keep_cell":
-            return execute_cell(task.scenarios[0], path, task.name == "run_and_keep_cell")
+            execute_cell(task.scenarios[0], path, task.name == "run_and_keep_cell")
+            return None
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ as a notebook. The worker imports no user script, so callers need no __main__ gu
 """
 
 import os
+import pickle
 import subprocess
 import sys
 import tempfile
@@ -17,7 +18,9 @@ import msgspec
 
 from orbital_rebalancer.base.child_process import start_child
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.experiments.cells import DisturbedRunError
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
+from orbital_rebalancer.runs.outputs import parse_json
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
@@ -29,7 +32,9 @@ TASK_MODULE = "orbital_rebalancer.experiments.tasks"
 POLL_INTERVAL_S = 0.05
 STOP_TIMEOUT_S = 10.0
 MAX_LOG_TAIL_LENGTH = 4000
-EXPECTED_ERRORS = {error.__name__: error for error in (InputError, InfeasibleError)}
+EXPECTED_ERRORS = {
+    error.__name__: error for error in (InputError, InfeasibleError, DisturbedRunError)
+}
 
 
 class Task(msgspec.Struct, frozen=True):
@@ -39,6 +44,8 @@ class Task(msgspec.Struct, frozen=True):
     scenarios: Sequence[Scenario]
     path: str
     """The output directory, or the moves file of plan_and_save."""
+    options: dict[str, Any] = {}
+    """Keyword arguments of resume."""
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -57,15 +64,17 @@ class WorkerError(RuntimeError):
 class Worker:
     """A started task. The process ends with the context, or with the thread that started it."""
 
-    def __init__(self, name: TaskName, scenarios: Sequence[Scenario], path: Path) -> None:
+    def __init__(
+        self, name: TaskName, scenarios: Sequence[Scenario], path: Path, **options: Any
+    ) -> None:
         for scenario in scenarios:
             _require_importable(scenario)
         import_path = os.pathsep.join(map(os.path.abspath, sys.path))
-        task = Task(name, scenarios, str(path.absolute()))
+        task = Task(name, scenarios, str(path.absolute()), options)
         self._outcome_file = tempfile.TemporaryFile()  # noqa: SIM115
         self._log_file = tempfile.TemporaryFile()  # noqa: SIM115
         with tempfile.TemporaryFile() as task_file:
-            task_file.write(msgspec.json.encode(task))
+            task_file.write(pickle.dumps(task))
             task_file.seek(0)
             self._process = start_child(
                 [sys.executable, "-P", "-m", TASK_MODULE, str(task_file.fileno())],
@@ -84,8 +93,12 @@ class Worker:
     def is_running(self) -> bool:
         return self._process.poll() is None
 
+    def was_killed(self) -> bool:
+        """Whether a signal ended the process."""
+        return self._process.returncode < 0
+
     def wait_for_result(self, on_poll: Callable[[], None] | None = None) -> Any:
-        """Return the task's result, or raise its InputError, InfeasibleError or a WorkerError."""
+        """Return the task's result, or raise one of EXPECTED_ERRORS or a WorkerError."""
         while self.is_running():
             time.sleep(POLL_INTERVAL_S)
             if on_poll is not None:
@@ -96,7 +109,7 @@ class Worker:
                 f"{self.read_log()[-MAX_LOG_TAIL_LENGTH:]}"
             )
         self._outcome_file.seek(0)
-        outcome = msgspec.json.decode(self._outcome_file.read(), type=Outcome)
+        outcome = Outcome(**parse_json(self._outcome_file.read()))
         if outcome.error_type is not None:
             raise EXPECTED_ERRORS[outcome.error_type](outcome.message)
         return outcome.result
@@ -122,9 +135,10 @@ def execute_task(
     scenarios: Sequence[Scenario],
     path: Path,
     on_poll: Callable[[], None] | None = None,
+    **options: Any,
 ) -> Any:
     """Return the result of a task, and copy what it printed to standard error."""
-    with Worker(name, scenarios, path) as worker:
+    with Worker(name, scenarios, path, **options) as worker:
         result = worker.wait_for_result(on_poll)
         sys.stderr.write(worker.read_log())
         return result

@@ -1,55 +1,134 @@
-"""A hash of everything that defines a run, equal on every machine and in every directory."""
+"""Hashes of everything that defines a run, equal on every machine and in every directory."""
 
+import ast
+import codecs
 import hashlib
 import importlib.metadata
-import importlib.util
-from contextlib import suppress
+import os
+from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 import msgspec
-from xxhash import xxh3_128
+import numpy as np
+from xxhash import xxh3_128, xxh3_128_hexdigest
 
-from orbital_rebalancer.scenario.imports import is_import_path
-from orbital_rebalancer.scenario.keys import get_keys, get_values
-from orbital_rebalancer.scenario.loader import IMPORT_KEYS
+from orbital_rebalancer.datasets.dataset import Dataset
+from orbital_rebalancer.datasets.sources import list_directory
+from orbital_rebalancer.runs.user_code import find_user_code, list_root_modules, parse_module
+from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
 
-PACKAGE_VERSION = importlib.metadata.version("orbital-rebalancer")
+PACKAGE_DIRECTORY = Path(__file__).parents[1]
+NUMERIC_LIBRARIES = ("numpy", "ortools", "scipy", "sgp4")
+"""The dependencies whose versions can change a result."""
 
 
-def compute_fingerprint(scenario: Scenario, file_hashes: dict[str, str]) -> str:
-    """Hash the settings, with input files and the user's modules represented by their content.
+class JobDescription(msgspec.Struct, frozen=True):
+    """What the user controls of a run. It holds no path."""
 
-    file_hashes caches the content hashes between calls.
-    """
-    validate_files(scenario)
-    keys = get_keys()
-    values = {
-        name: value
-        for name, value in get_values(scenario).items()
-        if value != keys[name].default and name != "import_directories"
+    settings: dict[str, Any] = {}
+    """Every key, with a placeholder for the path of an input."""
+    input_hashes: dict[str, str] = {}
+    """By key."""
+    module_hashes: dict[str, str] = {}
+    library_versions: dict[str, str] = {}
+    """Of the distributions that the modules import."""
+
+
+def hash_value(value: Any) -> str:
+    return xxh3_128_hexdigest(msgspec.json.encode(value, order="sorted"))[:16]
+
+
+def hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()[:32]
+
+
+def hash_product_code() -> str:
+    """Hash this package's source and data files, and the versions of NUMERIC_LIBRARIES."""
+    hashes = {
+        str(path.relative_to(PACKAGE_DIRECTORY)): hash_file(path)
+        for path in PACKAGE_DIRECTORY.rglob("[!.]*")
+        if path.suffix in (".py", ".json", ".toml")
     }
-    paths = get_input_paths(scenario)
-    for name in IMPORT_KEYS:
-        if is_import_path(values.get(name, "")):
-            with suppress(ImportError, ValueError):  # The run reports a module that is absent.
-                spec = importlib.util.find_spec(values[name].partition(":")[0])
-                if spec is not None and spec.has_location and spec.origin:
-                    paths[f"{name} module"] = spec.origin
-    for name, path in paths.items():
-        if path not in file_hashes:
-            file_hashes[path] = _hash_content(Path(path))
-        values[name] = file_hashes[path]
-    content = msgspec.json.encode([PACKAGE_VERSION, values], order="sorted")
-    return xxh3_128(content).hexdigest()[:16]
+    return hash_value([hashes, list(map(importlib.metadata.version, NUMERIC_LIBRARIES))])
 
 
-def _hash_content(path: Path) -> str:
+def describe_settings(scenario: Scenario) -> dict[str, Any]:
+    """Return the value of every key as JSON stores it, without the paths."""
+    values = get_values(scenario) | dict.fromkeys(get_input_paths(scenario), "FILE")
+    del values["import_directories"]
+    return msgspec.json.decode(msgspec.json.encode(values), type=dict[str, Any])
+
+
+class Fingerprinter:
+    """Reads each file once, however many scenarios name it."""
+
+    def __init__(self) -> None:
+        self._input_hashes: dict[str, str] = {}
+        self._code_descriptions: dict[tuple[str, ...], tuple[dict[str, str], dict[str, str]]] = {}
+
+    @cached_property
+    def product_hash(self) -> str:
+        return hash_product_code()
+
+    def compute_fingerprint(self, scenario: Scenario) -> str:
+        """Hash the scenario's description and the product's code."""
+        return hash_value([self.describe_job(scenario), self.product_hash])
+
+    def describe_job(self, scenario: Scenario, dataset: Dataset | None = None) -> JobDescription:
+        """A loaded dataset is hashed in place of the files of data.source."""
+        validate_files(scenario)
+        paths, input_hashes = get_input_paths(scenario), {}
+        if dataset is not None:
+            paths.pop("data.source", None)
+            input_hashes["data.source"] = _hash_dataset(dataset)
+        for key, path in paths.items():
+            if path not in self._input_hashes:
+                self._input_hashes[path] = _hash_input(key, Path(path))
+            input_hashes[key] = self._input_hashes[path]
+        if (roots := tuple(list_root_modules(scenario))) not in self._code_descriptions:
+            self._code_descriptions[roots] = _describe_user_code(scenario)
+        code_description = self._code_descriptions[roots]
+        return JobDescription(describe_settings(scenario), input_hashes, *code_description)
+
+
+def _describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:
+    code, module_hashes = find_user_code(scenario), {}
+    for name, path in code.module_paths.items():
+        tree = parse_module(path)  # without comments and layout
+        module_hashes[name] = hash_value(ast.unparse(tree)) if tree else hash_file(path)
+    distributions = importlib.metadata.packages_distributions() if code.library_names else {}
+    return module_hashes, {
+        distribution: importlib.metadata.version(distribution)
+        for name in code.library_names
+        for distribution in distributions.get(name, ())
+    }
+
+
+def _hash_dataset(dataset: Dataset) -> str:
+    digest = xxh3_128(ascii(dataset.spec.class_names).encode())
+    arrays = [dataset.training_images, dataset.training_labels]
+    for split in (dataset.validation, dataset.test):
+        arrays += [split.tiles, split.labels]
+    for array in arrays:
+        digest.update(np.ascontiguousarray(array).data)
+    return digest.hexdigest()
+
+
+def _hash_input(key: str, path: Path) -> str:
     digest = xxh3_128()
-    for file_path in sorted(path.rglob("*")) if path.is_dir() else [path]:
-        if file_path.is_file():
-            digest.update(bytes(file_path.relative_to(path)))
-            with file_path.open("rb") as file:
-                digest.update(hashlib.file_digest(file, "sha256").digest())
+    if path.is_dir():
+        for name in list_directory(path):
+            content_hash = hash_file(path / name) if (path / name).is_file() else ""
+            digest.update(os.fsencode(f"{name}\0{content_hash}"))
+    elif key in ("data.source", "data.landcover", "training.initial_model"):
+        return hash_file(path)
+    else:  # Text, in which no reader gives a meaning to blank lines or to the line ending.
+        with path.open("rb") as lines:
+            for line in lines:
+                if not line.isspace():
+                    digest.update(line.removeprefix(codecs.BOM_UTF8).rstrip(b"\r\n") + b"\n")
     return digest.hexdigest()

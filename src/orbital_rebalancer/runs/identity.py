@@ -5,9 +5,10 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.upgrade import require_known_version
-from orbital_rebalancer.runs.outputs import read_json, write_json
+from orbital_rebalancer.runs.fingerprint import JobDescription, hash_value
+from orbital_rebalancer.runs.outputs import IDENTITY_FILE, read_json, write_json
 
-IDENTITY_FILE = "run.json"
+STOPPING_KEYS = ("training.horizon_s", "training.stop_on_plateau", "training.energy_budget_wh")
 
 
 class HostOptions(msgspec.Struct, frozen=True):
@@ -24,7 +25,28 @@ class RunIdentity(msgspec.Struct, frozen=True):
 
     format_version: int
     job_id: str
+    """Equal on every host, and recorded in the commit log."""
     options: HostOptions
+    description: JobDescription = msgspec.field(default_factory=JobDescription)
+    product_hash: str | None = None
+    """Of the code that last ran the job."""
+    directory: str | None = None
+    """Where the run was when scenario.toml was written, as encode_path returns it."""
+
+
+def is_resumable_key(key: str) -> bool:
+    """Whether a resumed run may have another value for key."""
+    return key in STOPPING_KEYS or (key.startswith("cluster.") and key.endswith("_timeout_s"))
+
+
+def compute_job_id(description: JobDescription) -> str:
+    """Hash what cannot change during a run."""
+    settings = {
+        key: value
+        for key, value in description.settings.items()
+        if key not in STOPPING_KEYS and not key.startswith("cluster.")
+    }
+    return hash_value([settings, description.input_hashes, description.module_hashes])
 
 
 def read_identity(directory: RunDirectory) -> RunIdentity:

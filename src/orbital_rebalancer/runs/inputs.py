@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
@@ -45,6 +46,7 @@ class Inputs:
         return (*self.world.notices, *self.dataset.notices, *absent_class_notices)
 
 
+@enter_stage("Reading the orbits and tables")
 def load_inputs(scenario: Scenario) -> Inputs:
     """Read every input file of scenario. Raise InputError for the first bad one."""
     validate_files(scenario)
@@ -53,6 +55,7 @@ def load_inputs(scenario: Scenario) -> Inputs:
     faults = (
         read_faults(schedule_path, world.node_names, world.satellite_count) if schedule_path else []
     )
-    dataset = load_dataset(scenario)
+    with enter_stage(f"Preparing the images of {scenario.data.source}"):
+        dataset = load_dataset(scenario)
     label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
     return Inputs(scenario, world, dataset, label_counts, faults)

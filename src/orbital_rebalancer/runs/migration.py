@@ -5,7 +5,7 @@ Reading needs no migration: records/upgrade.py and scenario/stored.py convert in
 
 import msgspec
 
-from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.files import publish_file, replace_file, sync_path
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -21,8 +21,8 @@ def _add_scenario_keys(directory: RunDirectory) -> None:
 
 def _add_light_times(directory: RunDirectory) -> None:
     if directory.contacts_v1.exists():
-        publish_file(directory.contacts, [upgrade_contacts_v1(directory.contacts_v1.read_bytes())])
-        directory.contacts.chmod(0o644)  # The launcher appends to it.
+        with replace_file(directory.contacts) as temporary_path:
+            temporary_path.write_bytes(upgrade_contacts_v1(directory.contacts_v1.read_bytes()))
         sync_path(directory.root)
         directory.contacts_v1.unlink()
 

@@ -1,9 +1,11 @@
 """Output directories and JSON files."""
 
 import itertools
+import json
+import math
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -11,7 +13,8 @@ from typing import Any
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.scenario.tables import read_table
+from orbital_rebalancer.base.files import TEMPORARY_PATTERN, replace_file
+from orbital_rebalancer.records.run_directory import RunDirectory
 
 DEFAULT_OUTPUT_ROOT = Path("runs")
 FORMAT_VERSION = 1
@@ -20,11 +23,13 @@ MANIFEST_FILE = "experiment.json"
 RESULT_FILE = "result.json"
 """Marks a finished cell."""
 ERROR_FILE = "error.txt"
+IDENTITY_FILE = "run.json"
 
 
 def choose_run_directory(name: str) -> Path:
     """Create and return a new directory runs/NAME-TIMESTAMP."""
     stem = f"{name}-{time.strftime('%Y%m%d-%H%M%S')}"
+    require_writable_directory(DEFAULT_OUTPUT_ROOT)
     DEFAULT_OUTPUT_ROOT.mkdir(exist_ok=True)
     for attempt in itertools.count():
         directory = DEFAULT_OUTPUT_ROOT / (f"{stem}-{attempt}" if attempt else stem)
@@ -37,15 +42,34 @@ def choose_run_directory(name: str) -> Path:
 
 
 def require_empty_directory(directory: Path) -> None:
-    """Raise InputError unless directory is absent or empty, and can be written."""
-    if directory.is_dir() and any(directory.iterdir()):
+    """Raise InputError unless directory is absent or empty, and can be written.
+
+    What a run leaves if it is interrupted before it writes scenario.toml does not count.
+    """
+    lock_path = RunDirectory(directory).lock
+    patterns = (lock_path.name, IDENTITY_FILE, TEMPORARY_PATTERN) if lock_path.exists() else ()
+    if directory.is_dir() and not all(
+        any(map(path.match, patterns)) for path in directory.iterdir()
+    ):
         raise InputError(
             f"output directory {directory} is not empty, and is never overwritten. "
             "Choose another one, or continue a stopped run with `resume`."
         )
-    ancestor = find_existing_ancestor(directory)
+    require_writable_directory(directory)
+
+
+def require_writable_directory(directory: Path) -> None:
+    """Raise InputError unless files can be created in directory, which need not exist yet."""
+    ancestor = next(filter(os.path.lexists, (directory, *directory.absolute().parents)))
+    if not ancestor.exists():
+        raise InputError(
+            f"{ancestor} is a symbolic link to {ancestor.readlink()}, which is absent."
+        )
     if not ancestor.is_dir() or not os.access(ancestor, os.W_OK):
-        raise InputError(f"output directory {directory}: {ancestor} is not a writable directory.")
+        raise InputError(
+            f"cannot write to {directory}: {ancestor} is not a writable directory. "
+            "Choose another --output."
+        )
 
 
 def find_existing_ancestor(path: Path) -> Path:
@@ -63,40 +87,43 @@ def prepare_output_file(path: Path) -> Iterator[Path]:
         raise InputError(f"cannot write {path}: {error.strerror}.") from error
 
 
-def require_replaceable_table(path: Path, column_names: Sequence[str]) -> None:
-    """Raise InputError if path has content other than a table with column_names."""
-    if path.is_file() and path.stat().st_size:
-        try:
-            read_table(path, column_names)
-        except InputError as error:
-            raise InputError(
-                f"{path} exists and is not a table of {', '.join(column_names)}, so it is not "
-                "overwritten. Choose another output file."
-            ) from error
-
-
 def format_json(value: Any) -> str:
-    """Return indented JSON. NaN and infinity become null."""
-    encoded = msgspec.json.encode(value, enc_hook=_convert_to_builtin)
-    return msgspec.json.format(encoded).decode() + "\n"
+    """Return indented JSON. NaN and infinity become null.
+
+    The bytes of a file name that are not UTF-8 become escaped surrogates, which parse_json reads.
+    """
+    builtins = _replace_non_finite(msgspec.to_builtins(value, enc_hook=_convert_to_builtin))
+    text = json.dumps(builtins, indent=2, ensure_ascii=False)
+    return text.encode(errors="backslashreplace").decode() + "\n"
 
 
-def write_json(path: Path, value: Any) -> None:
-    """Replace path atomically and durably."""
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
-    with temporary_path.open("w", encoding="utf-8") as file:
-        file.write(format_json(value))
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
+def parse_json(data: bytes) -> dict[str, Any]:
+    """Return a JSON object, or raise ValueError."""
+    if not isinstance(value := json.loads(data), dict):
+        raise ValueError("expected a JSON object")
+    return value
+
+
+def write_json(path: Path, value: Any, is_durable: bool = True) -> None:
+    """Replace path atomically."""
+    with replace_file(path, is_durable) as temporary_path:
+        temporary_path.write_text(format_json(value), encoding="utf-8")
 
 
 def read_json(path: Path) -> dict[str, Any]:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
-    except (OSError, msgspec.DecodeError) as error:
+        return parse_json(path.read_bytes())
+    except (OSError, ValueError) as error:
         raise InputError(f"cannot read {path}: {error}") from error
 
 
 def _convert_to_builtin(value: Any) -> Any:
     return os.fspath(value) if isinstance(value, os.PathLike) else value.tolist()
+
+
+def _replace_non_finite(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {name: _replace_non_finite(member) for name, member in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_replace_non_finite, value))
+    return None if isinstance(value, float) and not math.isfinite(value) else value

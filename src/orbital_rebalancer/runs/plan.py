@@ -3,25 +3,28 @@
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
-from orbital_rebalancer.planning.policies.table import COLUMN_NAMES, write_move_table
+from orbital_rebalancer.planning.policies.table import write_move_table
 from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runs.outputs import prepare_output_file, require_replaceable_table
+from orbital_rebalancer.runs.output_files import require_replaceable, write_output
+from orbital_rebalancer.scenario.validation import get_input_paths
 
 
+@enter_stage("Forecasting the run")
 def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[str, Any]:
     """Forecast the scenario's policy, moving nothing and moving everything. Starts no cluster."""
     if moves_path is not None:
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
-        require_replaceable_table(moves_path, COLUMN_NAMES)
+        require_replaceable(moves_path, get_input_paths(inputs.scenario).values())
     explanation = explain_plan(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names
     )
     if moves_path is not None:
-        with prepare_output_file(moves_path):
+        with write_output(moves_path) as temporary_path:
             write_move_table(
-                moves_path, explanation.chosen.moves, inputs.satellite_names, inputs.class_names
+                temporary_path, explanation.chosen.moves, inputs.satellite_names, inputs.class_names
             )
     policy, node_names = inputs.scenario.planner.policy, inputs.world.node_names
     forecasts = {policy: explanation.chosen, "none": explanation.none, "full": explanation.full}

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -29,6 +30,7 @@ def _complete_contacts(job: Job, directory: RunDirectory, summary: LogSummary) -
         directory.contacts.write_bytes(job.world.contacts.rows.tobytes())
 
 
+@enter_stage("Writing the tables and models")
 def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     """Write rounds.csv, transfers.csv and the models, and return the summary."""
     reader = LogReader(directory)

@@ -1,4 +1,4 @@
-"""Run or resume a scenario on real processes, and write its run directory."""
+"""Runs a scenario on real processes, and writes its run directory."""
 
 import contextlib
 import dataclasses
@@ -8,48 +8,61 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.deferred import DeferredPlanner
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import compute_fingerprint
+from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_product_code, hash_value
 from orbital_rebalancer.runs.identity import (
-    IDENTITY_FILE,
+    STOPPING_KEYS,
     HostOptions,
     RunIdentity,
+    compute_job_id,
     read_identity,
     write_identity,
 )
-from orbital_rebalancer.runs.inputs import Inputs, load_inputs
+from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import (
-    format_json,
+    IDENTITY_FILE,
     read_json,
     require_empty_directory,
+    require_writable_directory,
     write_json,
 )
 from orbital_rebalancer.runs.results import write_results
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.children import fork_child
-from orbital_rebalancer.runtime.cluster import bind_host, call_in_child, run_host
+from orbital_rebalancer.runtime.cluster import bind_host, run_host
 from orbital_rebalancer.runtime.control import Progress
-from orbital_rebalancer.runtime.topology import Deployment
-from orbital_rebalancer.scenario.loader import apply_overrides, format_scenario
-from orbital_rebalancer.scenario.schema import ClusterSettings
-from orbital_rebalancer.scenario.stored import read_stored_scenario
-from orbital_rebalancer.storage.sqlite_log import copy_log
+from orbital_rebalancer.runtime.topology import Deployment, Topology
+from orbital_rebalancer.scenario.loader import format_scenario
+from orbital_rebalancer.scenario.paths import encode_path
 from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
-__all__ = ["HostOptions", "Progress", "launch_host", "resume_run", "run_scenario"]
+__all__ = [
+    "HostOptions",
+    "LaunchMode",
+    "Progress",
+    "ProgressCallback",
+    "launch_host",
+    "run_scenario",
+]
 
 ProgressCallback = Callable[[Progress], None] | None
+LaunchMode = Literal["run", "reopen", "finish"]
+"""run leaves a finished job alone, reopen continues it, and finish ends an unfinished one."""
 LOCK_ATTEMPT_COUNT = 10
 
 
@@ -62,23 +75,13 @@ def run_scenario(
     return launch_host(inputs, output_directory, options, read_secret(None), on_progress)
 
 
-def resume_run(run_directory: Path, on_progress: ProgressCallback = None) -> dict[str, Any]:
-    """Continue a stopped run from its commit log, and return its summary."""
-    directory = RunDirectory(run_directory)
-    if directory.summary.exists():
-        return read_json(directory.summary)
-    options = read_identity(directory).options
-    inputs = load_inputs(apply_overrides(read_stored_scenario(directory.scenario), {}))
-    return launch_host(inputs, run_directory, options, read_secret(None), on_progress)
-
-
-def build_job(inputs: Inputs) -> Job:
+@enter_stage("Loading the model and the policy")
+def build_job(inputs: Inputs, job_id: str) -> Job:
     """Build the trainer and the planner."""
     scenario, dataset = inputs.scenario, inputs.dataset
     planner = DeferredPlanner(scenario, inputs.world, inputs.label_counts, inputs.class_names)
-    portable = msgspec.structs.replace(scenario, cluster=ClusterSettings())
     return Job(
-        job_id=compute_fingerprint(portable, {scenario.data.source: dataset.fingerprint}),
+        job_id=job_id,
         scenario=scenario,
         world=inputs.world,
         dataset=dataset,
@@ -95,75 +98,107 @@ def launch_host(
     options: HostOptions,
     secret: str | None,
     on_progress: ProgressCallback = None,
+    mode: LaunchMode = "run",
 ) -> dict[str, Any]:
     """Start or continue one host's part of a run. Only host 0 returns the full summary."""
-    directory, job = RunDirectory(run_directory.absolute()), build_job(inputs)
-    identity = RunIdentity(FORMAT_VERSION, job.job_id, options)
-    if not (directory.root / IDENTITY_FILE).exists():
+    directory = RunDirectory(Path(os.path.realpath(run_directory)))
+    description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
+    job = build_job(inputs, compute_job_id(description))
+    location = encode_path(os.path.abspath(run_directory))
+    identity = RunIdentity(
+        FORMAT_VERSION, job.job_id, options, description, hash_product_code(), location
+    )
+    stopping_values = [description.settings[key] for key in STOPPING_KEYS]
+    fingerprint = hash_value([job.job_id, stopping_values, identity.product_hash])
+    has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
+    if has_started:
+        with enter_stage("Comparing the inputs with those of the run"):
+            require_unchanged_job(directory, identity, job)
+        if mode != "reopen" and directory.summary.exists():
+            return read_json(directory.summary)
+        job = dataclasses.replace(job, job_id=read_identity(directory).job_id)
+    else:
         require_empty_directory(directory.root)
-    elif (stored := read_identity(directory)).format_version == 1 and stored.options == options:
-        job = dataclasses.replace(job, job_id=stored.job_id)
-    elif stored != identity:
-        raise InputError(f"{run_directory} belongs to another scenario, data set or host list.")
-    elif directory.summary.exists():
-        return read_json(directory.summary)
     with contextlib.ExitStack() as stack:
         deployment = stack.enter_context(_open_deployment(job, options, secret))
-        topology = stack.enter_context(contextlib.closing(bind_host(job, deployment)))
-        directory.root.mkdir(parents=True, exist_ok=True)
+        topology = stack.enter_context(contextlib.closing(bind_host(job, deployment, fingerprint)))
         stack.enter_context(_lock_directory(directory))
-        if directory.scenario.exists():
+        satellites = topology.get_satellites(options.host_index)
+        log = StoppedLog(job.scenario, deployment, directory, satellites)
+        if has_started:
             migrate_run(directory)
-        else:
-            _write_description(directory, identity, inputs)
-        forecaster = None
-        if options.host_index == 0 and not directory.forecast.exists():
-            forecaster = fork_child(lambda _: _write_forecast(inputs, directory))
-            stack.callback(forecaster.kill)
-
-        def report_progress(progress: Progress) -> None:
-            temporary_path = directory.progress.with_suffix(".new")
-            temporary_path.write_text(format_json(progress))
-            temporary_path.replace(directory.progress)
-            if on_progress is not None:
-                on_progress(progress)
-
-        def write_inventory(satellites: range) -> None:
-            from orbital_rebalancer.checker.inventory import write_inventory
-
-            write_inventory(
-                directory,
-                options.host_index,
-                satellites,
-                job.initial_counts,
-                job.dataset.spec.record_byte_count,
+        if mode == "reopen" and directory.summary.exists():
+            log.reopen_job()
+        write_identity(directory, msgspec.structs.replace(identity, job_id=job.job_id))
+        publish_file(directory.scenario, [format_scenario(inputs.scenario).encode()])
+        provisioning_wall_s = 0.0
+        if mode != "finish":
+            provisioning_wall_s = _run_cluster(
+                inputs, job, deployment, topology, directory, on_progress
             )
-
-        provisioning_wall_s = run_host(
-            job, deployment, topology, directory, report_progress, write_inventory
-        )
+        elif options.host_index == 0:
+            log.finish_job()
         if options.host_index > 0:
             summary = {"host_index": options.host_index, "reason": "host 0 has the results"}
             write_json(directory.summary, summary)
             return summary
+        return _write_summary(job, log, provisioning_wall_s)
+
+
+def _run_cluster(
+    inputs: Inputs,
+    job: Job,
+    deployment: Deployment,
+    topology: Topology,
+    directory: RunDirectory,
+    on_progress: ProgressCallback,
+) -> float:
+    """Return the provisioning time. A run that stops still gets its tables and models."""
+
+    def report_progress(progress: Progress) -> None:
+        write_json(directory.progress, progress, is_durable=False)
+        if on_progress is not None:
+            on_progress(progress)
+
+    def verify_stores(satellites: range) -> None:
+        byte_count = job.dataset.spec.record_byte_count
+        write_inventory(directory, topology.host_index, satellites, job.initial_counts, byte_count)
+
+    with contextlib.ExitStack() as stack:
+        forecaster = None
+        if topology.host_index == 0 and not directory.forecast.exists():
+            forecaster = fork_child(lambda _: _write_forecast(inputs, directory))
+            stack.callback(forecaster.kill)
+        try:
+            with enter_stage("Waiting for the next commit"):
+                provisioning_wall_s = run_host(
+                    job, deployment, topology, directory, report_progress, verify_stores
+                )
+        except BaseException:
+            if not job.scenario.cluster.etcd_endpoints:
+                with contextlib.suppress(InputError, OSError):  # an empty log, or a full disk
+                    write_results(job, directory)
+            raise
         if forecaster is not None:
-            forecaster.wait()
-        _use_etcd_log(job, deployment, directory, lambda log: copy_log(log, directory.commit_log))
-        summary = write_results(job, directory)
-        # summary.json marks the run as complete, so everything else must be durable before it.
-        for parent in (directory.models, directory.history, directory.root):
-            for path in (*parent.iterdir(), parent):
-                sync_path(path)
-        summary["provisioning_wall_s"] = provisioning_wall_s
-        summary["wall_time_s"] = _measure_process_age_s()
-        write_json(directory.summary, summary)
-        _use_etcd_log(job, deployment, directory, lambda log: log.archive_log())
-        return summary
+            with enter_stage("Waiting for the forecast"):
+                forecaster.wait()
+    return provisioning_wall_s
 
 
-def _write_description(directory: RunDirectory, identity: RunIdentity, inputs: Inputs) -> None:
-    write_identity(directory, identity)
-    publish_file(directory.scenario, [format_scenario(inputs.scenario).encode()])
+def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
+    directory = log.directory
+    log.copy_from_etcd()
+    summary = write_results(job, directory)
+    # summary.json marks the run as finished, so everything else must be durable before it.
+    for parent in (directory.models, directory.history, directory.root):
+        for path in filter(Path.exists, (*parent.iterdir(), parent)):
+            sync_path(path)
+    summary["provisioning_wall_s"] = provisioning_wall_s
+    summary["wall_time_s"] = _measure_process_age_s()
+    write_json(directory.summary, summary)
+    if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
+        log.delete_from_etcd()
+    return summary
 
 
 @contextlib.contextmanager
@@ -179,6 +214,7 @@ def _open_deployment(job: Job, options: HostOptions, secret: str | None) -> Iter
 
 @contextlib.contextmanager
 def _lock_directory(directory: RunDirectory) -> Iterator[None]:
+    require_writable_directory(directory.root)
     with contextlib.ExitStack() as stack:
         for _ in range(LOCK_ATTEMPT_COUNT):  # `status` holds the lock for an instant
             try:
@@ -198,20 +234,6 @@ def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
     forecast = forecast_run(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names)
     names = ("mission_time_s", "interval_s", "reaches_target", "round_count", "moved_tile_count")
     write_json(directory.forecast, {name: getattr(forecast, name) for name in names})
-
-
-def _use_etcd_log(
-    job: Job, deployment: Deployment, directory: RunDirectory, action: Callable[[Any], None]
-) -> None:
-    """Apply action to the run's EtcdLog, if it has one."""
-
-    def apply_action() -> bytes:
-        with contextlib.closing(deployment.open_log(job.scenario, directory.commit_log)) as log:
-            action(log)
-        return b"done"
-
-    if job.scenario.cluster.etcd_endpoints:
-        call_in_child(apply_action)
 
 
 def _measure_process_age_s() -> float:

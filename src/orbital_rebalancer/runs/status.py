@@ -18,6 +18,8 @@ def require_run_directory(directory: Path) -> RunDirectory:
             f"{directory / 'runs'}; repeat its command to continue it."
         )
     if not run_directory.scenario.is_file():
+        if run_directory.lock.exists():
+            raise InputError(f"{directory}: the run had not started yet. Repeat its command.")
         raise InputError(f"{directory} is not a run directory: {run_directory.scenario} is absent.")
     return run_directory
 

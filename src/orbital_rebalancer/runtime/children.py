@@ -1,6 +1,7 @@
 """Forked processes that cannot outlive their launcher."""
 
 import ctypes
+import errno
 import faulthandler
 import gc
 import mmap
@@ -127,9 +128,12 @@ def enter_batch_scheduling() -> None:
         _LIBC.syscall(number, 0, _SCHED_ATTR.pack(*fields), 0)
 
 
+DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EACCES)
+
+
 def describe_failure(error: BaseException) -> StopRun:
     """Return how error ends the run."""
-    if isinstance(error, InputError):
+    if isinstance(error, InputError) or getattr(error, "errno", None) in DISK_ERROR_NUMBERS:
         return StopRun("bad_input", str(error))
     if isinstance(error, InfeasibleError | DivergenceError | LogUnwritableError):
         return StopRun("stalled", str(error))

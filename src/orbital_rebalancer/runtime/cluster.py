@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
@@ -57,8 +58,11 @@ def call_in_child(function: Callable[[], bytes]) -> bytes:
     return result
 
 
-def bind_host(job: Job, deployment: Deployment) -> Topology:
-    """Bind this host's ports. Raise InputError if the host cannot hold its satellites."""
+def bind_host(job: Job, deployment: Deployment, fingerprint: str) -> Topology:
+    """Bind this host's ports. Raise InputError if the host cannot hold its satellites.
+
+    The ports refuse every host with another fingerprint.
+    """
     satellite_count = job.world.satellite_count
     local_count = satellite_count // max(len(deployment.hosts), 1) + 1
     descriptor_count = DESCRIPTORS_PER_SATELLITE + (len(deployment.hosts) > 1)
@@ -70,7 +74,7 @@ def bind_host(job: Job, deployment: Deployment) -> Topology:
             f"{hard_limit}"
         )
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, required_count), hard_limit))
-    return build_topology(job.scenario, deployment, job.job_id, satellite_count)
+    return build_topology(job.scenario, deployment, fingerprint, satellite_count)
 
 
 def _read_log_state(host: Host) -> tuple[bool, bool]:
@@ -92,6 +96,7 @@ def _has_executed_plans(host: Host) -> bool:
     return any((directory / JOURNAL_NAME).exists() for directory in directories)
 
 
+@enter_stage("Provisioning the satellites' tiles")
 def _prepare_stores(host: Host, is_fresh: bool) -> None:
     """Provision the stores if is_fresh. Once the job has started, tiles are never regenerated."""
     satellites, checksum_sums = host.satellites, None

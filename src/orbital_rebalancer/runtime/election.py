@@ -62,7 +62,7 @@ class Election:
                 absent.update(*(status.silent_hosts for status in statuses.values()))
                 raise InfeasibleError(
                     f"hosts {sorted(absent)} did not join within cluster.stall_timeout_s; they "
-                    "need the same scenario, data, --hosts, --run-name and secret"
+                    "need the same code, scenario, data, --hosts, --run-name and secret"
                 )
         if is_first_start and slot > 0:
             await asyncio.sleep(5 * TICK_S)  # slot 0 goes first

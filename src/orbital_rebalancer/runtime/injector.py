@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.history import DiskDamaged, FaultInjected
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
@@ -35,9 +36,8 @@ class Injector:
         self._write_armed(ArmedFaults(Tag(0, 0, 0), {}))
 
     def _write_armed(self, armed: ArmedFaults) -> None:
-        temporary_path = self._host.armed_faults_path.with_suffix(".new")
-        temporary_path.write_bytes(msgspec.msgpack.encode(armed))
-        temporary_path.replace(self._host.armed_faults_path)
+        with replace_file(self._host.armed_faults_path, is_durable=False) as temporary_path:
+            temporary_path.write_bytes(msgspec.msgpack.encode(armed))
 
     def _get_copy_path(self, fault_id: str, satellite: int) -> Path:
         return self._host.fault_directory / f"{fault_id}-{satellite}"

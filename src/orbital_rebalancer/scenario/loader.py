@@ -17,6 +17,7 @@ from orbital_rebalancer.scenario.keys import (
     nest_values,
     suggest_name,
 )
+from orbital_rebalancer.scenario.paths import encode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import convert_value, validate_scenario
 
@@ -52,9 +53,13 @@ def load_scenario(
     return _build_scenario(values | parse_overrides(overrides), variant_tables)
 
 
-def apply_overrides(scenario: Scenario, overrides: Overrides) -> Scenario:
-    """Return a validated copy of scenario with overrides applied in order."""
-    return _build_scenario(get_values(scenario) | parse_overrides(overrides), scenario.variants)
+def apply_overrides(scenario: Scenario, overrides: Overrides, *, validate: bool = True) -> Scenario:
+    """Return a copy of scenario with overrides applied in order.
+
+    Each value is checked, and if validate also the rules that span several keys.
+    """
+    values = get_values(scenario) | parse_overrides(overrides)
+    return _build_scenario(values, scenario.variants, validate)
 
 
 def get_variant(variants: Mapping[str, dict[str, Any]], name: str) -> dict[str, Any]:
@@ -66,6 +71,7 @@ def get_variant(variants: Mapping[str, dict[str, Any]], name: str) -> dict[str, 
 
 def format_scenario(scenario: Scenario) -> str:
     """Return TOML with every key resolved. It loads back to an equal scenario."""
+    scenario = map_paths(scenario, encode_path)
     values = {name: value for name, value in get_values(scenario).items() if value is not None}
     tables = nest_values(values)
     if scenario.variants:
@@ -144,12 +150,15 @@ def _has_import_path(values: Mapping[str, Any]) -> bool:
     return any(is_import_path(values.get(name, "")) for name in IMPORT_KEYS)
 
 
-def _build_scenario(values: dict[str, Any], variants: dict[str, dict[str, Any]]) -> Scenario:
+def _build_scenario(
+    values: dict[str, Any], variants: dict[str, dict[str, Any]], validate: bool = True
+) -> Scenario:
     if _has_import_path(values):
         directories = (*values["import_directories"], str(Path.cwd()))
         values["import_directories"] = tuple(dict.fromkeys(directories))
     scenario = msgspec.convert(nest_values(values) | {"variants": variants}, Scenario)
-    validate_scenario(scenario)
+    if validate:
+        validate_scenario(scenario)
     if _has_import_path(values):
         extend_import_path(scenario.import_directories)
     return scenario

@@ -8,6 +8,7 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.keys import flatten_tables, nest_values
+from orbital_rebalancer.scenario.paths import decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
 
 VERSION_1_VALUES: dict[str, Any] = {
@@ -29,6 +30,7 @@ def read_stored_scenario(path: Path) -> Scenario:
         tables = tomllib.loads(path.read_text(encoding="utf-8"))
         variants = tables.pop("variants", {})
         values = VERSION_1_VALUES | flatten_tables(tables)
-        return msgspec.convert(nest_values(values) | {"variants": variants}, Scenario)
+        scenario = msgspec.convert(nest_values(values) | {"variants": variants}, Scenario)
+        return map_paths(scenario, decode_path)
     except (OSError, ValueError) as error:
         raise InputError(f"cannot read {path}: {error}") from error

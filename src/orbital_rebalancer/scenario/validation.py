@@ -19,11 +19,11 @@ from orbital_rebalancer.scenario.keys import (
     suggest_key,
     suggest_name,
 )
+from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_value_paths
 from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario
 
 PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free")
 BUILTIN_MODELS = ("patch_cnn", "mlp", "conv_net", "conv_net_bn")
-TABLE_PREFIX = "table:"
 
 
 def convert_value(name: str, value: Any, base_directory: Path) -> Any:
@@ -43,13 +43,7 @@ def convert_value(name: str, value: Any, base_directory: Path) -> Any:
         raise InputError(f"{name} = {value!r}: expected {describe_type(key)}.") from error
     if isinstance(converted, datetime):
         return converted.astimezone(UTC) if converted.tzinfo else converted.replace(tzinfo=UTC)
-    if name == "planner.policy" and converted.startswith(TABLE_PREFIX):
-        return TABLE_PREFIX + _resolve_path(converted.removeprefix(TABLE_PREFIX), base_directory)
-    if key.is_path and isinstance(converted, tuple):
-        return tuple(_resolve_path(path, base_directory) for path in converted)
-    if key.is_path and converted is not None and (name, converted) != ("data.source", "synthetic"):
-        return _resolve_path(converted, base_directory)
-    return converted
+    return map_value_paths(name, converted, lambda path: _resolve_path(path, base_directory))
 
 
 def _normalize_value(key: Key, value: Any) -> Any:
@@ -67,7 +61,7 @@ def _normalize_value(key: Key, value: Any) -> Any:
 
 
 def _resolve_path(path: str, base_directory: Path) -> str:
-    return os.path.abspath(base_directory / os.path.expanduser(path))
+    return os.path.abspath(base_directory / os.path.expanduser(decode_path(path)))
 
 
 def validate_scenario(scenario: Scenario) -> None:

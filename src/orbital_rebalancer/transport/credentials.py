@@ -4,12 +4,12 @@ import hashlib
 import ipaddress
 import os
 import ssl
-import tempfile
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import replace_file
 
 SECRET_VARIABLE = "ORBITAL_REBALANCER_SECRET"
 MIN_SECRET_LENGTH = 16
@@ -84,7 +84,7 @@ def derive_credentials(secret: str, directory: Path, host_names: Iterable[str] =
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     paths = (directory / "ca.pem", directory / f"host-{names_digest}.pem", directory / "key.pem")
     for path, content in zip(paths, build_pem_files(secret, names), strict=True):
-        with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:  # Mode 0600.
-            file.write(content)
-        os.replace(file.name, path)
+        with replace_file(path, is_durable=False) as temporary_path:
+            temporary_path.touch(0o600)
+            temporary_path.write_bytes(content)
     return Credentials(*paths, server_name=SERVER_NAME)

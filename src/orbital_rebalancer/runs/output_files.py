@@ -1,0 +1,61 @@
+"""Writes the files that a user names, without ever replacing the user's own content.
+
+The cache holds a hash of each output. Only a file with such content is replaced, so one that the
+user wrote or edited is safe, whatever its name and columns.
+"""
+
+import contextlib
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import replace_file
+from orbital_rebalancer.datasets.cache import get_cache_directory
+from orbital_rebalancer.runs.fingerprint import hash_file
+from orbital_rebalancer.runs.outputs import prepare_output_file, require_writable_directory
+
+
+def _get_marker_path(path: Path) -> Path:
+    return get_cache_directory() / "outputs" / hash_file(path)
+
+
+def has_user_content(path: Path) -> bool:
+    """Whether path is a non-empty file other than an unmodified output."""
+    return path.is_file() and path.stat().st_size > 0 and not _get_marker_path(path).exists()
+
+
+def _is_stream(path: Path) -> bool:
+    return path.is_fifo() or path.is_char_device()
+
+
+def require_replaceable(path: Path, input_paths: Iterable[Path | str] = ()) -> None:
+    """Raise InputError unless writing path is possible, and loses nothing of the user's."""
+    if path.exists() and any(os.path.exists(item) and path.samefile(item) for item in input_paths):
+        raise InputError(f"{path} is an input of this command. Choose another output file.")
+    if path.is_dir() or has_user_content(path):
+        raise InputError(
+            f"{path} exists and is not an unmodified output of this program, so it is not "
+            "overwritten. Delete it, or choose another output."
+        )
+    if not _is_stream(path):
+        require_writable_directory(Path(os.path.realpath(path)).parent)
+
+
+@contextlib.contextmanager
+def write_output(path: Path) -> Iterator[Path]:
+    """Yield the temporary path to write. A symbolic link at path keeps pointing to the output."""
+    if _is_stream(path):
+        with tempfile.NamedTemporaryFile() as file, path.open("wb") as stream:
+            yield Path(file.name)
+            shutil.copyfileobj(file, stream)
+        return
+    path = Path(os.path.realpath(path))
+    with prepare_output_file(path), replace_file(path) as temporary_path:
+        yield temporary_path
+        with contextlib.suppress(OSError):  # Without a marker, the output is only never replaced.
+            marker_path = _get_marker_path(temporary_path)
+            marker_path.parent.mkdir(parents=True, exist_ok=True)
+            marker_path.touch()

@@ -1,0 +1,69 @@
+"""Continues a stopped or incomplete run, or finishes it early."""
+
+from pathlib import Path
+from typing import Any
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.check import build_check_report
+from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.runs.relocation import read_relocated_scenario
+from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
+from orbital_rebalancer.runs.status import require_run_directory
+from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
+from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
+from orbital_rebalancer.transport.credentials import read_secret
+
+
+def resume_run(
+    run_directory: Path,
+    on_progress: ProgressCallback = None,
+    overrides: Overrides = (),
+    finish: bool = False,
+) -> dict[str, Any]:
+    """Continue a run from its commit log, and return its summary.
+
+    overrides may change when the run stops, and where its inputs are. If finish, the run ends at
+    its last commit.
+    """
+    directory, values = require_run_directory(run_directory), parse_overrides(overrides)
+    scenario = read_relocated_scenario(directory)
+    path_keys = {"import_directories", *get_input_paths(scenario)}
+    if fixed_keys := [key for key in values if not (key in path_keys or is_resumable_key(key))]:
+        raise InputError(
+            f"{fixed_keys[0]} cannot change in a resumed run. These can: "
+            f"{', '.join(STOPPING_KEYS)}, the timeouts of [cluster] and the paths of the inputs."
+        )
+    if directory.summary.exists():
+        summary = read_json(directory.summary)
+        if finish or not _has_remaining_work(directory, summary, values):
+            return summary
+    scenario = apply_overrides(scenario, values)
+    try:
+        validate_files(scenario)
+    except InputError as error:
+        raise InputError(f"{error} If it has moved, use `resume --set KEY=PATH`.") from error
+    mode: LaunchMode = "finish" if finish else "reopen"
+    options = read_identity(directory).options
+    inputs = load_inputs(scenario)
+    return launch_host(inputs, run_directory, options, read_secret(None), on_progress, mode)
+
+
+def _has_remaining_work(
+    directory: RunDirectory, summary: dict[str, Any], overrides: dict[str, Any]
+) -> bool:
+    if summary.get("host_index"):
+        return True  # The log tells this host whether host 0 has reopened the job.
+    if not summary["reached_target"] and overrides.keys().isdisjoint(STOPPING_KEYS):
+        return False
+    if not directory.commit_log.exists():
+        if summary["reached_target"]:
+            return False
+        raise InputError(f"{directory.commit_log} is absent, so the run cannot continue.")
+    if not summary["reached_target"] or summary["missing_tile_counts"]:
+        return True
+    return directory.satellites.exists() and bool(
+        build_check_report(directory.root)["counts"].get("missing_tile_count")
+    )

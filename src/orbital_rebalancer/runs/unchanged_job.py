@@ -1,0 +1,103 @@
+"""Verifies that a run continues with the settings, inputs and user code that it started with."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_world
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.records.store import get_segment_name
+from orbital_rebalancer.runs.fingerprint import JobDescription, describe_settings
+from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
+from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.runs.user_code import find_user_code
+from orbital_rebalancer.scenario.stored import read_stored_scenario
+from orbital_rebalancer.scenario.validation import get_input_paths
+
+
+def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: Job) -> None:
+    """Raise InputError, which names each changed key and file. The product's code may differ."""
+    stored = read_identity(directory)
+    changes = list(_list_changes(directory, stored.description, identity.description, job))
+    if stored.options != identity.options:
+        changes.append(f"the host options were {stored.options}")
+    if not changes and stored.format_version == 1:
+        changes += _list_changed_tiles(directory, job)
+    if not changes and directory.world.exists() and not _has_same_world(directory, job):
+        changes.append(_blame_inputs(job, "the contacts or batteries", "constellation."))
+    if changes:
+        raise InputError(
+            f"{directory.root} cannot continue as another job: {'; '.join(changes)}. Undo that "
+            "and use `resume`, or start a run in a new directory."
+        )
+
+
+def _list_changes(
+    directory: RunDirectory, stored: JobDescription, current: JobDescription, job: Job
+) -> Iterator[str]:
+    settings = describe_settings(read_stored_scenario(directory.scenario)) | stored.settings
+    for key, value in current.settings.items():
+        is_allowed = is_resumable_key(key)
+        if key == "training.horizon_s":
+            is_allowed = value >= settings[key]
+        if value != settings[key] and not is_allowed:
+            yield f"{key} was {settings[key]!r} and is {value!r}"
+    paths = get_input_paths(job.scenario)
+    for key, content_hash in current.input_hashes.items():
+        if stored.input_hashes.get(key, content_hash) != content_hash:
+            yield f"the content of {paths.get(key, 'synthetic')} ({key}) has changed"
+    for name, path in find_user_code(job.scenario).module_paths.items():
+        if (
+            name in stored.module_hashes
+            and stored.module_hashes[name] != current.module_hashes[name]
+        ):
+            yield f"the code in {path} has changed"
+
+
+def _blame_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
+    inputs = get_input_paths(job.scenario)
+    paths = [path for key, path in inputs.items() if key.startswith(key_prefixes)]
+    return f"{subject} from {' or '.join(paths) or 'this release'} differ from the recorded ones"
+
+
+def _list_changed_tiles(directory: RunDirectory, job: Job) -> Iterator[str]:
+    """Format version 1 recorded no hash per input, so compare what it derived from them."""
+    if not directory.commit_log.exists():
+        return
+    with open_log(directory) as (entries, _):
+        if next(entries, None) is None:
+            return
+    if not np.array_equal(read_genesis(directory).initial_counts, job.initial_counts):
+        yield _blame_inputs(job, "the label counts", "data.", "constellation.")
+        return
+    for satellite in np.flatnonzero(job.initial_counts.sum(axis=1)).tolist():
+        path = directory.get_satellite_directory(satellite) / get_segment_name(0)
+        expected = next(job.archive.render_segment(satellite)).tobytes()
+        if path.exists() and path.read_bytes().startswith(expected):
+            return  # Disk faults may have damaged the other stores.
+    yield _blame_inputs(job, "the tiles", "data.source")
+
+
+def _are_close(first: RecordArray, second: RecordArray) -> bool:
+    if first.dtype.names:  # Format version 1 recorded no light times.
+        names = set(first.dtype.names) - {"light_s"}
+        return all(_are_close(first[name], second[name]) for name in names)
+    return first.shape == second.shape and np.allclose(first, second, rtol=1e-9, atol=1e-6)
+
+
+def _has_same_world(directory: RunDirectory, job: Job) -> bool:
+    """Logged plans refer to contacts by row, so a new release must compute the same rows."""
+    stored, current, contacts = read_world(directory), job.build_world_record(), job.world.contacts
+    names = set(WorldRecord.__struct_fields__) - {"format_version"}
+    if not all(_are_close(getattr(stored, name), getattr(current, name)) for name in names):
+        return False
+    if not (directory.contacts.exists() or directory.contacts_v1.exists()):
+        return True
+    rows = read_contacts(directory)
+    contacts.get_overlapping(0.0, float(rows["start_s"].max(initial=0)) + 1)
+    count = min(len(rows), len(contacts.rows))
+    is_written = rows["end_s"][:count] > 0  # A power loss can leave holes in the file.
+    return _are_close(rows[:count][is_written], contacts.rows[:count][is_written])

@@ -1,0 +1,85 @@
+"""The source files behind a scenario's import paths, found without executing any of them."""
+
+import ast
+import importlib.util
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib.machinery import ModuleSpec, PathFinder
+from pathlib import Path
+from typing import NamedTuple
+
+from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.keys import get_values
+from orbital_rebalancer.scenario.loader import IMPORT_KEYS
+from orbital_rebalancer.scenario.schema import Scenario
+
+
+class UserCode(NamedTuple):
+    """What the scenario's modules import, transitively."""
+
+    module_paths: dict[str, Path]
+    """By module name."""
+    library_names: set[str]
+    """Top-level names of installed packages. Their imports are not followed."""
+
+
+def list_root_modules(scenario: Scenario) -> list[str]:
+    """Return the modules that the scenario names."""
+    values = get_values(scenario)
+    return [values[key].partition(":")[0] for key in IMPORT_KEYS if is_import_path(values[key])]
+
+
+def is_installed(path: Path) -> bool:
+    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+
+
+def find_user_code(scenario: Scenario) -> UserCode:
+    """Follow the import statements, also those inside functions. Absent modules are skipped."""
+    pending, visited, code = list_root_modules(scenario), set(), UserCode({}, set())
+    own_packages = {name.partition(".")[0] for name in pending}
+    while pending:
+        name = pending.pop()
+        package = name.partition(".")[0]
+        if name in visited or package in {"", "orbital_rebalancer", *sys.stdlib_module_names}:
+            continue
+        visited.add(name)
+        pending.append(name.rpartition(".")[0])
+        if (spec := _find_module(name)) is None or not spec.has_location or spec.origin is None:
+            continue
+        if is_installed(path := Path(spec.origin)) and package not in own_packages:
+            code.library_names.add(package)
+        else:
+            code.module_paths[name] = path
+            parent = name if spec.submodule_search_locations else name.rpartition(".")[0]
+            pending += _list_imports(path, parent)
+    return code
+
+
+def _find_module(name: str) -> ModuleSpec | None:
+    """Unlike importlib.util.find_spec, this imports no parent package."""
+    package, *parts = name.split(".")
+    with suppress(ImportError, ValueError):
+        spec = importlib.util.find_spec(package)
+        if spec is None or not parts:
+            return spec
+        roots = spec.submodule_search_locations or ()
+        return PathFinder.find_spec(parts[-1], [str(Path(root, *parts[:-1])) for root in roots])
+    return None
+
+
+def parse_module(path: Path) -> ast.Module | None:
+    """Return None for an extension module, or for source whose import will report the error."""
+    with suppress(SyntaxError, ValueError, OSError):
+        return ast.parse(path.read_bytes())
+    return None
+
+
+def _list_imports(path: Path, package: str) -> Iterator[str]:
+    for node in ast.walk(parse_module(path) or ast.Pass()):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            with suppress(ImportError):  # a relative import beyond the top-level package
+                base = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+                yield from (f"{base}.{alias.name}" for alias in node.names)
