@@ -5,14 +5,20 @@ import json
 import os
 import random
 import socket
+import sqlite3
 import subprocess
 from pathlib import Path
 
 import psutil
 from cli_runner import COMMAND, TIMEOUT_S, is_alive, wait_until
 
+from orbital_rebalancer.records.history import read_events
+
 SCENARIO = Path(__file__).parent / "cluster" / "scenario.toml"
 SATELLITE_COUNT = 9
+HOST_COUNT = 3
+PORTS_PER_HOST = SATELLITE_COUNT + 3
+GATE_EPOCH = 6
 MIDDLE_EPOCH = 3
 """An epoch that is committed before the gate of gated_policy.py."""
 
@@ -24,7 +30,7 @@ class Launcher:
         self.directory = directory
         self._gate_path = directory.with_suffix(".gate")
         self._stderr_path = directory.with_suffix(".stderr")
-        self._gate_path.touch() if is_gated else self.release()
+        self._gate_path.write_text(str(GATE_EPOCH)) if is_gated else self.release()
         with self._stderr_path.open("w") as stderr:
             self.process = subprocess.Popen(
                 [*prefix, *COMMAND, *map(str, arguments), "--check", "--json"],
@@ -42,13 +48,40 @@ class Launcher:
     def list_children(self):
         return psutil.Process(self.process.pid).children(recursive=True)
 
-    def wait_for_middle_epoch(self):
-        def has_reached_epoch():
-            assert self.process.poll() is None, self.read_stderr()
-            path = self.directory / "progress.json"
-            return path.exists() and json.loads(path.read_text())["epoch"] >= MIDDLE_EPOCH
+    def list_processes(self):
+        return [psutil.Process(self.process.pid), *self.list_children()]
 
-        wait_until(has_reached_epoch)
+    def find_child(self, relative_path):
+        """Return the child that has relative_path or a file under it open, if there is one."""
+        path = self.directory / relative_path
+        for child in self.list_children():
+            with contextlib.suppress(psutil.Error):
+                if any(Path(file.path).is_relative_to(path) for file in child.open_files()):
+                    return child
+        return None
+
+    def find_satellite(self, satellite):
+        return self.find_child(f"satellites/{satellite}")
+
+    def find_coordinator(self):
+        return self.find_child("commit-log.sqlite")
+
+    def count_log_entries(self):
+        with contextlib.closing(sqlite3.connect(self.directory / "commit-log.sqlite")) as log:
+            return log.execute("SELECT count(*) FROM entries").fetchone()[0]
+
+    def read_progress(self):
+        assert self.process.poll() is None, self.read_stderr()
+        path = self.directory / "progress.json"
+        return json.loads(path.read_text()) if path.exists() else {"epoch": -1}
+
+    def wait_for_middle_epoch(self):
+        wait_until(lambda: self.read_progress()["epoch"] >= MIDDLE_EPOCH)
+
+    def advance_to_epoch(self, epoch):
+        """Move the gate, and wait until epoch is committed and the next one has begun."""
+        self._gate_path.write_text(str(epoch + 2))
+        wait_until(lambda: self.read_progress()["epoch"] >= epoch)
 
     def stop(self, signal_number):
         """Signal the launcher alone, and wait until all its processes have ended."""
@@ -84,9 +117,15 @@ def get_outcome(summary):
     return summary["model_sha256"], summary["mission_time_s"], summary["moved_tile_count"]
 
 
+def list_events(summary, type_name):
+    paths = sorted(Path(summary["directory"]).glob("history/*.jsonl"))
+    events = (event for path in paths for event in read_events(path))
+    return [event for event in events if type(event).__name__ == type_name]
+
+
 def find_free_hosts(host_count):
     """Return loopback addresses that are each followed by enough free ports for a host."""
-    step = SATELLITE_COUNT + 3
+    step = PORTS_PER_HOST
     for first_port in random.SystemRandom().sample(range(14000, 19900), 100):
         ports = range(first_port, first_port + host_count * step)
         with contextlib.suppress(OSError):

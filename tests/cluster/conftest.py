@@ -2,9 +2,11 @@ import contextlib
 import json
 
 import pytest
-from cluster_support import SCENARIO, Launcher, build_options
+from cluster_support import HOST_COUNT, SCENARIO, Launcher, build_options, find_free_hosts
+from etcd_support import SECRET, require_etcd
 
 from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
 
 @pytest.fixture
@@ -23,6 +25,31 @@ def start_run(start_launcher, tmp_path):
         return start_launcher(directory, *arguments, **options)
 
     return start_run
+
+
+@pytest.fixture(scope="module")
+def etcd_settings(tmp_path_factory):
+    require_etcd()
+    with run_local_etcd(tmp_path_factory.mktemp("etcd"), SECRET) as cluster:
+        yield {"cluster.etcd_endpoints": json.dumps(list(cluster.endpoints))}
+
+
+@pytest.fixture
+def host_addresses():
+    return find_free_hosts(HOST_COUNT)
+
+
+@pytest.fixture
+def start_host(start_launcher, etcd_settings, host_addresses, tmp_path):
+    def start_host(index, settings, environment=None, **options):
+        directory = tmp_path / f"host-{index}"
+        arguments = ["launch", SCENARIO, "--hosts", host_addresses, "--bind", "127.0.0.1"]
+        arguments += ["--index", index, "--output", directory, "--run-name", tmp_path.name]
+        arguments += build_options(etcd_settings | settings)
+        environment = {"ORBITAL_REBALANCER_SECRET": SECRET} | (environment or {})
+        return start_launcher(directory, *arguments, environment=environment, **options)
+
+    return start_host
 
 
 @pytest.fixture(scope="session")

@@ -1,19 +1,21 @@
-"""The scenario's policy. It also keeps a run from finishing while $GATE_FILE exists."""
+"""The scenario's policy. While $GATE_FILE exists, planning the epoch in it does not end."""
 
+import contextlib
 import os
 import time
+from pathlib import Path
 
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.simulation.jobs import ShuttlePolicy
 
-GATE_EPOCH = 6
 GatedPolicy = ShuttlePolicy
 _schedule_epoch = Planner.schedule_epoch
 
 
 def schedule_gated_epoch(self, snapshot):
-    while snapshot.epoch >= GATE_EPOCH and os.path.exists(os.environ["GATE_FILE"]):
-        time.sleep(0.01)
+    with contextlib.suppress(FileNotFoundError):
+        while snapshot.epoch >= int(Path(os.environ["GATE_FILE"]).read_text() or 0):
+            time.sleep(0.002)
     return _schedule_epoch(self, snapshot)
 
 

@@ -1,38 +1,18 @@
 """Runs on an etcd commit log, with TLS."""
 
-import json
 import signal
 
-import pytest
-from cluster_support import SCENARIO, build_options, find_free_hosts, get_outcome, write_faults
-from etcd_support import SECRET, require_etcd
+from cluster_support import (
+    HOST_COUNT,
+    get_outcome,
+    write_faults,
+)
+from etcd_support import SECRET
 
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.writer import write_report
-from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
-HOST_COUNT = 3
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
-
-
-@pytest.fixture(scope="module")
-def etcd_settings(tmp_path_factory):
-    require_etcd()
-    with run_local_etcd(tmp_path_factory.mktemp("etcd"), SECRET) as cluster:
-        yield {"cluster.etcd_endpoints": json.dumps(list(cluster.endpoints))}
-
-
-@pytest.fixture
-def start_host(start_launcher, etcd_settings, tmp_path):
-    hosts = find_free_hosts(HOST_COUNT)
-
-    def start_host(index, settings, **options):
-        directory = tmp_path / f"host-{index}"
-        arguments = ["launch", SCENARIO, "--hosts", hosts, "--index", index, "--output", directory]
-        arguments += ["--run-name", tmp_path.name, *build_options(etcd_settings | settings)]
-        return start_launcher(directory, *arguments, environment=ENVIRONMENT, **options)
-
-    return start_host
 
 
 def test_three_launchers_give_the_result_of_one(start_host, reference):

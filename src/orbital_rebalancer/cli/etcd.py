@@ -77,14 +77,14 @@ def free_etcd_space(
     secret_file: SecretFileOption = None,
 ) -> None:
     """List the commit logs in etcd, reclaim unused space, and end a quota alarm."""
-    from orbital_rebalancer.storage.etcd_log import EtcdLog, free_space
+    from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, free_space
     from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
     urls, secret = [url.strip() for url in endpoints.split(",")], read_secret(secret_file)
     with tempfile.TemporaryDirectory() as key_directory:
         credentials = None if secret is None else derive_credentials(secret, Path(key_directory))
         try:
-            entry_counts = free_space(urls, credentials)
+            entry_counts = count_log_entries(urls, credentials)
             if unknown := sorted(set(delete or ()) - entry_counts.keys()):
                 raise InputError(
                     f"--delete: etcd has no log {unknown}, only {sorted(entry_counts)}"
@@ -93,6 +93,7 @@ def free_etcd_space(
                 with closing(EtcdLog(urls, run_name, credentials)) as log:
                     log.delete_log()
                 del entry_counts[run_name]
+            free_space(urls, credentials)
         except LogUnavailableError as error:
             raise InfeasibleError(str(error)) from error
     print_table(("run_name", "entry_count"), entry_counts.items())

@@ -8,7 +8,7 @@ from enum import StrEnum
 from orbital_rebalancer.runtime.control import HostStatus
 
 SLOWDOWN_FACTOR = 5
-"""A host is slow if it works this many times as long as the others, and over failure_timeout_s."""
+"""A host is slow if it works this many times as long as the others."""
 MAX_SLOW_ROUND_COUNT = 3
 
 
@@ -28,6 +28,8 @@ class HostHealth:
         self._host_count = host_count
         self._own_index = own_index
         self._timeout_s = failure_timeout_s
+        self._min_slow_s = failure_timeout_s / 2
+        """Shorter times are within the scheduling noise of a loaded machine."""
         self._loads: dict[int, float] = {}
         self._initial_busy_s: dict[int, float] = {}
         self._slow_round_counts: Counter[int] = Counter()
@@ -107,14 +109,16 @@ class HostHealth:
             for index in loads.keys() & statuses.keys()
         }
         slow = {}
-        for index in (index for index in busy_s if busy_s[index] > self._timeout_s):
+        for index in (index for index in busy_s if busy_s[index] > self._min_slow_s):
             estimates_s = [
                 busy_s[peer] * (loads[index] / loads[peer] if loads[index] > loads[peer] else 1.0)
                 for peer in busy_s
                 if peer != index and (loads[peer] or not loads[index])
             ]
             if estimates_s and busy_s[index] > SLOWDOWN_FACTOR * statistics.median(estimates_s):
-                slow[index] = max(statistics.median(estimates_s), self._timeout_s / SLOWDOWN_FACTOR)
+                slow[index] = max(
+                    statistics.median(estimates_s), self._min_slow_s / SLOWDOWN_FACTOR
+                )
         return slow
 
     def _readmit_stragglers(self, statuses: Mapping[int, HostStatus], elapsed_s: float) -> None:

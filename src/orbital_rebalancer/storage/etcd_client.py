@@ -123,17 +123,18 @@ class EtcdClient:
                     self._handle_failure(error, elapsed_s)
             time.sleep(_RETRY_INTERVAL_S)
 
-    def clear_quota_alarm(self) -> None:
+    def clear_quota_alarm(self, must_shrink: bool = False) -> None:
         """If etcd has exceeded its quota, shrink each member's database and allow writes again.
 
-        The quota limits the file size, which a deletion and a compaction do not reduce.
+        The quota limits the file size, which a deletion and a compaction do not reduce. If
+        must_shrink, the databases shrink without an alarm too.
         """
         try:
             with self._lock:
                 stub = stubs.MaintenanceStub(self._channel)
                 alarms = stub.Alarm(rpc.AlarmRequest(action="GET"), self._timeout_s).alarms
                 member_ids = [alarm.memberID for alarm in alarms if alarm.alarm == rpc.NOSPACE]
-                for endpoint in self._endpoints if member_ids else ():
+                for endpoint in self._endpoints if member_ids or must_shrink else ():
                     with open_channel(endpoint, self._credentials) as channel:
                         # A linearizable read waits until this member has applied the compaction.
                         stubs.KVStub(channel).Range(rpc.RangeRequest(key=b"/"), self._timeout_s)

@@ -136,7 +136,8 @@ class EtcdLog:
     def delete_log(self) -> None:
         """Delete this log and make its space reusable. Compacts the history of the whole etcd."""
         request = rpc.DeleteRangeRequest(key=self._root, range_end=prefix_range_end(self._root))
-        _reclaim_space(self._client, self._client.call("DeleteRange", request).header.revision)
+        _compact_history(self._client, self._client.call("DeleteRange", request).header.revision)
+        self._client.clear_quota_alarm()
 
     def archive_log(self) -> None:
         """Delete a finished log that has been copied. A marker tells hosts that return later."""
@@ -227,8 +228,8 @@ class EtcdLog:
         return self._build_key(b"chunks", index) + f"/{manifest.term}-{manifest.digest}/".encode()
 
 
-def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> dict[str, int]:
-    """Reclaim unused space and end a quota alarm. Return the entry count of each log, by name."""
+def count_log_entries(endpoints: Sequence[str], credentials: Credentials | None) -> dict[str, int]:
+    """Return the entry count of each log, by name."""
     with closing(EtcdClient(endpoints, credentials, DEFAULT_TIMEOUT_S)) as client:
         request, entry_counts = _build_prefix_request(_LOGS_PREFIX, limit=1), {}
         request.keys_only = True
@@ -238,17 +239,23 @@ def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> dic
             lengths = client.call("Range", rpc.RangeRequest(key=root + b"head/length")).kvs
             entry_counts[unquote(name.decode())] = sum(int(item.value) for item in lengths)
             request.key = prefix_range_end(root)
-        _reclaim_space(client, response.header.revision)
     return entry_counts
 
 
-def _reclaim_space(client: EtcdClient, revision: int) -> None:
+def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> None:
+    """Compact and shrink each member's database, and end a quota alarm."""
+    with closing(EtcdClient(endpoints, credentials, DEFAULT_TIMEOUT_S)) as client:
+        response = client.call("Range", rpc.RangeRequest(key=_LOGS_PREFIX))
+        _compact_history(client, response.header.revision)
+        client.clear_quota_alarm(must_shrink=True)
+
+
+def _compact_history(client: EtcdClient, revision: int) -> None:
     try:
         client.call("Compact", rpc.CompactionRequest(revision=revision, physical=True))
     except LogUnavailableError as error:
         if "required revision has been compacted" not in str(error):
             raise
-    client.clear_quota_alarm()
 
 
 def _parse_manifest(item: Any) -> _Manifest:

@@ -1,0 +1,105 @@
+"""Faults of hosts, of the network between them and of etcd that the product does not schedule."""
+
+import contextlib
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from cli_runner import run_command, run_json_command
+from cluster_support import HOST_COUNT, PORTS_PER_HOST, get_outcome, list_events
+from etcd_support import require_etcd
+from network_proxy import get_proxy_address, run_proxy
+
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.storage.commit_log import LogUnwritableError
+from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+MACHINE_ENVIRONMENT = {
+    "PYTHONPATH": os.pathsep.join(
+        filter(None, [str(Path(__file__).parent / "machine"), os.environ.get("PYTHONPATH")])
+    )
+}
+EPOCH_INTERVAL_S = 1.0
+
+
+def advance_until(launcher, condition):
+    """Run one epoch per EPOCH_INTERVAL_S until condition holds for the warnings' text."""
+    while not condition(" ".join(launcher.read_progress()["warnings"])):
+        launcher.advance_to_epoch(launcher.read_progress()["epoch"] + 1)
+        time.sleep(EPOCH_INTERVAL_S)
+
+
+def wait_for_recovery(launchers, expected_cause):
+    advance_until(launchers[0], lambda text: not text)
+    summary, *_ = (launcher.wait() for launcher in launchers)
+    assert [event.cause for event in list_events(summary, "UnscheduledFault")] == [expected_cause]
+    assert (summary["unscheduled_fault_count"], summary["silent_satellites"]) == (1, [])
+    assert expected_cause in launchers[0].read_stderr()
+
+
+def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_partition(
+    start_host, host_addresses
+):
+    first_ports = [int(address.partition(":")[2]) for address in host_addresses.split(",")]
+    with run_proxy([range(port, port + PORTS_PER_HOST) for port in first_ports]) as partitioned:
+        launchers = []
+        for index in range(HOST_COUNT):
+            environment = MACHINE_ENVIRONMENT | {"PROXY_ADDRESS": get_proxy_address(index)}
+            launchers.append(start_host(index, {}, environment, is_gated=True))
+        launchers[0].wait_for_middle_epoch()
+        partitioned.update([1, 2])
+        advance_until(launchers[0], lambda text: "cannot reach another host" in text)
+        progress = launchers[0].read_progress()
+        launchers[0].advance_to_epoch(progress["epoch"] + 4)
+        status = run_json_command("status", launchers[0].directory)
+        assert status["round_count"] > progress["round_count"]
+        assert [warning[:14] for warning in status["warnings"]] == ["left out: host"]
+        partitioned.clear()
+        wait_for_recovery(launchers, "cannot reach another host")
+
+
+def test_host_with_a_slow_disk_is_named_left_out_and_readmitted(start_host, tmp_path):
+    slow_path = tmp_path / "slow-disk"
+    environments = [{}, {}, MACHINE_ENVIRONMENT | {"SLOW_DISK_FILE": str(slow_path)}]
+    launchers = [
+        start_host(*item, is_gated=True)
+        for item in zip(range(3), [{}] * 3, environments, strict=True)
+    ]
+    launchers[0].wait_for_middle_epoch()
+    slow_path.touch()
+    advance_until(launchers[0], lambda text: text.startswith("left out: host 2"))
+    assert "[host 2 (127.0.0.1:" in launchers[0].read_stderr()
+    slow_path.unlink()
+    wait_for_recovery(launchers, "is slow")
+
+
+def test_follower_that_returns_after_the_end_exits_with_status_0(start_host):
+    launchers = [start_host(index, {}, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    assert launchers[0].wait(exit_status=4)["unscheduled_fault_count"] == 1
+    assert start_host(2, {}).wait()["reason"] == "host 0 has the results"
+
+
+def test_full_etcd_quota_is_named_and_can_be_freed(start_run, start_launcher, tmp_path, reference):
+    require_etcd()
+    with run_local_etcd(tmp_path / "etcd", quota_bytes=2**24) as cluster:
+        settings = {"cluster.etcd_endpoints": json.dumps(cluster.endpoints)}
+        launcher = start_run(settings, is_gated=True)
+        launcher.wait_for_middle_epoch()
+        with contextlib.closing(EtcdLog(cluster.endpoints, "old/run")) as log:
+            log.acquire_term(0, "leader")
+            with pytest.raises(LogUnwritableError):
+                for index in range(100):
+                    log.append(1, index, bytes(2**20))
+        launcher.wait(exit_status=3)
+        endpoints = ",".join(cluster.endpoints)
+        assert f"quota. `orbital-rebalancer free-etcd {endpoints}`" in launcher.read_stderr()
+        refusal = run_command("free-etcd", endpoints, "--delete", "old", exit_status=2)
+        assert "old/run" in refusal.stderr
+        assert "old/run" not in run_command("free-etcd", endpoints, "--delete", "old/run").stdout
+        summary = start_launcher(launcher.directory, "resume", launcher.directory).wait()
+    assert get_outcome(summary) == get_outcome(reference)

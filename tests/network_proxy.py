@@ -1,0 +1,53 @@
+"""Forwards the connections between launchers on loopback, and can partition two of them."""
+
+import asyncio
+import contextlib
+import threading
+from functools import partial
+
+
+def get_proxy_address(host_index):
+    """Return the address on which the host with host_index reaches all others."""
+    return f"127.0.1.{host_index + 1}"
+
+
+@contextlib.contextmanager
+def run_proxy(ports_by_host):
+    """Yield a set. Data between the hosts in it is held back, as a partition would."""
+    partitioned, started, stopped = set(), threading.Event(), threading.Event()
+
+    async def copy_stream(hosts, reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(2**16):
+                while hosts <= partitioned:
+                    await asyncio.sleep(0.05)
+                writer.write(data)
+
+    async def forward_connection(hosts, port, reader, writer):
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.gather(
+                copy_stream(hosts, reader, peer_writer), copy_stream(hosts, peer_reader, writer)
+            )
+
+    async def serve_connections():
+        with contextlib.ExitStack() as stack:
+            for source in range(len(ports_by_host)):
+                for target, ports in enumerate(ports_by_host):
+                    for port in ports:
+                        handler = partial(forward_connection, {source, target}, port)
+                        server = await asyncio.start_server(
+                            handler, get_proxy_address(source), port
+                        )
+                        stack.callback(server.close)
+            started.set()
+            await asyncio.to_thread(stopped.wait)
+
+    thread = threading.Thread(target=lambda: asyncio.run(serve_connections()))
+    thread.start()
+    try:
+        assert started.wait(60), "the proxy did not start"
+        yield partitioned
+    finally:
+        stopped.set()
+        thread.join()

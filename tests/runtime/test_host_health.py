@@ -1,0 +1,60 @@
+import pytest
+
+from orbital_rebalancer.runtime.control import HostStatus
+from orbital_rebalancer.runtime.host_health import HostHealth, HostProblem
+
+TIMEOUT_S = 1.5
+
+
+def build_status(busy_s=0.0, self_test_s=None, silent_hosts=()):
+    return HostStatus(1, [], 0, False, busy_s, [], self_test_s, list(silent_hosts))
+
+
+def run_rounds(health, round_count, times_s, loads):
+    for index in range(round_count + 1):
+        statuses = {host: build_status(index * time_s) for host, time_s in enumerate(times_s)}
+        health.begin_attempt(statuses, loads)
+
+
+@pytest.mark.parametrize(
+    ("silent_hosts", "expected"),
+    [
+        ({1: [2], 2: [1]}, {2}),
+        ({3: [1]}, {1}),
+        ({3: [0]}, {3}),
+        ({1: [2, 3, 4], 2: [1], 3: [1], 4: [1]}, {1}),
+        ({1: [3, 4], 2: [3, 4], 3: [1, 2], 4: [1, 2]}, {3, 4}),
+    ],
+)
+def test_fewest_partitioned_hosts_are_left_out(silent_hosts, expected):
+    health = HostHealth(5, 0, TIMEOUT_S)
+    statuses = {index: build_status(silent_hosts=silent_hosts.get(index, ())) for index in range(5)}
+    health.update_problems(statuses, 0.1)
+    assert (health.problems.keys(), health.has_quorum()) == (expected, True)
+
+
+@pytest.mark.parametrize(
+    ("times_s", "loads"),
+    [
+        ([2, 2, 9], [1, 1, 1]),
+        ([0.1, 0.1, 0.7], [1, 1, 1]),
+        ([1, 1, 20], [1, 1, 10]),
+        ([0.1, 0.1, 20], [0, 0, 1]),
+        ([60, 60, 60], [1, 1, 1]),
+    ],
+)
+def test_host_is_not_slow_if_its_time_is_short_or_explained(times_s, loads):
+    health = HostHealth(3, 0, TIMEOUT_S)
+    run_rounds(health, 5, times_s, loads)
+    assert (health.problems, health.slow_hosts) == ({}, set())
+
+
+def test_straggler_is_named_at_once_and_left_out_after_three_rounds():
+    named, excluded = HostHealth(3, 0, TIMEOUT_S), HostHealth(3, 0, TIMEOUT_S)
+    run_rounds(named, 2, [1, 1, 6], [1, 1, 1])
+    assert (named.slow_hosts, named.problems) == ({2}, {})
+    run_rounds(excluded, 3, [1, 1, 6], [1, 1, 1])
+    for self_test_s, expected in [(5.0, {2: HostProblem.STRAGGLER}), (0.5, {})]:
+        statuses = dict.fromkeys(range(3), build_status(self_test_s=self_test_s))
+        excluded.update_problems(statuses, TIMEOUT_S)
+        assert excluded.problems == expected
