@@ -198,4 +198,4 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
         arrival_s = get_arrival_s(world, get_path(world, up, satellite, "target")[-1])
         assert arrival_s + scenario.ground.round_overhead_s <= schedule.deadline_s
         wait_s = model_arrivals_s[satellite] - schedule.start_s
-        assert wait_s <= training.max_contact_wait_s + solve_s
+        assert wait_s <= training.max_contact_wait_s + solve_s + world.contacts.max_table_light_s

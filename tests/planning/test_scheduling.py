@@ -270,3 +270,10 @@ def test_failed_link_is_retried_if_avoiding_it_means_a_long_wait(detour_start_s,
     schedule = build_planner(scenario, world, label_counts).schedule_epoch(snapshot)
     assert get_parents(schedule, HopKind.BROADCAST)[1] == expected_parent
     assert schedule.deadline_s < 40
+
+
+def test_light_time_does_not_count_as_waiting_for_a_contact():
+    contacts = [(*row, 600.0) for row in connect_pairs([(1, 0)])]
+    schedule = schedule_first_epoch(1, contacts, {"training.max_contact_wait_s": 300})
+    assert len(schedule.training) == 1
+    assert 1200 < schedule.deadline_s < 1300

@@ -38,6 +38,8 @@ class ContactPlan:
         self._ends_s = np.empty(0)
         self._row_count = 0
         self._max_duration_s = 0.0
+        self.max_table_light_s = 0.0 if rows is None else float(rows["light_s"].max(initial=0))
+        """The largest light time of a table. It extends training.max_contact_wait_s."""
         if rows is not None:
             self._append_rows(rows[rows["end_s"].argsort(kind="stable")])
         if source is None:

@@ -178,7 +178,8 @@ def _list_waits(
         training.max_contact_wait_s, max(training.horizon_s - snapshot.time_s, short_s)
     )
     orbit_s = float(world.energy.period_s.max())
-    return sorted({min(wait_s, max_wait_s) for wait_s in (short_s, orbit_s, max_wait_s)})
+    light_s = world.contacts.max_table_light_s
+    return sorted({min(wait_s, max_wait_s) + light_s for wait_s in (short_s, orbit_s, max_wait_s)})
 
 
 def _reaches_enough(
