@@ -110,20 +110,25 @@ def check(run: RunResult | Path | str) -> CheckResult:
 
 def compare(
     scenario: ScenarioSource = None,
-    policies: Sequence[str] = ("planned", "none", "full"),
+    policies: Sequence[str] = (),
     seeds: Iterable[int] | str = range(5),
     *,
+    algorithms: Sequence[str] = (),
     accuracies: Iterable[float] = (),
     vary_start_time: bool = True,
     output: Path | str | None = None,
     job_count: int | None = None,
     keep_runs: bool = False,
 ) -> CompareResult:
-    """Run each policy or variant on each seed. Ratios are relative to the first policy."""
+    """Run each policy or variant with each algorithm on each seed. The first is the reference.
+
+    With neither policies nor algorithms, this compares planned, none and full.
+    """
     names = policies.split(",") if isinstance(policies, str) else policies
+    algorithms = algorithms.split(",") if isinstance(algorithms, str) else algorithms
     options = _build_options(output, job_count, keep_runs)
     summary = run_comparison(
-        _resolve_scenario(scenario), names, seeds, accuracies, vary_start_time, options
+        _resolve_scenario(scenario), names, seeds, accuracies, vary_start_time, options, algorithms
     )
     return CompareResult(summary["directory"], summary["status_counts"], summary)
 

@@ -2,6 +2,7 @@ import math
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from cli_runner import QUICK_OPTIONS, run_command
 from scipy import stats
 
 from orbital_rebalancer.base.errors import InputError
@@ -93,3 +94,13 @@ def test_start_time_depends_on_the_seed_but_not_on_the_policy():
     assert timedelta() < start_time - datetime(2027, 3, 20, tzinfo=UTC) < timedelta(days=1)
     assert get_start_time("none", 1, False) is None
     assert get_start_time("none", 1, contacts="contacts.csv") is None
+
+
+def test_algorithms_are_compared_with_their_energy_and_accuracy(tmp_path):
+    options = ["--policies", "none", "--algorithms", "fedavg,fedavgm", "--seeds", 1]
+    output = run_command("compare", *QUICK_OPTIONS, *options, "--output", tmp_path).stdout
+    for expected in ("none+fedavg ", "none+fedavgm ", "energy (Wh)", "test accuracy", "One seed"):
+        assert expected in output
+    scenarios = map(load_scenario, tmp_path.glob("runs/*/scenario.toml"))
+    settings = {(scenario.planner.policy, scenario.training.algorithm) for scenario in scenarios}
+    assert settings == {("none", "fedavg"), ("none", "fedavgm")}

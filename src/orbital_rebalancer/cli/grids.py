@@ -51,6 +51,17 @@ KeepRunsOption = Annotated[
     bool, typer.Option("--keep-runs", help="Keep each run's stores, history and commit log.")
 ]
 DEFAULT_SEED_COUNT = 5
+COMPARISON_COLUMNS = (
+    "policy",
+    "target",
+    "reached",
+    "time (s)",
+    "ratio",
+    "95% interval",
+    "moved tiles",
+    "energy (Wh)",
+    "test accuracy",
+)
 SWEEP_COLUMNS = ("status", "mission_time_s", "round_count", "test_accuracy", "moved_tile_count")
 BOUND_PREFIXES = {"exact": "", "lower": ">= ", "upper": "<= ", "unknown": "? "}
 
@@ -58,8 +69,19 @@ BOUND_PREFIXES = {"exact": "", "lower": ">= ", "upper": "<= ", "unknown": "? "}
 def compare_policies(
     scenario_path: ScenarioArgument = None,
     policies: Annotated[
-        str, typer.Option(metavar="A,B", help="Policies or variants. The first is the reference.")
-    ] = "planned,none,full",
+        str,
+        typer.Option(
+            metavar="A,B",
+            help="Policies or variants. The first is the reference. Default: planned,none,full.",
+        ),
+    ] = "",
+    algorithms: Annotated[
+        str,
+        typer.Option(
+            metavar="A,B",
+            help="Training algorithms, each with the scenario's policy or --policies.",
+        ),
+    ] = "",
     seeds: SeedsOption = None,
     accuracies: Annotated[
         str, typer.Option(metavar="0.75,0.83", help="Also compare the times to these accuracies.")
@@ -74,7 +96,7 @@ def compare_policies(
     keep_runs: KeepRunsOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Compare policies or variants on paired seeds, with ratios and confidence intervals."""
+    """Compare policies, variants or algorithms on paired seeds, and name the winner."""
     scenario = resolve_scenario(scenario_path, variants, assignments, seed=seed)
     try:
         accuracy_values = [float(text) for text in accuracies.split(",") if text.strip()]
@@ -86,11 +108,12 @@ def compare_policies(
     default_count = DEFAULT_SEED_COUNT if seed is None else 1
     comparison = run_comparison(
         scenario,
-        [name.strip() for name in policies.split(",")],
+        [name.strip() for name in policies.split(",") if policies],
         range(scenario.seed, scenario.seed + default_count) if seeds is None else seeds,
         accuracy_values,
         not fixed_start,
         _build_options(output, jobs, shard, keep_runs),
+        [name.strip() for name in algorithms.split(",") if algorithms],
     )
     if as_json:
         print_json(comparison)
@@ -175,13 +198,11 @@ def _describe_result(result: "CellResult") -> str:
 
 
 def _print_comparison(comparison: dict[str, Any]) -> None:
-    print_table(
-        ("policy", "accuracy", "reached", "time (s)", "ratio", "95% interval", "moved tiles"),
-        map(_format_ratio, comparison["ratios"]),
-    )
+    print_table(COMPARISON_COLUMNS, map(_format_ratio, comparison["ratios"]))
+    print(f"\n{comparison['conclusion']}")
     print(
-        f"\nGeometric means. A ratio is the policy's time over that of {comparison['reference']} "
-        "on the same seeds."
+        f"Times are geometric means. A ratio is the row's time over that of "
+        f"{comparison['reference']} on the same seeds."
     )
     if any(row["missed_count"] for row in comparison["ratios"]):
         print(
@@ -200,6 +221,8 @@ def _format_ratio(row: dict[str, Any]) -> tuple[Any, ...]:
         row["ratio"] and f"{BOUND_PREFIXES[row['ratio_bound']]}{row['ratio']:.2f}",
         f"{row['ratio_low']:.2f} to {row['ratio_high']:.2f}" if has_interval else None,
         row["mean_moved_tile_count"],
+        row["mean_energy_wh"],
+        row["mean_test_accuracy"],
     )
 
 

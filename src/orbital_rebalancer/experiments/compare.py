@@ -1,8 +1,8 @@
-"""Paired runs of policies or variants, with ratios and confidence intervals."""
+"""Paired runs of policies, variants or algorithms, with ratios and confidence intervals."""
 
 from collections.abc import Iterable, Sequence
 from statistics import fmean
-from typing import Any, NamedTuple
+from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.grid import (
@@ -19,6 +19,7 @@ from orbital_rebalancer.experiments.grid_table import (
     count_statuses,
     write_rows,
 )
+from orbital_rebalancer.experiments.ranking import COUNTED_STATUSES, Measurement, rank_comparison
 from orbital_rebalancer.experiments.seeds import apply_seed, parse_seeds
 from orbital_rebalancer.experiments.statistics import (
     CONFIDENCE,
@@ -30,10 +31,11 @@ from orbital_rebalancer.runs.outputs import FORMAT_VERSION, format_json
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_table
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 
+DEFAULT_POLICIES = ("planned", "none", "full")
 COMPARISON_FILE = "comparison.json"
 RATIOS_FILE = "ratios.csv"
-COUNTED_STATUSES = ("reached", "missed", "infeasible")
 MEAN_COLUMNS = ("round_count", "test_accuracy", "moved_tile_count", "energy_wh")
 RATIO_BOUNDS = {
     (False, False): "exact",
@@ -44,14 +46,6 @@ RATIO_BOUNDS = {
 """By whether the policy, and whether the reference, missed the accuracy on any paired seed."""
 
 
-class Measurement(NamedTuple):
-    """Mission time to an accuracy. If the run missed it, the time is a lower bound."""
-
-    time_s: float
-    """0 for a run that stopped before its first commit, which no mean includes."""
-    is_missed: bool
-
-
 def run_comparison(
     scenario: Scenario,
     names: Sequence[str],
@@ -59,21 +53,24 @@ def run_comparison(
     accuracies: Iterable[float] = (),
     vary_start_time: bool = True,
     options: GridOptions | None = None,
+    algorithms: Sequence[str] = (),
 ) -> dict[str, Any]:
     """Run each policy or variant in names on each seed. The first name is the reference.
+
+    With algorithms, each name runs with each of them, as NAME+ALGORITHM. Without names, they run
+    with the scenario's own policy.
 
     Times to accuracies below the target are read from the same runs. A higher accuracy gets runs
     of its own, because the target changes what the planner does.
     """
-    if len(set(names)) != len(names):
-        raise InputError(f"policies {', '.join(names)}: a name appears twice.")
+    settings = _list_settings(scenario, names, algorithms)
+    names = list(settings)
     seed_values, other_accuracies = parse_seeds(seeds), sorted(set(accuracies))
     if not all(0 < accuracy <= 1 for accuracy in other_accuracies):
         raise InputError(f"accuracies {other_accuracies}: expected numbers > 0 and <= 1.")
     require_cell_count(len(names) * len(seed_values))
     cells = []
-    for name in names:
-        setting = _apply_name(scenario, name)
+    for name, setting in settings.items():
         target = setting.training.target_accuracy
         for accuracy in [target, *(value for value in other_accuracies if value > target)]:
             targeted = apply_overrides(setting, {"training.target_accuracy": accuracy})
@@ -94,6 +91,7 @@ def run_comparison(
         for row in compute_ratios(results, names, accuracy)
         if accuracy != _get_lowest_target(results, row["policy"])
     ]
+    ranking = rank_comparison(rows)
     comparison = {
         "format_version": FORMAT_VERSION,
         "directory": directory,
@@ -101,6 +99,8 @@ def run_comparison(
         "seeds": seed_values,
         "confidence": CONFIDENCE,
         "status_counts": count_statuses(rows),
+        "winners": ranking.winners,
+        "conclusion": f"{ranking.headline} {ranking.explanation}",
         "ratios": ratios,
         "runs": rows,
     }
@@ -159,9 +159,26 @@ def compute_ratios(
     return rows
 
 
+def _list_settings(
+    scenario: Scenario, names: Sequence[str], algorithms: Sequence[str]
+) -> dict[str, Scenario]:
+    for option, values in (("policies", names), ("algorithms", algorithms)):
+        if len(set(values)) != len(values):
+            raise InputError(f"{option} {', '.join(values)}: a name appears twice.")
+    if not algorithms:
+        return {name: _apply_name(scenario, name) for name in names or DEFAULT_POLICIES}
+    bases = {f"{name}+": _apply_name(scenario, name) for name in names} or {"": scenario}
+    return {
+        prefix + algorithm: apply_overrides(base, {"training.algorithm": algorithm})
+        for prefix, base in bases.items()
+        for algorithm in algorithms
+    }
+
+
 def _apply_name(scenario: Scenario, name: str) -> Scenario:
+    key = "training.algorithm" if name in ("auto", *ALGORITHMS) else "planner.policy"
     try:
-        return apply_overrides(scenario, scenario.variants.get(name, {"planner.policy": name}))
+        return apply_overrides(scenario, scenario.variants.get(name, {key: name}))
     except InputError as error:
         variants = (
             f" The variants are: {', '.join(scenario.variants)}." if scenario.variants else ""

@@ -15,6 +15,7 @@ class Measurement(NamedTuple):
     """Mission time to an accuracy. If the run missed it, the time is a lower bound."""
 
     time_s: float
+    """0 for a run that stopped before its first commit, which no mean includes."""
     is_missed: bool
 
 
