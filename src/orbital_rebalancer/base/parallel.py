@@ -1,17 +1,20 @@
 """A parallel map over forked processes that leaves no thread or process behind."""
 
+import mmap
 import os
 import pickle
 import signal
 import tempfile
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack
-from typing import IO, NoReturn, TypeVar
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
+from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+SIZE_BYTES = 8
 
 
 class WorkerExitError(RuntimeError):
@@ -25,67 +28,117 @@ def get_core_count() -> int:
     return os.cpu_count() or 1
 
 
-def map_in_workers(
+@contextmanager
+def start_map(
     function: Callable[[Item], Result], items: Sequence[Item], max_worker_count: int
-) -> list[Result]:
-    """Return [function(item) for item in items], re-raising the first worker's exception.
+) -> Iterator[Iterator[Result]]:
+    """Yield map(function, items). With two or more workers, it is computed in the background.
 
     Unlike multiprocessing's pools, this accepts closures, works in a daemonic process, and its
     workers exit after their current item when the parent is killed.
     """
-    worker_count = min(max_worker_count, get_core_count(), len(items))
-    if worker_count <= 1:
-        return [function(item) for item in items]
-    return _map_in_children(function, items, worker_count)
+    if (worker_count := min(max_worker_count, get_core_count(), len(items))) <= 1:
+        yield map(function, items)
+        return
+    with _start_workers(function, items, worker_count) as results:
+        yield results
+
+
+def map_in_workers(
+    function: Callable[[Item], Result], items: Sequence[Item], max_worker_count: int
+) -> list[Result]:
+    """Return [function(item) for item in items], re-raising the first item's exception."""
+    with start_map(function, items, max_worker_count) as results:
+        return list(results)
+
+
+@contextmanager
+def start_call(function: Callable[[], Result]) -> Iterator[Callable[[], Result]]:
+    """Call function in a forked process. Yield a function that awaits the result, once."""
+    with _start_workers(lambda _: function(), [None], 1) as results:
+        yield results.__next__
 
 
 def call_in_worker(function: Callable[[], Result]) -> Result:
     """Return function() from a forked process, so that it has no effect on this one."""
-    return _map_in_children(lambda _: function(), [None], 1)[0]
+    with start_call(function) as await_result:
+        return await_result()
 
 
-def _map_in_children(
+def _open_unnamed_file() -> IO[bytes]:
+    """In memory on Linux, so that a full disk cannot lose a worker's error."""
+    return (
+        os.fdopen(os.memfd_create("results"), "r+b") if psutil.LINUX else tempfile.TemporaryFile()
+    )
+
+
+class _Worker:
+    """A forked process. It appends each result to an unnamed file, so that it does not wait for
+    its reader, and then sends the result's size through a pipe.
+    """
+
+    def __init__(self, function: Callable[[Item], object], items: Sequence[Item]) -> None:
+        self._file, self._offset = _open_unnamed_file(), 0
+        self._size_reader, size_writer = os.pipe()
+        parent_pid = os.getpid()
+        self._pid: int | None = os.fork()
+        if self._pid == 0:
+            os.close(self._size_reader)
+            _run_worker(function, items, self._file, size_writer, parent_pid)
+        os.close(size_writer)
+
+    def read_result(self) -> Any:
+        if not (size := int.from_bytes(os.read(self._size_reader, SIZE_BYTES))):
+            raise WorkerExitError(f"a worker process exited with code {self.close()}")
+        first, self._offset = self._offset, self._offset + size
+        with mmap.mmap(self._file.fileno(), self._offset, prot=mmap.PROT_READ) as data:
+            result, error = pickle.loads(data[first:])  # written by the child
+        if error is not None:
+            raise error
+        return result
+
+    def close(self) -> int | None:
+        """End the process. The first call returns its exit code."""
+        if self._pid is None:
+            return None
+        pid, self._pid = self._pid, None
+        os.kill(pid, signal.SIGKILL)
+        os.close(self._size_reader)
+        self._file.close()
+        return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+
+@contextmanager
+def _start_workers(
     function: Callable[[Item], Result], items: Sequence[Item], worker_count: int
-) -> list[Result]:
-    parent_pid = os.getpid()
-    running_pids: list[int] = []
-    worker_results = []
+) -> Iterator[Iterator[Result]]:
     with ExitStack() as stack:
-        files = [stack.enter_context(tempfile.TemporaryFile()) for _ in range(worker_count)]
-        try:
-            for worker_index, file in enumerate(files):
-                pid = os.fork()
-                if pid == 0:
-                    _run_worker(function, items[worker_index::worker_count], file, parent_pid)
-                running_pids.append(pid)
-            for file in files:
-                _, status = os.waitpid(running_pids[0], 0)
-                running_pids.pop(0)
-                if exit_code := os.waitstatus_to_exitcode(status):
-                    raise WorkerExitError(f"a worker process exited with code {exit_code}")
-                file.seek(0)
-                outcome = pickle.load(file)  # written by the child, to an unnamed file
-                if isinstance(outcome, Exception):
-                    raise outcome
-                worker_results.append(outcome)
-        finally:
-            for pid in running_pids:
-                os.kill(pid, signal.SIGKILL)
-                os.waitpid(pid, 0)
-    return [worker_results[i % worker_count][i // worker_count] for i in range(len(items))]
+        workers = [
+            stack.enter_context(closing(_Worker(function, items[index::worker_count])))
+            for index in range(worker_count)
+        ]
+        yield (workers[index % worker_count].read_result() for index in range(len(items)))
 
 
 def _run_worker(
-    function: Callable[[Item], Result], items: Sequence[Item], file: IO[bytes], parent_pid: int
+    function: Callable[[Item], object],
+    items: Sequence[Item],
+    file: IO[bytes],
+    size_writer: int,
+    parent_pid: int,
 ) -> NoReturn:
     try:
-        outcome: list[Result] | Exception
-        try:
-            outcome = [function(item) for item in items if os.getppid() == parent_pid]
-        except Exception as error:
-            outcome = error
-        pickle.dump(outcome, file)
-        file.flush()
+        for item in items:
+            if os.getppid() != parent_pid:
+                break
+            try:
+                payload = pickle.dumps((function(item), None))
+            except Exception as error:
+                error.add_note(traceback.format_exc())
+                payload = pickle.dumps((None, error))
+            file.write(payload)
+            file.flush()
+            os.write(size_writer, len(payload).to_bytes(SIZE_BYTES))
         os._exit(0)
     finally:
         os._exit(1)

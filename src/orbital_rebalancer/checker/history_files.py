@@ -13,10 +13,10 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.event_tables import EventBlock, EventFile, build_block
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.run_files import translate_errors
-from orbital_rebalancer.checker.workers import start_tasks
 from orbital_rebalancer.records.history import EVENT_DECODER, HistoryEvent
 
 BLOCK_BYTES = 2**21
@@ -90,5 +90,5 @@ def start_decoding(paths: Iterable[Path], findings: Findings) -> Iterator[Iterat
     for path in paths:
         with translate_errors(path):
             tasks += [(path, first) for first in range(0, path.stat().st_size, BLOCK_BYTES)]
-    with start_tasks(_decode_block, tasks, len(tasks) // BLOCKS_PER_WORKER) as results:
+    with start_map(_decode_block, tasks, len(tasks) // BLOCKS_PER_WORKER) as results:
         yield _join_blocks(results, findings)

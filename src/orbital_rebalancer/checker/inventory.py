@@ -8,11 +8,12 @@ import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.files import replace_file
+from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.run_files import list_history_files
 from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
-from orbital_rebalancer.checker.workers import split_satellites, start_tasks
+from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import HostStarted, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -51,7 +52,7 @@ def start_verification(
 
     byte_count = int(initial_counts[satellites].sum()) * record_byte_count
     worker_count = (byte_count + STORE_OVERHEAD_BYTES * len(satellites)) // BYTES_PER_WORKER
-    with start_tasks(
+    with start_map(
         lambda batch: list(map(verify_satellite, batch)),
         split_satellites(satellites, worker_count),
         worker_count,

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.causality import CausalityCheck
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
@@ -21,7 +22,7 @@ from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.checker.workers import split_satellites, start_tasks
+from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -58,7 +59,7 @@ class Replay:
         log, history, findings = self._log, self._history, self._findings
         batches = split_satellites(range(log.satellite_count), max_worker_count)
         check_batch = partial(self._check_satellites, stores)
-        with start_tasks(check_batch, batches, max_worker_count) as results:
+        with start_map(check_batch, batches, max_worker_count) as results:
             check_leadership(log, terms, history, findings)
             rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, quorum, findings)

@@ -1,9 +1,12 @@
 """Starts the check and the forecasts of a run's report. It does not import matplotlib."""
 
-from concurrent.futures import Executor, Future
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from typing import Any, NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import start_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.baselines import (
@@ -17,25 +20,28 @@ from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
 class Analyses(NamedTuple):
-    """The stages that take longest."""
+    """The stages that take longest. Each function awaits a worker's result."""
 
-    check: Future[dict[str, Any]]
+    check: Callable[[], dict[str, Any]]
     world: World | InputError
     """The error says why the run's input files no longer give its world."""
-    baselines: list[Future[TimeToTarget]]
+    baselines: list[Callable[[], TimeToTarget]]
 
 
-def start_analyses(directory: RunDirectory, executor: Executor) -> Analyses:
-    """Submit the check, and a forecast of each baseline policy that the run did not use.
+def start_analyses(directory: RunDirectory, stack: ExitStack) -> Analyses:
+    """Start the check, and a forecast of each baseline policy that the run did not use.
 
-    executor forks, so the forecasts and the map share one world.
+    The workers end with stack. They are forked, so the forecasts and the map share one world.
     """
-    check = executor.submit(build_check_report, directory.root)
+    check = stack.enter_context(start_call(partial(build_check_report, directory.root)))
     own_policy = read_stored_scenario(directory.scenario).planner.policy
     try:
         world = rebuild_world(directory)
     except InputError as error:
         return Analyses(check, error, [])
     policies = [name for name in BASELINE_POLICIES if name != own_policy]
-    baselines = [executor.submit(predict_baseline, directory, world, name) for name in policies]
+    baselines = [
+        stack.enter_context(start_call(partial(predict_baseline, directory, world, name)))
+        for name in policies
+    ]
     return Analyses(check, world, baselines)

@@ -1,7 +1,6 @@
 """Assembles the report of one run. The check, the forecasts and the figures run in parallel."""
 
-from collections.abc import Sequence
-from concurrent.futures import Future
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -216,17 +215,19 @@ def _collect_baselines(analyses: Analyses) -> tuple[list[TimeToTarget], list[str
     """Return the forecasts, and why any are absent."""
     times = []
     causes = [str(analyses.world)] if isinstance(analyses.world, InputError) else []
-    for future in analyses.baselines:
+    for await_result in analyses.baselines:
         try:
-            times.append(future.result())
+            times.append(await_result())
         except (InputError, InfeasibleError) as error:
             causes.append(str(error))
     return times, [f"Predicted baselines are omitted: {cause}" for cause in dict.fromkeys(causes)]
 
 
-def _collect_check(future: Future[dict[str, Any]]) -> tuple[dict[str, Any] | None, Section]:
+def _collect_check(
+    await_result: Callable[[], dict[str, Any]],
+) -> tuple[dict[str, Any] | None, Section]:
     try:
-        check = future.result()
+        check = await_result()
     except InputError as error:
         return None, Section("check", "Checker", f"The checker could not run: {error}")
     violations = check.pop("violations")

@@ -1,20 +1,31 @@
 """Writes a report as one HTML file, and optionally its figures and tables as separate files."""
 
 import base64
+import hashlib
+from contextlib import ExitStack
 from pathlib import Path
 
 import jinja2
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.analyses import start_analyses
 from orbital_rebalancer.report.content import FigureFormat, Report
-from orbital_rebalancer.report.fork_executor import ForkExecutor
 from orbital_rebalancer.report.map_data import compress_bytes
-from orbital_rebalancer.runs.outputs import MANIFEST_FILE, RESULT_FILE, prepare_output_file
+from orbital_rebalancer.runs.output_files import require_replaceable, write_output
+from orbital_rebalancer.runs.outputs import (
+    MANIFEST_FILE,
+    RESULT_FILE,
+    require_writable_directory,
+)
 from orbital_rebalancer.runs.status import require_run_directory
 
+CHECKSUM_PREFIX = b"\n<!-- orbital-rebalancer report sha256 "
+PAGE_SIGNATURE = b'<p class="product">Orbital Rebalancer</p>'
 
+
+@enter_stage("Building the report")
 def write_report(
     directory: Path, output: Path | None = None, figure_format: FigureFormat | None = None
 ) -> Path:
@@ -28,18 +39,38 @@ def write_report(
     run_directory = None if (directory / MANIFEST_FILE).is_file() else _require_run(directory)
     if output.suffix.lower() not in (".html", ".htm"):
         raise InputError(f"--output {output}: expected a directory or a name that ends in .html.")
-    report = _build_report(directory, run_directory)
-    files = {output: render_page(report).encode()}
+    if _is_unmodified_report(output):
+        require_writable_directory(output.parent)
+    else:
+        require_replaceable(output)
+    report, files = _build_report(directory, run_directory), {}
     if figure_format is not None:
         export_directory = output.with_name(f"{output.stem}-files")
         for section in report.sections:
             for name, figure in section.figures.items():
                 files[export_directory / f"{name}.{figure_format}"] = figure[figure_format]
             files |= {export_directory / f"{item.name}.csv": item.csv for item in section.tables}
+    for path in files:
+        require_replaceable(path)
+    files[output] = _append_checksum(render_page(report).encode(errors="replace"))
     for path, content in files.items():
-        with prepare_output_file(path):
-            path.write_bytes(content)
+        with write_output(path) as temporary_path:
+            temporary_path.write_bytes(content)
     return output
+
+
+def _append_checksum(page: bytes) -> bytes:
+    return page + CHECKSUM_PREFIX + hashlib.sha256(page).hexdigest().encode() + b" -->\n"
+
+
+def _is_unmodified_report(path: Path) -> bool:
+    """A report moves between machines with its run, so it holds its own checksum.
+
+    Those of release 0.1.0 have none.
+    """
+    content = path.read_bytes() if path.is_file() else b""
+    page, prefix, _ = content.rpartition(CHECKSUM_PREFIX)
+    return content == _append_checksum(page) if prefix else PAGE_SIGNATURE in content
 
 
 def _build_report(directory: Path, run_directory: RunDirectory | None) -> Report:
@@ -48,8 +79,8 @@ def _build_report(directory: Path, run_directory: RunDirectory | None) -> Report
         from orbital_rebalancer.report.grid_report import build_grid_report
 
         return build_grid_report(directory)
-    with ForkExecutor() as executor:
-        analyses = start_analyses(run_directory, executor)
+    with ExitStack() as stack:
+        analyses = start_analyses(run_directory, stack)
         from orbital_rebalancer.report.run_report import build_run_report
 
         return build_run_report(run_directory, analyses)
@@ -74,7 +105,7 @@ def _require_run(path: Path) -> RunDirectory:
     if (path / RESULT_FILE).exists() and not directory.commit_log.exists():
         raise InputError(
             f"{path}: the grid deleted this run's commit log. Report on the grid's directory, or "
-            "repeat the grid in a new directory with --keep-runs."
+            "repeat the grid with --keep-runs."
         )
     contacts = directory.contacts_v1 if directory.contacts_v1.exists() else directory.contacts
     for required in (directory.commit_log, directory.world, contacts):

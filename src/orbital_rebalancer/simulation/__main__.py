@@ -1,14 +1,13 @@
 """python -m orbital_rebalancer.simulation --seeds 0-9999 --jobs 8"""
 
-import multiprocessing
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from typing import Annotated
 
 import typer
 from threadpoolctl import threadpool_limits
 
+from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.simulation.results import run_seed
 
 MAX_SEED_COUNT = 10**6
@@ -30,9 +29,8 @@ def run_seeds(
 ) -> None:
     """Simulate and check each seed. Print the failures and the coverage; exit 1 on a failure."""
     started_s, failed_seeds, coverage = time.perf_counter(), [], Counter[str]()
-    context = multiprocessing.get_context("fork")
-    with threadpool_limits(1), ProcessPoolExecutor(jobs, context) as pool:
-        for result in pool.map(run_seed, seeds):
+    with threadpool_limits(1), start_map(run_seed, seeds, jobs) as results:
+        for result in results:
             coverage.update(result.coverage)
             if result.failures:
                 failed_seeds.append(result.seed)
