@@ -111,7 +111,7 @@ class StochasticCodec:
         self._offsets = np.cumsum([0, *map(math.prod, self._shapes)]).tolist()
         self._max_level = 2 ** (bits - 1) - 1
         self._float_type: Any = np.float32 if bits <= 16 else np.float64
-        self.value_count = int(self._offsets[-1])
+        self.value_count = 8 * math.ceil(self._offsets[-1] / 8)  # every plane is whole bytes
         self.range_count = len(self._shapes)
         self.exact_count = 2 + 2 * self.range_count + sum(part.size for part in layout.buffers)
 
@@ -126,7 +126,7 @@ class StochasticCodec:
         weight = sample_count / max_sample_count
         tensors = [part.read(update.change) for part in self._layout.trainable]
         tensors += [update.statistics[name] for name in self._statistic_shapes]
-        values = np.empty(self.value_count, get_unsigned_type(self._bits))
+        values = np.zeros(self.value_count, get_unsigned_type(self._bits))
         scalars = [weight, weight * min(update.loss, MAX_MAGNITUDE)]
         for tensor, offset, limit in zip(tensors, self._offsets, ranges.tolist(), strict=False):
             magnitude = weight * max(float(tensor.max()), -float(tensor.min()))
@@ -152,11 +152,11 @@ class StochasticCodec:
         limits = magnitudes / np.maximum(grid_shares, 1 / SCALAR_SCALE)
         steps = limits * SCALAR_SCALE / total.exact[0] / self._max_level
         width = compute_sum_width(total.value_bits, total.term_count)
-        parts = np.split(unpack_values(total.packed, total.value_count, width), self._offsets[1:-1])
+        parts = np.split(unpack_values(total.packed, total.value_count, width), self._offsets[1:])
         zero_level = float(total.term_count * self._max_level)
         tensors = (
             ((part - zero_level) * step).astype(np.float32).reshape(shape)
-            for part, step, shape in zip(parts, steps, self._shapes, strict=True)
+            for part, step, shape in zip(parts, steps, self._shapes, strict=False)
         )
         change = np.zeros(self._layout.size, np.float32)
         for trainable in self._layout.trainable:
