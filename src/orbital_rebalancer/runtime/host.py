@@ -41,10 +41,12 @@ class Host:
         return f"host {host_index} ({hosts[host_index]})" if hosts else "this host"
 
     def get_exclusion_count(self, endpoint: int) -> int:
-        """Return the counter of endpoint's host that is odd while its satellites are left out."""
-        if endpoint >= self.topology.satellite_count:
-            return 0
-        return self.counters.exclusions[self.topology.find_host(endpoint)]
+        """Return a number that is odd while endpoint is left out. It grows when either end is."""
+        exclusions, topology = self.counters.exclusions, self.topology
+        count = 2 * exclusions[topology.host_index]
+        if endpoint < topology.satellite_count:
+            count += exclusions[topology.find_host(endpoint)]
+        return count
 
     @property
     def fault_directory(self) -> Path:
