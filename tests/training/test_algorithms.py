@@ -220,6 +220,6 @@ def test_soap_matches_adam_in_the_explicit_kronecker_basis(shape, max_factor_siz
         covariance = basis * variances @ basis.T
         deviations = np.sqrt(np.abs(variances) / (1 - 0.8**step_count))
         rotated = basis.T @ mean / (1 - 0.7**step_count) / (deviations + 0.05 * deviations.mean())
-        task = ServerTask(np.zeros(size, np.float32), change.ravel(), {}, state, step_count, 0.5)
+        task = ServerTask(np.zeros(size), change.ravel(), {}, state, step_count, 0.5, 1.0)
         actual = ServerSoap(layout, recipe).compute_step(task)
         np.testing.assert_allclose(actual, 0.5 * basis @ rotated.clip(-2, 2), atol=2e-3)

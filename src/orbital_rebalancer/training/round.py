@@ -48,6 +48,8 @@ from orbital_rebalancer.training.update_codec import (
 
 MIN_GRID_BITS = 6
 """Narrower broadcasts use ShapedCodec."""
+AVERAGE_RAMP_ROUNDS = 9
+"""The published average spans at most about the last tenth of an optimizer's steps."""
 
 BUFFER_UNIT = 2**10
 """Changes of buffers are sent in this unit, since a BatchNorm variance can exceed MAX_MAGNITUDE."""
@@ -235,6 +237,7 @@ def _take_server_step(
         state=optimizer_state,
         step_count=step_count,
         learning_rate=scheduled_rate if server.is_normalized else rate,
+        loss=mean.loss,
     )
     proposed_step, step = server.compute_step(task), np.zeros_like(previous)
     for part in layout.trainable:
@@ -248,6 +251,6 @@ def _take_server_step(
     if recipe.lookahead:
         optimizer_state["last_step"] = step
     next_state = {"parameters": parameters} | add_prefix(optimizer_state, recipe.algorithm)
-    if decay := min(recipe.average_decay, (step_count - 1) / (step_count + 2)):
+    if decay := min(recipe.average_decay, (step_count - 1) / (step_count + AVERAGE_RAMP_ROUNDS)):
         next_state["average"] = parameters + decay * (get_published_parameters(state) - parameters)
     return next_state | build_scalars(round_count=get_scalar(state, "round_count") + 1)

@@ -65,6 +65,7 @@ class ServerTask:
     """Steps since state was empty, including this one."""
     learning_rate: float
     """Recipe.server_learning_rate after warm-up, decay and recovery."""
+    loss: float
 
     def update_average(self, name: str, value: Float32Array, decay: float) -> Float32Array:
         """Add value to the moving average state[name], and return that without its initial bias."""

@@ -22,7 +22,6 @@ from orbital_rebalancer.training.model import TensorShapes
 
 MIN_WEIGHT_NORM = 1.0
 """Lets a matrix that starts at zero move despite max_relative_step."""
-NOISE_DAMPING = 1.0
 
 
 class KfacClient(OneGradient):
@@ -71,9 +70,11 @@ class KfacServer(ServerOptimizer):
         blocks, change = list_blocks(matrix, self.recipe), matrix.read(task.change)
         inverses = {block.name: self._invert_factor(task, block) for block in blocks}
         direction = apply_inverses(change, blocks, inverses)
-        squared_length = len(self.layout.matrices) * abs(float(np.vdot(direction, change)))
+        slope = abs(float(np.vdot(direction, change))) + 1e-20
         rate = task.learning_rate * get_layer_ratio(self.layout, self.recipe, matrix)
-        direction *= rate / math.sqrt(squared_length + 1e-20)
+        # The metric vanishes with the loss, so a fixed length in it would grow without bound.
+        # No step may predict more decrease than there is loss (Polyak's step size).
+        direction *= min(rate / math.sqrt(len(self.layout.matrices) * slope), task.loss / slope)
         weight_norm = max(float(np.linalg.norm(matrix.read(task.parameters))), MIN_WEIGHT_NORM)
         max_norm = self.recipe.max_relative_step * weight_norm
         return direction / max(1.0, float(np.linalg.norm(direction)) / max_norm)
@@ -85,7 +86,7 @@ class KfacServer(ServerOptimizer):
         values, vectors = np.linalg.eigh(unpack_factor(triangle, block.size).astype(np.float64))
         damping = (recipe.input_damping, recipe.output_damping)[block.axis] * abs(values.mean())
         # A negative eigenvalue is rounding noise, so smaller ones than its size mean nothing.
-        values = np.maximum(values, 0) + max(damping, -NOISE_DAMPING * values[0], 1e-12)
+        values = np.maximum(values, 0) + max(damping, -values[0], 1e-12)
         return np.asarray((vectors / values) @ vectors.T, np.float32)
 
     def count_flops(self) -> float:

@@ -37,7 +37,7 @@ ALGORITHMS = {
             "second_moment_decay": 0.3,
             "weight_decay": 0.2,
             "rate_decay": 0.06,
-            "average_decay": 0.42,
+            "average_decay": 0.9,
             "first_layer_ratio": 0.5,
             "last_layer_ratio": 1.15,
             "vector_ratio": 0.2,
