@@ -8,7 +8,7 @@ from orbital_rebalancer.planning.demand import PolicyContext
 from orbital_rebalancer.planning.policies.registry import build_policy
 from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.prediction.gains import predict_held_rounds
+from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.arrays import HOP
 

@@ -15,6 +15,7 @@ from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 
@@ -22,7 +23,7 @@ def measure_epochs(scenario, max_epoch_count):
     """Yield each epoch's planning wall-clock time, plan age, transfer count and hop count."""
     world = build_world(scenario)
     label_counts = build_label_counts(scenario, CLASS_NAMES, world)
-    planner = Planner(scenario, world, label_counts, CLASS_NAMES)
+    planner = Planner(scenario, world, label_counts, CLASS_NAMES, load_inputs(scenario).profile)
     snapshot, progress = planner.build_initial_snapshot(), 0.0
     while progress < 1 and snapshot.epoch <= max_epoch_count:
         start_s = time.perf_counter()

@@ -26,7 +26,7 @@ def main() -> None:
     arguments = parser.parse_args()
     inputs = load_inputs(load_scenario(arguments.scenario, arguments.overrides))
     scenario, world = inputs.scenario, inputs.world
-    planner = Planner(scenario, world, inputs.label_counts, inputs.class_names)
+    planner = Planner(scenario, world, inputs.label_counts, inputs.class_names, inputs.profile)
     snapshot = planner.build_initial_snapshot()
     progress, moved_count, plan_age_s, epoch_times_s = 0.0, 0, 0.0, []
     while progress < 1 and snapshot.time_s < scenario.training.horizon_s:
@@ -40,7 +40,9 @@ def main() -> None:
         snapshot = advance_snapshot(snapshot, schedule, world)
 
     start_s = time.process_time()
-    forecast = forecast_run(scenario, world, inputs.label_counts, inputs.class_names)
+    forecast = forecast_run(
+        scenario, world, inputs.label_counts, inputs.class_names, inputs.profile
+    )
     forecast_s = time.process_time() - start_s
     median_ms, max_ms = 1000 * np.percentile(epoch_times_s, [50, 100])
     moved_share = moved_count / inputs.label_counts.sum()

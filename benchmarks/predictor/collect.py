@@ -1,95 +1,79 @@
-"""Run link-free trials and append their accuracy curves to a JSON Lines file.
-
-python benchmarks/predictor/collect.py eurosat_rgb.zip curves.jsonl --seeds 0 3000
-python benchmarks/predictor/collect.py eurosat_rgb.zip curves.jsonl --trials trials.jsonl
-"""
+"""Train link-free trials of random designs, and append their accuracy curves to a JSONL file."""
 
 import argparse
-import itertools
-import multiprocessing
+import json
+import time
 from functools import cache
 from pathlib import Path
 
-import msgspec
-import numpy as np
-from designs import TRAINING_KEYS, Curve, Trial, build_placements, draw_trial
+from designs import build_held_counts, draw_design
 from threadpoolctl import threadpool_limits
 
-from orbital_rebalancer.constellation.world import build_world
-from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.datasets.skew import build_label_counts
-from orbital_rebalancer.prediction.trials import generate_recalls, render_tile_pool
-from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.aggregation import DivergenceError
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.trainer import build_trainer
+from orbital_rebalancer.training.trial import Trial, render_tile_pool
 
-MAX_ROUND_COUNT = 1500
-tile_sources = {}
-"""(dataset, pool) by Trial.source. The workers inherit it."""
-
-
-def build_scenario(trial):
-    overrides = {f"training.{key}": getattr(trial, key) for key in TRAINING_KEYS}
-    overrides |= {
-        f"data.{key}": getattr(trial, key) for key in ("skew", "alpha", "classes_per_satellite")
-    }
-    return load_scenario(None, {"seed": trial.seed, "data.tiles_per_satellite": 20000, **overrides})
-
-
-@cache
-def get_world(satellite_count):
-    shape = {"constellation.planes": 6, "constellation.satellites_per_plane": satellite_count // 6}
-    return build_world(load_scenario(None, shape))
-
-
-def run_trial(trial):
-    dataset, pool = tile_sources[trial.source]
-    scenario = build_scenario(trial)
-    world = get_world(trial.satellite_count)
-    label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
-    placements, get_phase = build_placements(trial, label_counts)
-    held_counts = [placement.held_counts.tolist() for placement in placements]
-    totals = [placement.totals.tolist() for placement in placements]
-    curve = Curve(trial, held_counts, totals, [], [], [])
-    sequence = (placements[get_phase(index)] for index in range(MAX_ROUND_COUNT))
-    sample_count = 0
-    try:
-        for index, recalls in enumerate(generate_recalls(scenario, dataset, pool, sequence)):
-            held, drawn = placements[get_phase(index)]
-            sample_count += np.minimum(held.sum(1), drawn).sum()
-            curve.phase_indices.append(get_phase(index))
-            curve.accuracies.append(round(float(recalls.mean()), 4))
-            curve.min_recalls.append(round(float(recalls.min()), 3))
-            has_reached = index >= 2 and min(curve.accuracies[-3:]) >= trial.stop_accuracy
-            if has_reached or sample_count >= trial.sample_budget:
-                break
-    except DivergenceError:
-        pass  # the curve ends here, and counts as censored
-    return curve
+FINAL_ACCURACIES = {"eurosat": (0.87, 0.72, 0.92), "synthetic": (0.90, 0.87, 0.92)}
+"""A trial ends here, for patch_cnn, mlp and the PyTorch models."""
+MAX_ROUND_COUNT = 250
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("images", type=Path)
+    parser.add_argument("eurosat", type=Path)
     parser.add_argument("output", type=Path)
-    parser.add_argument("--trials", type=Path, help="JSON Lines of Trial, from tune.py")
-    parser.add_argument("--seeds", type=int, nargs=2, default=(0, 0), metavar=("FIRST", "STOP"))
-    parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
-    parser.add_argument("--workers", type=int)
-    arguments = parser.parse_args()
-    listed = arguments.trials.read_bytes() if arguments.trials else b""
-    trials = itertools.chain(
-        msgspec.json.Decoder(Trial).decode_lines(listed), map(draw_trial, range(*arguments.seeds))
+    parser.add_argument("--seeds", type=int, nargs=2, required=True, metavar=("FIRST", "STOP"))
+    parser.add_argument("--sources", nargs="+", default=["eurosat"] * 3 + ["synthetic"])
+    parser.add_argument("--models", nargs="+", default=["patch_cnn"] * 5 + ["mlp"])
+    parser.add_argument(
+        "--algorithms", nargs="+", default=["kfac", "soap", "local_soap", "local_kfac"]
     )
-    shard = list(trials)[arguments.shard[0] :: arguments.shard[1]]
+    parser.add_argument("--max-cpu-s", type=float, default=25, help="per trial")
+    parser.add_argument("--jobs", type=int, default=5)
+    arguments = parser.parse_args()
     threadpool_limits(1)
-    for name, source in (("images", str(arguments.images.resolve())), ("synthetic", "synthetic")):
-        scenario = load_scenario(None, {"data.source": source})
-        dataset = load_dataset(scenario)
-        tile_sources[name] = dataset, render_tile_pool(scenario, dataset, get_world(6))
-    context = multiprocessing.get_context("fork")
-    with context.Pool(arguments.workers) as workers, arguments.output.open("ab", 0) as file:
-        for curve in workers.imap_unordered(run_trial, shard):
-            file.write(msgspec.json.encode(curve) + b"\n")
+
+    @cache
+    def load_source(source):
+        path = str(arguments.eurosat.absolute()) if source == "eurosat" else source
+        inputs = load_inputs(load_scenario(None, {"data.source": path}))
+        return inputs, render_tile_pool(inputs.scenario, inputs.dataset, inputs.world)
+
+    def run_trial(seed):
+        design = draw_design(seed, arguments.sources, arguments.models, arguments.algorithms)
+        inputs, pool = load_source(design.source)
+        # Seeds from 200 on are kept for measurements.
+        overrides = {"seed": seed % 200, "training.model": design.model}
+        scenario = apply_overrides(
+            inputs.scenario, overrides | {"training.algorithm": design.algorithm}
+        )
+        trainer = build_trainer(scenario, inputs.dataset.spec)
+        [recipe] = list_recipes(scenario, trainer.model.layout)
+        trial, held_counts = (
+            Trial(scenario, inputs.dataset, pool, trainer),
+            build_held_counts(design),
+        )
+        final = FINAL_ACCURACIES[design.source][{"patch_cnn": 0, "mlp": 1}.get(design.model, 2)]
+        accuracies, deadline_s = [], time.process_time() + arguments.max_cpu_s
+        while time.process_time() < deadline_s and len(accuracies) < MAX_ROUND_COUNT:
+            try:
+                result = trial.run_round(recipe, held_counts, design.sample_total)
+            except InfeasibleError:
+                accuracies += [0.0] * (MAX_ROUND_COUNT - len(accuracies))  # diverged
+                break
+            accuracies.append(round(float(result.recalls.mean()), 4))
+            if min(accuracies[-3:]) >= final:
+                break
+        with arguments.output.open("a") as file:
+            file.write(json.dumps({"design": design._asdict(), "accuracies": accuracies}) + "\n")
+
+    for source in arguments.sources:
+        load_source(source)
+    map_in_workers(run_trial, range(*arguments.seeds), arguments.jobs)
 
 
 if __name__ == "__main__":

@@ -1,108 +1,167 @@
-"""Fit the default constants, and report their errors on trials that the fit did not see.
-
-python benchmarks/predictor/fit.py curves.jsonl [--write]
-"""
+"""Fit one table of defaults.json per algorithm to collected trials, and print held-out errors."""
 
 import argparse
 import json
 from collections import defaultdict
 from pathlib import Path
 
+import msgspec
 import numpy as np
-from msgspec.structs import replace
-from study import FIRST_HOLDOUT_SEED, FIRST_TUNING_SEED, TARGETS, TERMS, Study, read_fitting_curves
+from designs import Design, build_held_counts
 
-from orbital_rebalancer.prediction.defaults import COEFFICIENTS_PATH
+from orbital_rebalancer.prediction import defaults, formula
+from orbital_rebalancer.prediction.builtin import build_builtin_predictor
+from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
+from orbital_rebalancer.prediction.trials import count_rounds_to_target
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
+from orbital_rebalancer.training.sampler import compute_expected_samples
 
-HOLDOUT_SEED_STOP = 4_000
+TARGET_GAPS = (0.25, 0.16, 0.11, 0.08, 0.06, 0.05)
+"""Each trial is observed at these distances below its model's ceiling."""
+FOLD_COUNT = 5
+MODEL_TERMS = {"mlp": 0.5, "synthetic": 0.5, "deep": 0.5}
+SKEW_TERMS = {"1": 1.5, "target": 0.5, "batch_norm": 1.0} | MODEL_TERMS
+SCALE_TERMS = {"1": 2, "target": 0.5, "target*target": 0.1, "mlp": 1, "synthetic": 1, "deep": 1} | {
+    "batch_norm": 0.3,
+    "mlp*synthetic": 0.5,
+    "mlp*target": 0.2,
+    "synthetic*target": 0.2,
+    "deep*target": 0.2,
+}
+SHARED_DEVIATIONS = {
+    ("level", "floor"): SCALE_TERMS,
+    ("imbalance",): {"1": 1.5, "target": 0.5, "deep": 0.5},
+    ("sample_noise",): {"1": 1.5, "target": 0.7} | MODEL_TERMS,
+    ("noise_power",): {"1": 0.3},
+    ("noise_imbalance",): {"1": 0.7},
+    ("reuse",): {"1": 1, "target": 0.7} | MODEL_TERMS,
+    ("reuse_power",): {"1": 0.5},
+}
+"""The prior deviation of each fitted term, by the constants that it is added to."""
+ONE_GRADIENT_DEVIATIONS = {("deficit",): {"1": 1, "batch_norm": 1}}
+LOCAL_STEP_DEVIATIONS = {
+    ("floor",): {"1": 1, "target": 0.3, "deep": 0.5, "synthetic": 0.3},
+    ("step_gain",): {"1": 0.4, "deep": 0.2},
+    ("floor_penalty",): {"1": 1.5},
+    ("deficit", "squared_deficit", "drift"): SKEW_TERMS,
+    ("squared_deficit",): {"1": 1},
+    ("drift",): {"1": 1},
+    ("deficit_slope", "squared_deficit_slope", "drift_slope"): {"1": 0.2},
+    ("satellite_noise",): {"1": 1, "target": 0.5, "deep": 0.5},
+    ("satellite_noise_slope",): {"1": 0.2},
+}
 
 
-def print_holdout_errors(study):
-    seeds = study.get_column("seed")
-    is_held_out = (seeds >= FIRST_HOLDOUT_SEED) & (seeds < HOLDOUT_SEED_STOP)
-    _, residuals = study.fit_residuals(~is_held_out)
-    sources, models = study.get_column("source"), study.get_column("model")
-    selections = {
-        f"{model}, {source}, all targets": (sources == source) & (models == model)
-        for source, model in TARGETS
+def build_prior_table(algorithm):
+    """Return the coefficients that the fit starts from."""
+    table = {name: {"1": 0.0} for name in defaults.load_coefficients()[defaults.SGD_TABLE]}
+    scale = {"target": 0.9, "extrapolation": 1.0, "deep": 1.0}
+    table |= {
+        "pair_exponent": {"1": 0.6},
+        "sharing": {"1": -10.0},
+        "step_power": {"1": 2.0},
+        "pair_floor": {"1": -3.6},
+        "imbalance": {"1": -0.5},
+        "sample_noise": {"1": 2.5, "target": 1.0},
+        "reuse": {"1": 0.4, "target": 1.0},
     }
-    is_main = selections["patch_cnn, images, all targets"]
-    selections |= {f"target {t}": is_main & (study.targets == t) for t in (0.75, 0.80, 0.83)}
-    is_main = is_main & (study.targets == 0.80)
-    has_defaults = (
-        (study.get_column("sampler") == "quota")
-        & study.get_column("logit_adjustment")
-        & (study.get_column("learning_rate") == 0.25)
-        & (study.get_column("satellite_count") >= 60)
-        & (study.get_column("batch_size") == 32)
+    if algorithm in defaults.ONE_GRADIENT_ALGORITHMS:
+        unused_names = ("step_gain", "floor", "squared_deficit", "drift", "satellite_noise")
+        table |= {name: {"1": -20.0} for name in unused_names}
+        return table | {"level": {"1": 2.5} | scale, "deficit": {"1": -5.0, "batch_norm": 5.7}}
+    return table | {
+        "level": {"1": 1.5} | scale,
+        "floor": {"1": 1.0} | scale,
+        "step_gain": {"1": -0.3},
+        "deficit": {"1": -0.5, "batch_norm": 1.0},
+        "squared_deficit": {"1": -1.5, "batch_norm": 1.0},
+        "drift": {"1": -1.0},
+        "satellite_noise": {"1": -0.8},
+    }
+
+
+def list_observations(design, accuracies):
+    """Yield an Observation and its covariates for each target."""
+    held_counts, recipe = (
+        build_held_counts(design).astype(float),
+        Recipe(algorithm=design.algorithm),
     )
-    selections["default trainer, any momentum, 60+ satellites"] = is_main & has_defaults
-    for key in ("family", "satellite_count", "sampler", "logit_adjustment"):
-        column = study.get_column(key)
-        selections |= {f"{key} {value}": is_main & (column == value) for value in np.unique(column)}
-    print("| Held-out trials | Reached | Median | p90 | Worst | Censored misses | 90% half-width |")
-    print("|---" * 7 + "|")
-    for name, selection in selections.items():
-        selection = selection & is_held_out
-        reached = np.abs(residuals[selection & ~study.observations.is_censored])
-        half_width = np.quantile(reached, 0.9) if len(reached) else np.nan
-        print(f"| {name} | {study.format_errors(residuals, selection)} | {half_width:.2f} |")
-
-
-def print_decision_errors(study):
-    """Score the planner's two decisions on the tuning trials, which this fit does not see."""
-    is_tuning = study.get_column("seed") >= FIRST_TUNING_SEED
-    _, residuals = study.fit_residuals(~is_tuning)
-    groups = defaultdict(list)
-    for index in np.flatnonzero(is_tuning & (study.targets == 0.80)):
-        groups[replace(study.trials[index], seed=0, sample_budget=0)].append(index)
-    log_rounds = {}  # (measured, predicted) of the settings whose seeds all reached the target
-    for trial, indices in groups.items():
-        if not study.observations.is_censored[indices].any():
-            measured = np.log(study.observations.round_counts[indices]).mean()
-            log_rounds[trial] = np.array([measured, measured - residuals[indices].mean()])
-    log_times = defaultdict(list)
-    for trial, values in log_rounds.items():
-        log_times[replace(trial, samples=0)].append(values + np.log(6 + trial.samples / 50))
-    choices = [np.array(rows) for rows in log_times.values() if len(rows) >= 3]
-    regrets = [rows[rows[:, 1].argmin(), 0] - rows[:, 0].min() for rows in choices]
-    speedups = [
-        values - log_rounds[replace(trial, floor=100)]
-        for trial, values in log_rounds.items()
-        if trial.floor == 0 and replace(trial, floor=100) in log_rounds
-    ]
-    for name, errors in (
-        ("Time lost to the predicted best samples a round", regrets),
-        ("Error of the predicted speedup of floor 100", np.abs(np.diff(speedups))),
-    ):
-        quantiles = np.expm1(np.quantile(errors, [0.5, 0.9, 1]))
-        print(
-            f"{name}, {len(errors)} settings:",
-            "median {:.1%}, p90 {:.1%}, worst {:.1%}".format(*quantiles),
+    samples = compute_expected_samples(held_counts, design.sample_total, "quota")
+    data, has_batch_statistics = DataSettings(source=design.source), design.model.endswith("_bn")
+    profile = defaults.get_profile(
+        Scenario(data=data, training=TrainingSettings(model=design.model))
+    )
+    for gap in TARGET_GAPS:
+        training = TrainingSettings(model=design.model, target_accuracy=profile.ceiling - gap)
+        scenario = Scenario(data=data, training=training)
+        predictor = build_builtin_predictor(scenario, 10, recipe, has_batch_statistics, None)
+        summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
+        round_count = count_rounds_to_target(accuracies, training.target_accuracy)
+        yield (
+            Observation(
+                summary, predictor.constants, round_count or len(accuracies), not round_count, 0.3
+            ),
+            defaults.compute_covariates(scenario, recipe, has_batch_statistics),
         )
 
 
-def write_coefficients(study):
-    coefficients, _ = study.fit_residuals(True)
-    table = {
-        name: dict(zip(TERMS[name][1], values.round(4).tolist(), strict=True))
-        for name, values in coefficients.items()
-    }
-    COEFFICIENTS_PATH.write_text(json.dumps(table, indent=2) + "\n")
+def fit_table(algorithm, trials):
+    """Add the fitted coefficients to the algorithm's prior table, and print the errors."""
+    table = defaults.load_coefficients()[algorithm] = build_prior_table(algorithm)
+    rows = [
+        (index, *row) for index, trial in enumerate(trials) for row in list_observations(*trial)
+    ]
+    trial_indices, observations, covariates = zip(*rows, strict=True)
+    is_one_gradient = algorithm in defaults.ONE_GRADIENT_ALGORITHMS
+    deviations = ONE_GRADIENT_DEVIATIONS if is_one_gradient else LOCAL_STEP_DEVIATIONS
+    terms, effects = [], []
+    for names, term_deviations in (SHARED_DEVIATIONS | deviations).items():
+        assert not set(names) & set(formula.SUMMARY_CONSTANT_NAMES)
+        for term, deviation in term_deviations.items():
+            values = np.array([defaults.evaluate_term(term, row) for row in covariates])
+            terms.append(term)
+            effects.append(Effect(names, values, deviation))
+
+    folds, residuals = np.array(trial_indices) % FOLD_COUNT, np.zeros(len(rows))
+    for fold in range(FOLD_COUNT):
+        weighted = [
+            observation._replace(weight=observation.weight * (other_fold != fold))
+            for observation, other_fold in zip(observations, folds, strict=True)
+        ]
+        residuals[folds == fold] = fit_effects(weighted, effects)[1][folds == fold]
+    is_censored = np.array([observation.is_censored for observation in observations])
+    median, high = np.percentile(np.expm1(np.abs(residuals[~is_censored])), [50, 90])
+    missed_count = int((residuals[is_censored] > np.log(1.35)).sum())
+    print(
+        f"| `{algorithm}` | {len(trials)} | {(~is_censored).sum()} | {median:.0%} | {high:.0%} "
+        f"| {missed_count} |"
+    )
+    coefficients = fit_effects(observations, effects)[0].tolist()
+    for term, effect, coefficient in zip(terms, effects, coefficients, strict=True):
+        for name in effect.constant_names:
+            table[name][term] = round(table[name].get(term, 0) + coefficient, 3)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("curves", type=Path, nargs="+")
-    parser.add_argument("--write", action="store_true", help="refit to all trials and save")
+    parser.add_argument("trials", type=Path, nargs="+")
+    parser.add_argument("--write", action="store_true", help="replace the tables in defaults.json")
     arguments = parser.parse_args()
-    study = Study(read_fitting_curves(arguments.curves))
-    print(len(set(study.trials)), "trials,", len(study.targets), "observations,", end=" ")
-    print(study.observations.is_censored.sum(), "censored")
-    print_holdout_errors(study)
-    print_decision_errors(study)
+    trials = defaultdict(list)
+    for path in arguments.trials:
+        for row in map(json.loads, path.read_text().splitlines()):
+            trials[row["design"]["algorithm"]].append((Design(**row["design"]), row["accuracies"]))
+    print("| Algorithm | Trials | Targets reached | Median error | 90th percentile | Missed |")
+    for algorithm in sorted(trials):
+        fit_table(algorithm, trials[algorithm])
     if arguments.write:
-        write_coefficients(study)
+        tables = (
+            f'  "{algorithm}": {{\n'
+            + ",\n".join(f'    "{name}": {json.dumps(terms)}' for name, terms in table.items())
+            for algorithm, table in defaults.load_coefficients().items()
+        )
+        defaults.COEFFICIENTS_PATH.write_text("{\n" + "\n  },\n".join(tables) + "\n  }\n}\n")
 
 
 if __name__ == "__main__":

@@ -22,15 +22,29 @@ def _read_frame(directory: Path, table_name: str) -> "DataFrame":
 
 @dataclass(frozen=True)
 class PlanResult:
-    predicted_mission_time_s: float
-    predicted_round_count: int
+    predicted_mission_time_s: float | None
+    """None, like predicted_round_count, if the target is not reachable."""
+    predicted_round_count: int | None
     moved_tile_count: int
     summary: dict[str, Any] = field(repr=False)
 
     @property
     def moves(self) -> "DataFrame":
-        """One row per source, target and class."""
-        return _build_frame(self.summary["moves"], ["source", "target", "class", "tile_count"])
+        """One row per transfer, with its route, times, energy and predicted gain."""
+        details = ["route", "start_s", "end_s", "energy_wh", "gain_s", "cost_s"]
+        return _build_frame(
+            self.summary["moves"], ["source", "target", "class", "tile_count", *details]
+        )
+
+    @property
+    def algorithms(self) -> "DataFrame":
+        """Each algorithm at its best, on the initial and the final placement."""
+        return _build_frame(self.summary["algorithms"])
+
+    @property
+    def energy_curve(self) -> "DataFrame":
+        """Predicted mission time against training.energy_budget_wh."""
+        return _build_frame(self.summary["energy_curve"])
 
     @property
     def forecasts(self) -> "DataFrame":

@@ -98,7 +98,7 @@ def test_plan_names_an_exhausted_table(tmp_path):
     )
     options = ["--set=constellation.contacts=contacts.csv", "--set=data.skew=iid"]
     plan = run_json_command("plan", *options, exit_status=3, cwd=tmp_path)
-    assert plan["reason"].endswith("table is exhausted, at 40 s")
+    assert plan["reason"].endswith("table is exhausted: it ends at 40 s")
     options += ["--set=energy.initial_wh=48", "--set=energy.idle_w=0"]
     options += ["--set=energy.allowance_wh_per_orbit=0"]
     error = run_json_command("plan", *options, exit_status=3, cwd=tmp_path)["error"]

@@ -2,22 +2,24 @@ import json
 import subprocess
 import sys
 
-import numpy as np
 import pytest
+from planning.scheduling_worlds import build_sgd_predictor
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.experiments.calibrate import calibrate
 from orbital_rebalancer.prediction import trials
-from orbital_rebalancer.prediction.gains import predict_held_rounds
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+from orbital_rebalancer.training import trial
+from orbital_rebalancer.training.recipes import build_recipe
 
 # The learning rate is below the measured range, so the default constants are wrong.
 OVERRIDES = {
     "data.skew": "iid",
     "data.tile_size": 8,
     "training.model": "mlp",
+    "training.algorithm": "fedavgm",
     "training.learning_rate": 0.005,
     "training.samples_per_round": 128,
     "training.target_accuracy": 0.45,
@@ -26,7 +28,7 @@ OVERRIDES = {
 
 @pytest.fixture(autouse=True)
 def shrink_tile_pool(monkeypatch):
-    monkeypatch.setattr(trials, "MAX_POOL_TILES_PER_CLASS", 2000)
+    monkeypatch.setattr(trial, "MAX_POOL_TILES_PER_CLASS", 2000)
 
 
 def test_calibration_corrects_the_prediction_of_a_new_seed(tmp_path):
@@ -34,12 +36,13 @@ def test_calibration_corrects_the_prediction_of_a_new_seed(tmp_path):
     calibrate(scenario, path, job_count=1)
 
     inputs = load_inputs(scenario)
-    pool = trials.render_tile_pool(scenario, inputs.dataset, inputs.world)
-    placements = [trials.Placement(inputs.label_counts, np.full(16, 128))] * 100
-    recalls = trials.generate_recalls(scenario, inputs.dataset, pool, placements)
-    actual = trials.count_rounds_to_target([row.mean() for row in recalls], 0.45)
+    pool = trial.render_tile_pool(scenario, inputs.dataset, inputs.world)
+    spec = trials.TrialSpec(
+        build_recipe("fedavgm", scenario.training), inputs.label_counts, 128, 0, 100, 0
+    )
+    actual = trials.run_trial(scenario, inputs.dataset, pool, inputs.trainer, spec).round_count
     default, calibrated = (
-        predict_held_rounds(build_predictor(variant, 10), inputs.label_counts, 128, "quota")
+        predict_held_rounds(build_sgd_predictor(variant), inputs.label_counts, 128, "quota")
         for variant in (scenario, apply_overrides(scenario, {"planner.calibration": str(path)}))
     )
     assert default < 0.5 * actual

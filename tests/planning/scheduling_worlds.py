@@ -1,6 +1,7 @@
 """Hand-made and random worlds for the planner's tests."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -8,11 +9,16 @@ from planning.schedule_validator import validate_schedule
 
 from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.recipes import build_recipe
+from orbital_rebalancer.training.trainer import build_trainer
 
 SIXTY_SATELLITES = {
     "constellation.planes": 6,
@@ -22,7 +28,12 @@ SIXTY_SATELLITES = {
 
 
 def build_scenario(overrides=None):
-    defaults = {"training.horizon_s": 20000, "planner.policy": "none"}
+    defaults = {
+        "training.horizon_s": 20000,
+        "planner.policy": "none",
+        "training.algorithm": "fedavgm",
+        "training.min_participation": 0.8,
+    }
     scenario = apply_overrides(Scenario(), defaults | (overrides or {}))
     # The predictor expects a longer job on real images. The planner never opens the source.
     data = msgspec.structs.replace(scenario.data, source="images")
@@ -48,10 +59,23 @@ def connect_pairs(pairs, start_s=0.0, end_s=10000.0, rate_bps=1e9):
     return [(source, target, start_s, end_s, rate_bps) for source, target in directed]
 
 
+def build_profile(scenario, class_count=10):
+    names = tuple(f"class{index}" for index in range(class_count))
+    spec = TileSpec(names, scenario.data.tile_size, 3, (0.0,) * 3, (1.0,) * 3)
+    path = scenario.planner.calibration
+    calibration = read_calibration(Path(path), scenario, class_count) if path else None
+    return JobProfile(build_trainer(scenario, spec).model.layout, calibration)
+
+
+def build_sgd_predictor(scenario, class_count=10):
+    recipe = build_recipe("fedavgm", scenario.training)
+    return build_predictor(scenario, build_profile(scenario, class_count), recipe)
+
+
 def build_planner(scenario, world, label_counts):
     label_counts = np.asarray(label_counts, np.int64)
     names = [f"class{index}" for index in range(label_counts.shape[1])]
-    return Planner(scenario, world, label_counts, names)
+    return Planner(scenario, world, label_counts, names, build_profile(scenario, len(names)))
 
 
 def build_shard_counts(satellite_count, class_count=10, tile_count=20000):

@@ -1,69 +1,49 @@
 import numpy as np
 import pytest
+from planning.scheduling_worlds import build_scenario, build_sgd_predictor
 
-from orbital_rebalancer.prediction.defaults import compute_default_constants
-from orbital_rebalancer.prediction.fitting import (
-    Observations,
-    Regression,
-    TrialRecord,
-    fit_coefficients,
-)
-from orbital_rebalancer.prediction.formula import compute_rounds, summarize_samples
-from orbital_rebalancer.prediction.trials import count_rounds_to_target, raise_to_floor
-from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
+from orbital_rebalancer.prediction.placements import raise_to_floor
+from orbital_rebalancer.prediction.trials import count_rounds_to_target, extrapolate_curve
 
-CONSTANTS = compute_default_constants(TrainingSettings(), is_synthetic=False)
-SAMPLES = np.full((20, 10), 6.4)
+PREDICTOR = build_sgd_predictor(build_scenario())
 
 
-def predict_rounds(samples, **offsets):
-    constants = {name: value + offsets.get(name, 0) for name, value in CONSTANTS.items()}
-    return float(compute_rounds(summarize_samples(samples, 32, constants), constants))
+def observe_rounds(sample_count, scale, is_censored=False):
+    samples = np.full((30, 10), sample_count / 10)
+    round_count = 3 + scale * (PREDICTOR.predict_rounds(samples) - 3)
+    return Observation(PREDICTOR.summarize(samples), PREDICTOR.constants, round_count, is_censored)
 
 
-def build_record(round_count, has_reached=True):
-    accuracies = [0.0] * (round_count - 3) + [float(has_reached)] * 3
-    return TrialRecord(SAMPLES[None], [0] * round_count, accuracies, 32, [0.8])
+def fit_scale(observations):
+    effect = Effect(("level", "floor"), np.ones(len(observations)), 2.0)
+    return float(np.exp(fit_effects(observations, [effect])[0][0]))
 
 
-def fit_rounds(records):
-    regressions = {
-        name: Regression(
-            np.ones((len(records), 1)),
-            np.array([value]),
-            np.array([3 if name == "level" else 1e-6]),
-        )
-        for name, value in CONSTANTS.items()
-    }
-    level = fit_coefficients(Observations(records), regressions)["level"][0]
-    return predict_rounds(SAMPLES, level=level - CONSTANTS["level"])
-
-
-def test_the_fit_recovers_the_rounds_despite_an_outlier():
-    assert fit_rounds([build_record(250)] * 9 + [build_record(20)]) == pytest.approx(250, rel=0.03)
-
-
-def test_a_censored_trial_is_a_lower_bound():
-    reached = [build_record(300)] * 4
-    assert fit_rounds(reached + [build_record(50, False)] * 4) == pytest.approx(300, rel=0.02)
-    assert fit_rounds(reached + [build_record(450, False)] * 4) > 330
-
-
-def test_the_residual_sums_the_progress_of_every_phase_until_the_target():
-    phases = np.stack([SAMPLES, 8 * SAMPLES])
-    accuracies = [0.0] * 27 + [0.8] * 13
-    observations = Observations(
-        [TrialRecord(phases, [0] * 10 + [1] * 30, accuracies, 32, [0.8, 0.9])]
+@pytest.mark.parametrize("scale", [0.2, 1, 8])
+def test_the_fit_recovers_a_scale_despite_an_outlier(scale):
+    observations = [observe_rounds(count, scale) for count in (64, 128, 256, 512, 1024)]
+    assert fit_scale([*observations, observe_rounds(64, 10 * scale)]) == pytest.approx(
+        scale, rel=0.05
     )
-    constants = {name: np.full(2, value) for name, value in CONSTANTS.items()}
-    expected = 10 / predict_rounds(phases[0]) + np.array([20, 30]) / predict_rounds(phases[1])
-    np.testing.assert_allclose(np.exp(observations.compute_residuals(constants)), expected)
-    assert observations.is_censored.tolist() == [False, True]
+
+
+def test_a_censored_trial_is_only_a_lower_bound():
+    assert fit_scale([observe_rounds(128, 0.2, True)]) == pytest.approx(1, rel=0.01)
+    assert fit_scale([observe_rounds(128, 3, True)]) > 3
 
 
 def test_the_target_needs_three_consecutive_versions():
-    assert count_rounds_to_target([0.9, 0.9, 0.7, 0.8, 0.8, 0.8, 0.9], 0.8) == 6
-    assert count_rounds_to_target([0.9, 0.9, 0.7, 0.9], 0.8) is None
+    assert count_rounds_to_target([0.8, 0.8, 0.7, 0.8, 0.9, 0.8, 0.1], 0.8) == 6
+    assert count_rounds_to_target([0.9, 0.9], 0.8) is None
+
+
+def test_a_curve_is_extrapolated_to_a_target_below_its_limit_only():
+    accuracies = (0.85 - 0.7 * np.arange(1, 201) ** -0.6).tolist()
+    limit, round_count = extrapolate_curve(accuracies[:30], 0.8)
+    assert limit == pytest.approx(0.85)
+    assert round_count == pytest.approx(count_rounds_to_target(accuracies, 0.8), abs=1)
+    assert extrapolate_curve(accuracies[:30], 0.9)[1] == np.inf
 
 
 def test_a_floor_is_limited_by_the_surplus_of_its_class():

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from planning.scheduling_worlds import (
     build_planner,
+    build_profile,
     build_table_world,
     build_walker_case,
     connect_pairs,
@@ -17,9 +18,13 @@ from orbital_rebalancer.planning.snapshots import advance_snapshot
 CLASS_NAMES = [f"class{index}" for index in range(10)]
 
 
+def forecast_case(scenario, world, label_counts):
+    return forecast_run(scenario, world, label_counts, CLASS_NAMES, build_profile(scenario))
+
+
 def test_forecast_agrees_with_scheduling_every_epoch():
     scenario, world, label_counts = build_walker_case({"planner.policy": "planned"})
-    forecast = forecast_run(scenario, world, label_counts, CLASS_NAMES)
+    forecast = forecast_case(scenario, world, label_counts)
     planner = build_planner(scenario, world, label_counts)
     snapshot, progress, moved_count = planner.build_initial_snapshot(), 0.0, 0
     while progress < 1:
@@ -35,12 +40,13 @@ def test_forecast_agrees_with_scheduling_every_epoch():
 
 
 def test_explanation_prefers_a_partial_move_on_severe_skew():
-    explanation = explain_plan(*build_walker_case({"planner.policy": "planned"}), CLASS_NAMES)
+    case = build_walker_case({"planner.policy": "planned"})
+    explanation = explain_plan(*case, CLASS_NAMES, build_profile(case[0]))
     chosen, none, full = explanation.chosen, explanation.none, explanation.full
     assert none.moved_share == 0 < chosen.moved_share < full.moved_share
     assert chosen.mission_time_s < none.mission_time_s / 1.5
     assert chosen.transfer_energy_wh < full.transfer_energy_wh / 2
-    assert explanation.limit == "diminishing returns"
+    assert chosen.limit == "diminishing returns"
     assert [explanation.curve[index].policy for index in (0, -1)] == ["none", "full"]
 
 
@@ -54,7 +60,7 @@ def test_explanation_prefers_a_partial_move_on_severe_skew():
 )
 def test_forecast_names_the_limit(overrides, expected_limit):
     case = build_walker_case({"planner.policy": "planned"} | overrides)
-    assert forecast_run(*case, CLASS_NAMES).limit == expected_limit
+    assert forecast_case(*case).limit == expected_limit
 
 
 def test_slow_links_are_named_as_the_limit():
@@ -62,14 +68,14 @@ def test_slow_links_are_named_as_the_limit():
     overrides = {"planner.policy": "full", "energy.transmit_w": 1, "energy.receive_w": 1}
     scenario, world = build_table_world(2, contacts, overrides)
     label_counts = np.array([[5000] * 5 + [0] * 5, [0] * 5 + [5000] * 5])
-    assert forecast_run(scenario, world, label_counts, CLASS_NAMES).limit == "links"
+    assert forecast_case(scenario, world, label_counts).limit == "links"
 
 
 @pytest.mark.parametrize(("horizon_s", "table_end_s"), [(100, 10000), (10000, 100)])
 def test_forecast_stops_at_the_horizon_or_the_end_of_the_table(horizon_s, table_end_s):
     contacts = connect_pairs([(1, 0)], 0, table_end_s)
     scenario, world = build_table_world(1, contacts, {"training.horizon_s": horizon_s})
-    forecast = forecast_run(scenario, world, np.full((1, 10), 100), CLASS_NAMES)
+    forecast = forecast_case(scenario, world, np.full((1, 10), 100))
     assert not forecast.reaches_target
     assert forecast.mission_time_s == pytest.approx(100, rel=0.3)
 
@@ -77,4 +83,4 @@ def test_forecast_stops_at_the_horizon_or_the_end_of_the_table(horizon_s, table_
 def test_forecast_without_a_downlink_is_infeasible():
     scenario, world = build_table_world(1, [(1, 0, 0, 100, 1e9)])
     with pytest.raises(InfeasibleError, match="no contact to a ground station"):
-        forecast_run(scenario, world, np.full((1, 10), 100), CLASS_NAMES)
+        forecast_case(scenario, world, np.full((1, 10), 100))

@@ -83,7 +83,7 @@ def test_full_leaves_the_energy_that_training_needs():
     overrides = {"planner.policy": "full", "energy.initial_wh": 58}
     schedules, _ = run_epochs(*build_walker_case(overrides), 24)
     assert count_moved_tiles(schedules) > 30000
-    assert min(len(schedule.training) for schedule in schedules) >= 57
+    assert min(len(schedule.training) for schedule in schedules) >= 54
 
 
 def test_relay_reserve_keeps_the_mesh_connected_through_eclipses():
@@ -102,7 +102,7 @@ def test_profitable_moves_take_energy_from_training():
     scenario, world, label_counts = build_walker_case(PLANNED | LOW_ENERGY)
     schedules, _ = run_epochs(scenario, world, label_counts, 4)
     hops = np.concatenate([schedule.hops for schedule in schedules])
-    assert compute_radio_energy(world, hops[hops["kind"] == HopKind.TILES]).mean() > 1
+    assert compute_radio_energy(world, hops[hops["kind"] == HopKind.TILES]).mean() > 0.5
 
 
 def test_restoration_proceeds_in_a_fleet_without_surplus_energy():

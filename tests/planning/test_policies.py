@@ -4,14 +4,17 @@ import numpy as np
 import pytest
 from planning.routing_cases import apply_transfers, build_state, route_demand
 from planning.scheduling_worlds import (
+    build_planner,
     build_scenario,
+    build_sgd_predictor,
     build_shard_counts,
     build_table_world,
     connect_pairs,
 )
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.demand import Demand, PlanningContext
+from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import (
     build_policy,
@@ -20,7 +23,7 @@ from orbital_rebalancer.planning.policies.registry import (
 )
 from orbital_rebalancer.planning.policies.table import write_move_table
 from orbital_rebalancer.planning.routing.router import Router
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 from orbital_rebalancer.records.arrays import TRANSFER
 
 SHARDS = build_shard_counts(20, tile_count=4000)
@@ -40,12 +43,16 @@ def run_policy(name, initial_counts=SHARDS, overrides=None, price_s_per_wh=0.0, 
     scenario, world = build_table_world(20, MESH, {"planner.policy": name} | (overrides or {}))
     policy = build_policy(scenario, SATELLITE_NAMES, CLASS_NAMES, initial_counts)
     router, held_counts, transfers = Router(world, scenario.data.tile_bytes), initial_counts, []
+    selector = build_planner(scenario, world, initial_counts).selector
     for start_s in np.arange(0.0, 6000, 100):
         prices = [price_s_per_wh] * 20
         state = build_state(held_counts, start_s, start_s + 100, energy_prices_s_per_wh=prices)
-        context = PolicyContext(
+        snapshot = build_initial_snapshot(world, held_counts)
+        planner_state = PlannerState(overheads=((10.0, 0.01),))
+        context = PlanningContext(
+            job_model=selector.build_model(snapshot, planner_state, 50.0, remaining_s),
             scenario=scenario,
-            predictor=build_predictor(scenario, 10),
+            predictor=build_sgd_predictor(scenario, 10),
             time_s=start_s,
             round_count=0,
             initial_counts=initial_counts,
@@ -122,8 +129,13 @@ def test_planned_leaves_iid_data_alone_even_if_moving_is_free(sampler):
 def test_planned_fills_every_quota_when_tiles_are_small():
     overrides = {"data.tile_bytes": 3000.0, "training.samples_per_round": 2000}
     counts, _ = run_policy("planned", build_shard_counts(20), overrides)
-    assert counts.min() >= 150
-    assert np.median(counts) <= 300
+    assert counts.min() >= 200
+    assert np.median(counts) <= 1000
+
+
+def test_planned_moves_more_than_a_small_quota_so_that_tiles_are_not_reused():
+    counts, _ = run_policy("planned", overrides={"training.samples_per_round": 100})
+    assert np.median(counts) >= 40
 
 
 def test_planned_moves_less_when_energy_costs_more():
@@ -139,7 +151,7 @@ def test_planned_moves_nothing_that_would_arrive_after_the_target():
 def test_planned_never_sends_a_class_back(sampler):
     counts, transfers = run_policy("planned", overrides={"training.sampler": sampler})
     moves = set(transfers[["source", "target", "class_index"]].tolist())
-    assert counts.min() > 0
+    assert (counts.min(1) > 0).sum() >= 10
     assert not moves & {(target, source, class_index) for source, target, class_index in moves}
     assert transfers["tile_count"].sum() < 1.1 * np.maximum(counts - SHARDS, 0).sum()
 

@@ -1,25 +1,22 @@
 import json
-import runpy
 from pathlib import Path
 
 import numpy as np
 import pytest
+from planning.scheduling_worlds import build_sgd_predictor
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.prediction import gains, replacements
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL
-from orbital_rebalancer.prediction.gains import compute_class_gains, predict_held_rounds
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "custom_predictor.py"
-BREAKPOINTS = np.array([0, 5, 25, 100, 400, 10000])
 
 
 def build_image_predictor(class_count=10, **settings):
     scenario = Scenario(data=DataSettings(source="images"), training=TrainingSettings(**settings))
-    return build_predictor(scenario, class_count)
+    return build_sgd_predictor(scenario, class_count)
 
 
 def build_shards(satellite_count=60, class_count=10):
@@ -28,18 +25,6 @@ def build_shards(satellite_count=60, class_count=10):
     counts = np.zeros((satellite_count, class_count))
     np.put_along_axis(counts, pairs[np.arange(satellite_count) % len(pairs)], 10000, axis=1)
     return counts
-
-
-def compute_gains_by_brute_force(predictor, held, totals, sampler, satellite):
-    rounds = predict_held_rounds(predictor, held, totals, sampler)
-    expected = np.empty((held.shape[1], len(BREAKPOINTS)))
-    for class_index, index in np.ndindex(expected.shape):
-        changed = held.copy()
-        changed[satellite, class_index] = BREAKPOINTS[index]
-        expected[class_index, index] = rounds - predict_held_rounds(
-            predictor, changed, totals, sampler
-        )
-    return expected
 
 
 @pytest.mark.parametrize(
@@ -73,7 +58,7 @@ def test_a_higher_target_never_takes_fewer_rounds(source, model, momentum):
     rounds = []
     for target in np.linspace(0.05, 1, 39):
         training = TrainingSettings(model=model, server_momentum=momentum, target_accuracy=target)
-        predictor = build_predictor(
+        predictor = build_sgd_predictor(
             Scenario(data=DataSettings(source=source), training=training), 10
         )
         rounds.append(predictor.predict_rounds(np.full((60, 10), 50.0)))
@@ -119,47 +104,14 @@ def test_absent_satellites_are_ignored_and_few_participants_cost_rounds():
 def test_degenerate_samples_give_finite_results(samples, settings):
     predictor = build_image_predictor(samples.shape[1], **settings)
     assert 3 <= predictor.predict_rounds(samples) < np.inf
-    assert np.isfinite(compute_class_gains(predictor, samples, 512, "quota", BREAKPOINTS)).all()
 
 
-@pytest.mark.parametrize("sampler", ["quota", "uniform"])
-@pytest.mark.parametrize(("satellite_count", "tolerance"), [(1, 1e-6), (60, 1e-6), (600, 0.12)])
-def test_gains_match_brute_force(sampler, satellite_count, tolerance, monkeypatch):
-    monkeypatch.setattr(gains, "CHUNK_ELEMENT_COUNT", 20000)
-    assert 60 * 10**3 <= replacements.MAX_EXACT_SIZE < 600 * 10**3
-    predictor = build_image_predictor()
-    held = build_shards(satellite_count) + np.eye(10)[3] * 25
-    totals = np.random.default_rng(1).integers(200, 900, satellite_count)
-    actual = compute_class_gains(predictor, held, totals, sampler, BREAKPOINTS)[-1]
-    expected = compute_gains_by_brute_force(predictor, held, totals, sampler, -1)
-    np.testing.assert_allclose(actual, expected, atol=tolerance * np.abs(expected).max())
-
-
-def test_gains_are_zero_at_the_held_count_and_for_absent_satellites():
-    held, totals = build_shards(), np.array([0] + [512] * 59)
-    result = compute_class_gains(build_image_predictor(), held, totals, "quota", BREAKPOINTS)
-    assert not result[0].any()
-    assert not result[held[..., None] == BREAKPOINTS].any()
-    assert (result[1:, :, 0][held[1:] > 0] < 0).all()
-    assert (result[1:, :, 2][held[1:] == 0] > 0).all()
-
-
-def test_gains_of_a_custom_predictor_are_interpolated_from_bounded_calls():
-    example = runpy.run_path(str(EXAMPLE_PATH))["DistancePredictor"](Scenario(), 10)
-
-    class CountingPredictor:
-        call_count = 0
-
-        def predict_rounds(self, sample_counts):
-            self.call_count += 1
-            return example.predict_rounds(sample_counts)
-
-    held, predictor = build_shards(300), CountingPredictor()
-    actual = compute_class_gains(predictor, held, 512, "quota", BREAKPOINTS)
-    assert predictor.call_count <= 1500
-    for satellite in (0, 17, 44):
-        expected = compute_gains_by_brute_force(example, held, 512, "quota", satellite)
-        np.testing.assert_allclose(actual[satellite], expected, atol=0.3 * np.abs(expected).max())
+def test_sampling_the_same_few_tiles_costs_rounds():
+    few, many = (
+        predict_held_rounds(build_image_predictor(), np.full((20, 10), count), 100, "quota")
+        for count in (10, 1000)
+    )
+    assert few > 1.3 * many
 
 
 def test_unmeasured_jobs_get_the_wide_interval():
@@ -192,7 +144,7 @@ def test_a_bad_custom_predictor_is_an_input_error(name, source, message, tmp_pat
     monkeypatch.syspath_prepend(tmp_path)
     scenario = load_scenario(None, {"planner.predictor": f"{name}:build"})
     with pytest.raises(InputError, match=f"planner.predictor.*{message}"):
-        build_predictor(scenario, 10).predict_rounds(np.ones((2, 10)))
+        build_sgd_predictor(scenario, 10).predict_rounds(np.ones((2, 10)))
 
 
 def write_calibration(path, **changes):
@@ -210,8 +162,8 @@ def write_calibration(path, **changes):
 
 def test_calibration_offsets_scale_the_default_prediction(tmp_path):
     samples = np.full((60, 10), 50.0)
-    default = build_predictor(load_scenario(None, {"training.target_accuracy": 0.7}), 10)
-    calibrated = build_predictor(write_calibration(tmp_path / "calibration.json"), 10)
+    default = build_sgd_predictor(load_scenario(None, {"training.target_accuracy": 0.7}), 10)
+    calibrated = build_sgd_predictor(write_calibration(tmp_path / "calibration.json"), 10)
     expected = 3 + np.e * (default.predict_rounds(samples) - 3)
     assert calibrated.predict_rounds(samples) == pytest.approx(expected)
     assert calibrated.error_model.log_half_width == 0.2
@@ -231,4 +183,4 @@ def test_calibration_offsets_scale_the_default_prediction(tmp_path):
 def test_an_unusable_calibration_file_is_refused(changes, message, tmp_path):
     scenario = write_calibration(tmp_path / "calibration.json", **changes)
     with pytest.raises(InputError, match=f"calibration.json.*{message}"):
-        build_predictor(scenario, 10)
+        build_sgd_predictor(scenario, 10)

@@ -1,8 +1,8 @@
 import msgspec
 import numpy as np
 import pytest
+from planning.scheduling_worlds import build_sgd_predictor
 
-from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.prediction.progress import (
     ProgressState,
     estimate_remaining,
@@ -12,7 +12,7 @@ from orbital_rebalancer.prediction.progress import (
 )
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
-PREDICTOR = build_predictor(Scenario(data=DataSettings(source="images")), 10)
+PREDICTOR = build_sgd_predictor(Scenario(data=DataSettings(source="images")), 10)
 SAMPLES = np.full((60, 10), 51.2)
 ROUNDS = PREDICTOR.predict_rounds(SAMPLES)
 TARGET = 0.8

@@ -8,7 +8,7 @@ from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, PlanHeader, Ta
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops, slice_parts
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.simulation.jobs import build_small_job
+from orbital_rebalancer.simulation.jobs import JOB_OVERRIDES, build_custom_job
 
 TAG, HEADER = Tag(1, 1, 0), PlanHeader(b"plan", b"base", 0.0, 10.0, 0, 0)
 
@@ -16,7 +16,9 @@ TAG, HEADER = Tag(1, 1, 0), PlanHeader(b"plan", b"base", 0.0, 10.0, 0, 0)
 @pytest.fixture(params=[0, 1, 5])
 def prepared(request):
     """The first epoch that has transfers."""
-    job = build_small_job(request.param)
+    job = build_custom_job(
+        {"seed": request.param, "planner.planning_s": 0} | JOB_OVERRIDES[request.param]
+    )
     committed = CommittedState.from_genesis(job.build_leader_config(0).genesis)
     prepared = prepare_epoch(job.planner, committed, lambda: 0.0)
     assert len(prepared.plan.shipments)

@@ -26,7 +26,7 @@ def calibrate_predictor(
     output: Annotated[
         Path, typer.Option(metavar="FILE", help="The new file for `planner.calibration`.")
     ] = Path("calibration.json"),
-    repeats: Annotated[int, typer.Option(min=1, help="Seeds of each of up to 9 trials.")] = 2,
+    repeats: Annotated[int, typer.Option(min=1, help="Seeds of each trial.")] = 2,
     satellites: Annotated[int, typer.Option(min=1, help="Most satellites in a trial.")] = 60,
     max_steps: Annotated[
         int, typer.Option(min=1, help="Local steps per satellite after which a trial stops.")
@@ -39,7 +39,7 @@ def calibrate_predictor(
 
     from orbital_rebalancer.experiments.calibrate import calibrate
 
-    print_message(f"Training up to {9 * repeats} trials to the target. This can take minutes.")
+    print_message(f"Training up to {9 * repeats} trials per algorithm. This can take minutes.")
     with redirect_stdout(sys.stderr):  # A user's model may print.
         report = calibrate(scenario, output, repeats, satellites, max_steps, jobs)
     for notice in report["notices"]:
@@ -48,9 +48,10 @@ def calibrate_predictor(
         print_json(report)
     else:
         print_table(
-            ("samples", "floor", "rounds", "default prediction", "calibrated"),
+            ("algorithm", "samples", "floor", "rounds", "default prediction", "calibrated"),
             (
                 (
+                    trial["algorithm"],
                     trial["samples_per_round"],
                     trial["floor"],
                     f"{'' if trial['reached_target'] else '> '}{trial['round_count']}",

@@ -6,6 +6,7 @@ from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from orbital_rebalancer.cli.options import (
@@ -62,25 +63,72 @@ def plan_moves(
 
 def _print_plan(report: dict[str, Any]) -> None:
     print(f"{report['satellite_count']:,} satellites, {report['tile_count']:,} tiles\n")
-    print_table(
-        ("policy", "time (s)", "90% interval", "rounds", "moved tiles", "share", "energy (Wh)"),
-        map(_format_forecast, report["forecasts"]),
-    )
+    if report["limit"] == "target":
+        print("The target is not reachable with any policy.")
+        return
+    columns = ("time (s)", "90% interval", "rounds", "moved tiles", "share", "energy (Wh)")
+    print_table(("policy", *columns, "algorithm"), map(_format_forecast, report["forecasts"]))
+    if report["algorithms"]:
+        print("\nEach algorithm at its best, if the whole job trained on one placement:")
+        print_table(
+            ("algorithm", "placement", "samples", "rounds", "round (s)", "time (s)"),
+            map(msgspec.structs.astuple, report["algorithms"]),
+        )
     print("\nPredicted time against the moved share:")
     print_table(
-        ("share", "time (s)"),
-        ((f"{point.moved_share:.2%}", point.mission_time_s) for point in report["curve"]),
+        ("policy", "share", "time (s)"),
+        (
+            (
+                point.policy,
+                f"{point.moved_share:.2%}",
+                _format_time(point.mission_time_s, point.reaches_target),
+            )
+            for point in report["curve"]
+        ),
+    )
+    print("\nPredicted time against training.energy_budget_wh:")
+    print_table(
+        ("budget (Wh)", "energy (Wh)", "time (s)"),
+        (
+            (
+                point.energy_budget_wh,
+                point.energy_wh,
+                point.mission_time_s if point.reaches_target else "not reached",
+            )
+            for point in report["energy_curve"]
+        ),
     )
     print(f"\nThe move is limited by: {report['limit']}.")
-    if moves := report["moves"]:
-        class_counts: Counter[str] = Counter()
-        for move in moves:
-            class_counts[move["class"]] += move["tile_count"]
-        totals = (f"{name} {count:,}" for name, count in class_counts.most_common())
-        print(f"Moved tiles by class: {', '.join(totals)}.")
-        largest = sorted(moves, key=lambda move: -move["tile_count"])[:SHOWN_MOVE_COUNT]
-        print(f"\nThe largest {len(largest)} of {len(moves):,} moves:")
-        print_table(list(largest[0]), (move.values() for move in largest))
+    if report["move_reasons"]:
+        reason = report["move_reasons"][0]
+        print(
+            f"At {reason.time_s:,.0f} s the planner raises {reason.receiver_count:,} satellites to "
+            f"{reason.floor_count:,} tiles a class, for {reason.algorithm}. That should take "
+            f"{reason.delivery_s:,.0f} s and {reason.energy_wh:,.0f} Wh, and save "
+            f"{reason.gain_s:,.0f} s of the {reason.unmoved_remaining_s:,.0f} s that "
+            f"{reason.unmoved_algorithm} would need."
+        )
+    if report["moves"]:
+        _print_moves(report["moves"])
+
+
+def _print_moves(moves: list[dict[str, Any]]) -> None:
+    class_counts: Counter[str] = Counter()
+    for move in moves:
+        class_counts[move["class"]] += move["tile_count"]
+    totals = (f"{name} {count:,}" for name, count in class_counts.most_common())
+    print(f"Moved tiles by class: {', '.join(totals)}.")
+    largest = sorted(moves, key=lambda move: -move["tile_count"])[:SHOWN_MOVE_COUNT]
+    print(f"\nThe largest {len(largest)} of {len(moves):,} moves:")
+    columns = ("class", "tile_count", "start_s", "end_s", "gain_s", "cost_s", "energy_wh")
+    print_table(
+        ("route", *columns),
+        ((" > ".join(move["route"]), *(move[name] for name in columns)) for move in largest),
+    )
+
+
+def _format_time(time_s: float, is_reached: bool) -> str:
+    return f"{'' if is_reached else '> '}{time_s:,.0f}"
 
 
 def _format_forecast(forecast: dict[str, Any]) -> tuple[Any, ...]:
@@ -89,10 +137,11 @@ def _format_forecast(forecast: dict[str, Any]) -> tuple[Any, ...]:
     is_reached = forecast["reaches_target"]
     return (
         forecast["policy"],
-        f"{'' if is_reached else '> '}{forecast['predicted_mission_time_s']:,.0f}",
+        _format_time(forecast["predicted_mission_time_s"], is_reached),
         f"{low_s:,.0f} to {high_s:,.0f}" if is_reached else None,
         forecast["predicted_round_count"],
         forecast["moved_tile_count"],
         f"{forecast['moved_share']:.2%}",
         forecast["energy_wh"],
+        forecast["algorithm"],
     )

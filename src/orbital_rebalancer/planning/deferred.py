@@ -10,7 +10,9 @@ from typing import TYPE_CHECKING
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.policies.registry import build_policy, get_initial_counts
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -22,10 +24,15 @@ class DeferredPlanner:
     """Raises InputError for a bad policy or predictor at once, and builds the Planner later."""
 
     def __init__(
-        self, scenario: Scenario, world: World, label_counts: IntArray, class_names: Sequence[str]
+        self,
+        scenario: Scenario,
+        world: World,
+        label_counts: IntArray,
+        class_names: Sequence[str],
+        profile: JobProfile,
     ) -> None:
-        self._arguments = (scenario, world, label_counts, class_names)
-        build_predictor(scenario, len(class_names))
+        self._arguments = (scenario, world, label_counts, class_names, profile)
+        build_predictor(scenario, profile, Recipe())
         names = world.node_names[: world.satellite_count]
         policy = build_policy(scenario, names, class_names, label_counts)
         self.initial_counts = get_initial_counts(policy, label_counts)

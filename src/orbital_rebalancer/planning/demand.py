@@ -8,7 +8,9 @@ from numpy.typing import ArrayLike
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.planning.job_model import JobModel
 from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.scenario.schema import Scenario
 
 PRIORITY_LEVELS = np.array([0, 12, 25, 37, 50, 62, 75, 87, 100, 150, 200, 400, 800, 2**40])
@@ -38,6 +40,13 @@ class PolicyContext(msgspec.Struct, frozen=True, kw_only=True):
     """Typical cost of one tile on one hop, from Router.estimate_hop_cost."""
 
 
+class PlanningContext(PolicyContext, frozen=True, kw_only=True):
+    """The context that the planner passes."""
+
+    job_model: JobModel
+    """Predicts the best training strategy, its time and its energy for any placement."""
+
+
 class Demand(msgspec.Struct, frozen=True, kw_only=True):
     """Piecewise-constant marginal values, as (satellite_count, class_count, segment_count) arrays.
 
@@ -54,6 +63,8 @@ class Demand(msgspec.Struct, frozen=True, kw_only=True):
     """Deliver every request whatever its cost. Gains only rank requests; losses count hops."""
     ignores_load: bool = False
     """Use the nearest offer and the shortest path, whatever else uses that path."""
+    reason: MoveReason | None = None
+    """Stored with the transfers that serve this demand."""
 
     @classmethod
     def from_counts(

@@ -1,4 +1,4 @@
-"""What `plan` reports: the chosen move beside the alternatives."""
+"""What `plan` reports: the chosen plan beside the alternatives."""
 
 import math
 import time
@@ -10,10 +10,14 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.scenario.schema import Scenario
 
 CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)
 """The floor policies on the curve, relative to the mean count of a satellite and class."""
+
+CURVE_BUDGET_SHARES = (1 / 2, 1 / 4, 1 / 8)
+"""The budgets on the energy curve, relative to the energy of the chosen plan."""
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
@@ -25,6 +29,15 @@ class CurvePoint(msgspec.Struct, frozen=True):
     reaches_target: bool
 
 
+class EnergyPoint(msgspec.Struct, frozen=True):
+    """The forecast of the scenario's policy under one training.energy_budget_wh."""
+
+    energy_budget_wh: float | None
+    energy_wh: float
+    mission_time_s: float
+    reaches_target: bool
+
+
 class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     """Forecasts of the scenario's policy, of moving nothing and of moving everything."""
 
@@ -33,38 +46,55 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     full: Forecast
     curve: tuple[CurvePoint, ...]
     """Ordered by moved_share. It includes the chosen point."""
-    limit: str
-    """Forecast.limit of the chosen point."""
+    energy_curve: tuple[EnergyPoint, ...]
+    """Ordered by energy_budget_wh. It ends with the chosen point."""
     planning_wall_s: float
     """Wall-clock time of the chosen forecast."""
 
 
 def explain_plan(
-    scenario: Scenario, world: World, label_counts: IntArray, class_names: Sequence[str]
+    scenario: Scenario,
+    world: World,
+    label_counts: IntArray,
+    class_names: Sequence[str],
+    profile: JobProfile,
 ) -> PlanExplanation:
     """Forecast scenario.planner.policy and its alternatives. May raise InfeasibleError."""
+    replace, policy = msgspec.structs.replace, scenario.planner.policy
+    budget_wh = scenario.training.energy_budget_wh
+    started_s = time.perf_counter()
+    chosen = forecast_run(scenario, world, label_counts, class_names, profile, has_details=True)
+    planning_wall_s = time.perf_counter() - started_s
 
-    def forecast_policy(policy: str) -> tuple[Forecast, float]:
-        started_s = time.perf_counter()
-        settings = msgspec.structs.replace(scenario.planner, policy=policy)
-        variant = msgspec.structs.replace(scenario, planner=settings)
-        forecast = forecast_run(variant, world, label_counts, class_names)
-        return forecast, time.perf_counter() - started_s
+    def forecast_variant(variant: tuple[str, float | None]) -> Forecast:
+        planner = replace(scenario.planner, policy=variant[0])
+        training = replace(scenario.training, energy_budget_wh=variant[1])
+        changed = replace(scenario, planner=planner, training=training)
+        return forecast_run(changed, world, label_counts, class_names, profile)
 
     floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
-    policies = list(dict.fromkeys([scenario.planner.policy, "full", *floors, "none"]))
-    results = map_in_workers(forecast_policy, policies, len(policies))
-    forecasts = {policy: result[0] for policy, result in zip(policies, results, strict=True)}
-    chosen, planning_wall_s = results[0]
+    variants = [(name, budget_wh) for name in ("full", *floors, "none") if name != policy]
+    if chosen.reaches_target and chosen.energy_wh > 0:
+        variants += [(policy, share * chosen.energy_wh) for share in CURVE_BUDGET_SHARES]
+    results = map_in_workers(forecast_variant, variants, len(variants))
+    forecasts = dict(zip(variants, results, strict=True)) | {(policy, budget_wh): chosen}
     points = [
-        CurvePoint(forecast.moved_share, forecast.mission_time_s, policy, forecast.reaches_target)
-        for policy, forecast in forecasts.items()
+        CurvePoint(forecast.moved_share, forecast.mission_time_s, name, forecast.reaches_target)
+        for (name, limit_wh), forecast in forecasts.items()
+        if limit_wh == budget_wh
+    ]
+    energy_points = [
+        EnergyPoint(limit_wh, forecast.energy_wh, forecast.mission_time_s, forecast.reaches_target)
+        for (name, limit_wh), forecast in forecasts.items()
+        if name == policy
     ]
     return PlanExplanation(
         chosen=chosen,
-        none=forecasts["none"],
-        full=forecasts["full"],
+        none=forecasts["none", budget_wh],
+        full=forecasts["full", budget_wh],
         curve=tuple(sorted(points, key=lambda point: point.moved_share)),
-        limit=chosen.limit,
+        energy_curve=tuple(
+            sorted(energy_points, key=lambda point: point.energy_budget_wh or math.inf)
+        ),
         planning_wall_s=planning_wall_s,
     )

@@ -12,23 +12,16 @@ from orbital_rebalancer.planning.redistribution import FlowProblem, Redistributo
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import Draft
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.scheduling.waiting import MIN_WAIT_S
 from orbital_rebalancer.planning.snapshots import apply_transfers
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import PlannerSettings
 
-SOLVE_INTERVAL_S = 75.0
-"""Mission time that one solve covers, rounded to whole rounds."""
-
-FIRST_SOLVE_INTERVAL_S = 20.0
-"""Short first intervals deliver the first tiles of every class before they fill up any."""
-
-MAX_SOLVE_BACKOFF_S = 600.0
-
-FIRST_BLOCKING_SHARE = 0.25
-BLOCKING_SHARE = 0.02
-"""A round waits for its solve if that takes less than this share of the round."""
+MAX_PLAN_AGE_S = 240.0
+"""Contacts that last longer count as this long, so that flows are always solved again sooner."""
 
 
 class FlowPipeline:
@@ -44,6 +37,12 @@ class FlowPipeline:
         self._is_measured = settings.planning_s == "measured"
         self.planning_s = 0.0 if settings.planning_s == "measured" else settings.planning_s
         """The charge per solve, as far as it is known beforehand."""
+        links = get_links(world, 0.0, MAX_PLAN_AGE_S)
+        is_mesh = np.maximum(links.source, links.target) < world.satellite_count
+        durations_s = np.minimum(links.end_s - links.start_s, MAX_PLAN_AGE_S)[is_mesh]
+        contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_PLAN_AGE_S
+        self.interval_s = contact_s / TUNING.solves_per_contact
+        """Mission time that one solve covers at most, before rounding to whole rounds."""
 
     def solve_before_round(
         self,
@@ -54,16 +53,14 @@ class FlowPipeline:
     ) -> SolvedFlows | None:
         """Return flows that are worth delaying the drafted round for, if a solve is due."""
         round_s = draft.forest.deadline_s - snapshot.time_s
-        share = BLOCKING_SHARE if state.round_s else FIRST_BLOCKING_SHARE
+        share = TUNING.blocking_share
         is_due = snapshot.time_s >= state.next_solve_s
         is_busy = state.adopted_flows or state.pending_flows
         if is_busy or not is_due or self.planning_s > share * round_s:
             return None
         start_s = snapshot.time_s + self.planning_s
-        # An epoch solves once, so these flows must last until a later epoch's solve is adopted.
-        min_round_count = 1 if self.planning_s <= BLOCKING_SHARE * round_s else 2
-        end_s = start_s + max(self._choose_interval(start_s, round_s), min_round_count * round_s)
-        problem = self._redistributor.build_problem(snapshot, draft, outlook, start_s, end_s)
+        end_s = start_s + self._choose_interval(start_s, outlook, round_s)
+        problem = self._redistributor.build_problem(snapshot, state, draft, outlook, start_s, end_s)
         flows = self.solve(snapshot, state, problem)
         if flows and not (
             flows.ready_s - snapshot.time_s <= share * round_s and self.can_wait(flows)
@@ -81,7 +78,7 @@ class FlowPipeline:
     ) -> None:
         """Start the solve whose flows follow the adopted ones, if it is due."""
         next_round_s = min(state.round_s, state.mean_round_s)
-        if state.pending_flows or self.planning_s <= BLOCKING_SHARE * next_round_s:
+        if state.pending_flows or self.planning_s <= TUNING.blocking_share * next_round_s:
             return
         remaining = packed.remaining
         start_s = max(draft.forest.deadline_s, snapshot.time_s + self.planning_s)
@@ -94,14 +91,14 @@ class FlowPipeline:
         levels_wh = snapshot.levels_wh - compute_radio_energy(self._world, packed.hops)
         levels_wh -= self._redistributor.compute_plan_energy(remaining)
         snapshot = msgspec.structs.replace(snapshot, held_counts=held_counts, levels_wh=levels_wh)
-        end_s = start_s + self._choose_interval(start_s, state.mean_round_s)
-        problem = self._redistributor.build_problem(snapshot, draft, outlook, start_s, end_s)
+        end_s = start_s + self._choose_interval(start_s, outlook, state.mean_round_s)
+        problem = self._redistributor.build_problem(snapshot, state, draft, outlook, start_s, end_s)
         state.pending_flows = self.solve(snapshot, state, problem)
 
     def solve(
         self, snapshot: PlannerInput, state: PlannerState, problem: FlowProblem
     ) -> SolvedFlows | None:
-        """Solve unless the demand is empty, and back off while solves find little to move."""
+        """Solve unless the demand is empty, and back off while solves find nothing to move."""
         flows, tile_count = None, 0
         if not problem.demand.is_empty:
             wall_start_s = time.perf_counter()
@@ -115,12 +112,14 @@ class FlowPipeline:
                 snapshot_s=snapshot.time_s,
                 ready_s=snapshot.time_s + planning_s,
                 displaced_satellites=tuple(problem.displaces_training.nonzero()[0].tolist()),
+                reason=problem.demand.reason,
             )
-        if tile_count >= self._world.satellite_count:
+        if tile_count:
             state.solve_backoff_s = state.next_solve_s = 0.0
         else:
-            backoff_s = max(2 * state.solve_backoff_s, SOLVE_INTERVAL_S)
-            state.solve_backoff_s = min(backoff_s, MAX_SOLVE_BACKOFF_S)
+            interval_s = problem.end_s - problem.start_s
+            backoff_s = max(2 * state.solve_backoff_s, interval_s)
+            state.solve_backoff_s = min(backoff_s, TUNING.max_backoff_interval_count * interval_s)
             state.next_solve_s = problem.start_s + state.solve_backoff_s
         return flows
 
@@ -128,7 +127,11 @@ class FlowPipeline:
         """Return whether an epoch still fits into the contact plan after the solve."""
         return flows.ready_s + MIN_WAIT_S < self._world.contacts.end_s
 
-    def _choose_interval(self, start_s: float, round_s: float) -> float:
-        interval_s = min(max(start_s, FIRST_SOLVE_INTERVAL_S), SOLVE_INTERVAL_S)
+    def _choose_interval(
+        self, start_s: float, outlook: RemainingWorkEstimate, round_s: float
+    ) -> float:
+        interval_s = min(self.interval_s, outlook.remaining_s / TUNING.min_solve_count)
+        # Short first intervals deliver the first tiles of every class before they fill up any.
+        interval_s = min(interval_s, max(start_s, TUNING.first_interval_share * self.interval_s))
         round_count = max(round(interval_s / round_s), 1)
         return round_s * max(round_count, math.ceil(self.planning_s / round_s))

@@ -1,66 +1,87 @@
-"""Predicts a whole run from sampled rounds and flows that are spread over growing intervals."""
+"""Predicts a whole run by rolling the planner forward, without training and without faults."""
 
+import math
 from collections.abc import Sequence
+from dataclasses import replace
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.flow_pipeline import SOLVE_INTERVAL_S
-from orbital_rebalancer.planning.forecast_flows import (
-    Flow,
-    count_busiest_link,
-    find_limit,
-    list_moves,
-)
+from orbital_rebalancer.planning.job_model import JobModel
+from orbital_rebalancer.planning.limits import LimitFinder
+from orbital_rebalancer.planning.move_details import MoveDetail, describe_moves
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
-from orbital_rebalancer.planning.scheduling.epoch import (
-    Draft,
-    TransferReservation,
-    draft_control_epoch,
-)
-from orbital_rebalancer.planning.scheduling.waiting import (
-    require_feasibility,
-    require_model_capacity,
-)
-from orbital_rebalancer.planning.snapshots import apply_transfers
-from orbital_rebalancer.prediction.progress import (
-    ProgressState,
-    estimate_remaining_progress,
-    record_progress,
-)
-from orbital_rebalancer.records.arrays import LOAD
+from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.spending import EnergyBudgetError
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
+from orbital_rebalancer.records.arrays import TRANSFER, HopKind
+from orbital_rebalancer.records.move_reason import MoveReason
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 
-SATELLITE_STEP_COUNT = 6000
-MIN_STEP_COUNT, MAX_STEP_COUNT = 8, 40
-"""Rounds that are drafted: SATELLITE_STEP_COUNT / satellite_count, within these bounds."""
+MAX_EPOCH_COUNT = 400
+MAX_HOP_COUNT = 250_000
+"""The work after which the rest of a run is extrapolated from the second half of its epochs."""
+MAX_IDLE_EPOCH_COUNT = 2000
+"""Epochs for which the first round is awaited."""
 
-ORBIT_STEP_COUNT = 16
-"""The least number of steps per orbit, so that eclipses are resolved."""
 
-INTERVAL_GROWTH = 2.5
-MAX_INTERVAL_S = 1500.0
+class Totals(NamedTuple):
+    """What some epochs add up to."""
 
-PACKING_OVERHEAD = 1.5
-"""Time to execute a flow plan beside rounds, relative to the time on its busiest link."""
+    duration_s: float
+    progress: float
+    round_count: float
+    sample_total: float
+    """Summed over the rounds: the mean samples of a satellite that trains."""
+    trainer_total: float
+    energy_wh: float
+    transfer_energy_wh: float
+    moved_tile_count: float
+    moved_bits: float
+
+
+class Phase(msgspec.Struct):
+    """Consecutive scheduled rounds of one algorithm."""
+
+    algorithm: str
+    start_s: float
+    round_count: int = 0
+
+
+class AlgorithmEstimate(msgspec.Struct, frozen=True):
+    """The best use of one algorithm if the whole job trained on one placement."""
+
+    algorithm: str
+    placement: Literal["initial", "final"]
+    samples_per_round: int
+    round_count: int
+    round_s: float
+    mission_time_s: float
 
 
 class Forecast(msgspec.Struct, frozen=True, kw_only=True):
-    """The predicted fault-free run. If reaches_target is false, the figures end at the horizon."""
+    """The predicted run. If reaches_target is false, the figures end where the run stops."""
 
     mission_time_s: float
     interval_s: tuple[float, float]
     """The 90% interval of mission_time_s."""
     reaches_target: bool
+    stop_reason: str
+    scheduled_s: float
+    """Mission time up to which epochs were scheduled. Later ones are extrapolated."""
     round_count: int
     samples_per_round: float
-    """Mean over the rounds and the satellites that train in them."""
+    trainers_per_round: float
+    phases: tuple[Phase, ...]
+    algorithms: tuple[AlgorithmEstimate, ...]
     moved_tile_count: int
     moved_share: float
     moved_bits: float
@@ -69,171 +90,173 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     """Training, model traffic and transfers of all satellites, without the idle load."""
     transfer_energy_wh: float
     moves: RecordArray
-    """TRANSFER rows."""
+    """TRANSFER rows, up to scheduled_s."""
+    move_details: tuple[MoveDetail, ...]
+    """One for each row of moves, if they were requested."""
+    move_reasons: tuple[MoveReason, ...]
     final_counts: IntArray
     limit: str
-    """Why no more moves: "links", "energy", "storage", "diminishing returns" or "policy"."""
+    """What keeps the run from finishing sooner by moving more; see LimitFinder."""
 
 
 def forecast_run(
-    scenario: Scenario, world: World, label_counts: IntArray, class_names: Sequence[str]
+    scenario: Scenario,
+    world: World,
+    label_counts: IntArray,
+    class_names: Sequence[str],
+    profile: JobProfile,
+    has_details: bool = False,
 ) -> Forecast:
     """Predict the run of scenario.planner.policy. Raise InfeasibleError if it cannot start."""
-    return _Forecaster(scenario, world, Planner(scenario, world, label_counts, class_names)).run()
-
-
-class _Forecaster:
-    def __init__(self, scenario: Scenario, world: World, planner: Planner) -> None:
-        self._scenario, self._world, self._planner = scenario, world, planner
-        self._snapshot = planner.build_initial_snapshot()
-        self._state = PlannerState(is_training=not planner.redistributor.moves_before_training)
-        self._flows: list[Flow] = []
-        self._interval_s = SOLVE_INTERVAL_S
-        self._round_count = self._sample_total = self._round_energy_wh = 0.0
-
-    def run(self) -> Forecast:
-        require_feasibility(self._world, self._snapshot)
-        require_model_capacity(self._scenario, self._world, 8 * self._scenario.training.model_bytes)
+    planner = Planner(scenario, world, label_counts, class_names, profile)
+    horizon_s, limit_finder = scenario.training.horizon_s, LimitFinder(scenario, world, planner)
+    snapshot = planner.build_initial_snapshot()
+    epochs: list[Totals] = []
+    schedules: list[Schedule] = []
+    phases: list[Phase] = []
+    first_model: JobModel | None = None
+    progress, hop_count, stop_reason = 0.0, 0, None
+    while progress < 1 and snapshot.time_s < horizon_s and len(epochs) < MAX_IDLE_EPOCH_COUNT:
+        is_over_budget = len(epochs) >= MAX_EPOCH_COUNT or hop_count >= MAX_HOP_COUNT
+        if is_over_budget and epochs[-1].round_count:
+            break
         try:
-            while self._get_remaining_share() > 1e-9 and self._get_remaining_time() > 0:
-                require_feasibility(self._world, self._snapshot)
-                self._take_step()
+            schedule = planner.schedule_epoch(snapshot)
         except InfeasibleError as error:
-            if not self._round_count:
-                raise InfeasibleError(
-                    f"{error}. No round is predicted before then: verify that a satellite can "
-                    "reach the ground and has energy above energy.reserve_wh"
-                ) from error
-        return self._summarize()
+            if not progress and not isinstance(error, EnergyBudgetError):
+                raise
+            stop_reason = f"the run is predicted to stop early: {error}"
+            break
+        limit_finder.record_epoch(snapshot, schedule)
+        previous, snapshot = snapshot, advance_snapshot(snapshot, schedule, world)
+        epochs.append(_total_epoch(world, schedule, previous, snapshot))
+        progress, hop_count = progress + epochs[-1].progress, hop_count + len(schedule.hops)
+        if len(schedule.transfers):
+            schedules.append(schedule)
+        if schedule.recipe:
+            first_model = first_model or _build_model(planner, previous, snapshot)
+            algorithm = schedule.recipe.algorithm
+            if not phases or phases[-1].algorithm != algorithm:
+                phases.append(Phase(algorithm, schedule.start_s))
+            phases[-1].round_count += 1
 
-    def _get_remaining_share(self) -> float:
-        return estimate_remaining_progress(self._planner.predictor, self._state.progress).median
+    totals, bound = _complete_run(scenario, world, epochs, stop_reason is None)
+    estimate = estimate_remaining_progress(planner.predictor, ProgressState())
+    round_count = max(totals.round_count, 1e-9)
+    reasons = dict.fromkeys(schedule.move_reason for schedule in schedules)
+    return Forecast(
+        mission_time_s=totals.duration_s,
+        interval_s=(totals.duration_s * estimate.low, totals.duration_s * estimate.high),
+        reaches_target=totals.progress > 1 - 1e-9,
+        stop_reason=stop_reason or bound,
+        scheduled_s=snapshot.time_s,
+        round_count=round(totals.round_count),
+        samples_per_round=totals.sample_total / round_count,
+        trainers_per_round=totals.trainer_total / round_count,
+        phases=tuple(phases),
+        algorithms=_compare_algorithms(first_model, planner.initial_counts, snapshot.held_counts),
+        moved_tile_count=round(totals.moved_tile_count),
+        moved_share=totals.moved_tile_count / int(label_counts.sum()),
+        moved_bits=totals.moved_bits,
+        energy_wh=totals.energy_wh,
+        transfer_energy_wh=totals.transfer_energy_wh,
+        moves=np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in schedules)]),
+        move_details=tuple(
+            move for epoch in schedules if has_details for move in describe_moves(world, epoch)
+        ),
+        move_reasons=tuple(filter(None, reasons)),
+        final_counts=snapshot.held_counts,
+        limit=limit_finder.find_limit(snapshot),
+    )
 
-    def _get_remaining_time(self) -> float:
-        return self._scenario.training.horizon_s - self._snapshot.time_s
 
-    def _take_step(self) -> None:
-        """Draft one epoch and repeat it for as long as it stays representative."""
-        world, state, start_s = self._world, self._state, self._snapshot.time_s
-        flow = self._flows[-1] if self._flows else None
-        if state.is_training:
-            remaining_wh = np.zeros(world.satellite_count)
-            if flow:
-                remaining_wh = (
-                    flow.energy_wh * flow.problem.displaces_training * (1 - flow.get_share(start_s))
-                )
-            draft = self._planner.draft_epoch(
-                self._snapshot, state, TransferReservation(remaining_wh)
-            )
-        else:
-            budget = self._planner.budget
-            draft = draft_control_epoch(world, budget, self._snapshot, SOLVE_INTERVAL_S)
-        state.record_draft(draft, start_s)
-        has_round = len(draft.training) > 0
-        if (has_round or not state.is_training) and (
-            flow is None or start_s >= flow.problem.end_s - 1e-6
-        ):
-            flow = self._solve_flow(draft)
-            if flow.plan.is_empty and not state.is_training:
-                state.is_training = True
-                return
+def build_first_model(scenario: Scenario, world: World, planner: Planner) -> JobModel | None:
+    """Return the model that the first round is chosen with, or None if no round is predicted."""
+    snapshot = planner.build_initial_snapshot()
+    while snapshot.time_s < scenario.training.horizon_s and snapshot.epoch < MAX_IDLE_EPOCH_COUNT:
+        schedule = planner.schedule_epoch(snapshot)
+        previous, snapshot = snapshot, advance_snapshot(snapshot, schedule, world)
+        if schedule.recipe:
+            return _build_model(planner, previous, snapshot)
+    return None
 
-        duration_s = draft.forest.deadline_s - start_s
-        step_s = duration_s if state.is_training else np.inf
-        if has_round:
-            step_count = SATELLITE_STEP_COUNT / world.satellite_count
-            step_count = min(max(step_count, MIN_STEP_COUNT), MAX_STEP_COUNT)
-            step_s = duration_s * draft.predicted_rounds / step_count
-            step_s = min(step_s, float(world.energy.period_s.min()) / ORBIT_STEP_COUNT)
-        if flow and not flow.plan.is_empty and start_s < flow.problem.end_s:
-            step_s = min(
-                step_s,
-                flow.problem.end_s - start_s,
-                (flow.problem.end_s - flow.problem.start_s) / 2,
-            )
-        step_s = min(step_s, self._get_remaining_time(), world.contacts.end_s - start_s)
-        repeat_count = max(step_s / duration_s, 1.0)
-        if has_round:
-            repeat_count = min(repeat_count, self._get_remaining_share() * draft.predicted_rounds)
-        self._repeat_epoch(draft, repeat_count, flow)
 
-    def _solve_flow(self, draft: Draft) -> Flow:
-        planner, snapshot = self._planner, self._snapshot
-        outlook = planner.estimate_outlook(snapshot, self._state)
-        start_s = snapshot.time_s + planner.pipeline.planning_s
-        interval_s = max(min(self._interval_s, outlook.remaining_s), outlook.round_s)
-        self._interval_s = min(INTERVAL_GROWTH * interval_s, MAX_INTERVAL_S)
-        problem = planner.redistributor.build_problem(
-            snapshot, draft, outlook, start_s, start_s + interval_s
+def _build_model(planner: Planner, before: PlannerInput, after: PlannerInput) -> JobModel:
+    state = decode_state(after)
+    outlook = planner.estimate_outlook(before, state)
+    model = planner.selector.build_model(before, state, outlook.round_s, outlook.remaining_s)
+    return replace(model, current_index=None)
+
+
+def _compare_algorithms(
+    model: JobModel | None, initial_counts: IntArray, final_counts: IntArray
+) -> tuple[AlgorithmEstimate, ...]:
+    placements: dict[Literal["initial", "final"], IntArray] = {"initial": initial_counts}
+    if not np.array_equal(initial_counts, final_counts):
+        placements["final"] = final_counts
+    return tuple(
+        AlgorithmEstimate(
+            model.options[strategy.option_index].algorithm,
+            placement,
+            round(strategy.sample_total),
+            round(strategy.round_count),
+            strategy.round_s,
+            strategy.time_s,
         )
-        plan = planner.redistributor.solve(problem)
-        if problem.demand.is_empty:
-            self._interval_s = MAX_INTERVAL_S
-            problem = problem._replace(end_s=start_s + MAX_INTERVAL_S)
-        changes = plan.get_count_changes(*snapshot.held_counts.shape)
-        energy_wh = planner.redistributor.compute_plan_energy(plan)
-        if not self._flows and plan.look_ahead_end_s <= problem.end_s and not plan.is_empty:
-            # A small first move in a connected mesh does not need the whole interval.
-            busy_s = PACKING_OVERHEAD * planner.redistributor.tile_s * count_busiest_link(plan)
-            problem = problem._replace(
-                end_s=start_s + min(max(busy_s, outlook.round_s), interval_s)
-            )
-        self._flows.append(Flow(problem, plan, changes, energy_wh))
-        return self._flows[-1]
+        for placement, counts in placements.items()
+        if model
+        for strategy in sorted(model.list_strategies(counts), key=lambda entry: entry.time_s)
+    )
 
-    def _repeat_epoch(self, draft: Draft, repeat_count: float, flow: Flow | None) -> None:
-        world, snapshot, state = self._world, self._snapshot, self._state
-        start_s = snapshot.time_s
-        end_s = start_s + repeat_count * (draft.forest.deadline_s - start_s)
-        spent_wh = compute_radio_energy(world, draft.hops)
-        spent_wh += draft.sample_totals * self._planner.budget.sample_wh
-        spent_wh *= repeat_count
-        self._round_energy_wh += float(spent_wh.sum())
-        if len(draft.training):
-            state.progress = record_progress(state.progress, draft.predicted_rounds / repeat_count)
-            state.busy_until_s = end_s
-            self._round_count += repeat_count
-            self._sample_total += repeat_count * draft.sample_totals.sum() / len(draft.training)
-        held_counts = snapshot.held_counts
-        if flow:
-            spent_wh += flow.energy_wh * (flow.get_share(end_s) - flow.get_share(start_s))
-            held_counts = flow.compute_held_counts(end_s)
 
-        loads = np.zeros(world.satellite_count, LOAD)
-        loads["satellite"], loads["start_s"], loads["end_s"] = np.arange(len(loads)), start_s, end_s
-        loads["power_w"] = spent_wh * HOUR_S / (end_s - start_s)
-        levels_wh = world.energy.integrate(snapshot.levels_wh, start_s, end_s, loads).end_levels_wh
-        # A repeated round can overdraw a battery. The real planner would shorten its training.
-        floors_wh, reserves_wh = self._planner.budget.get_relay_reserves(end_s)
-        self._snapshot = msgspec.structs.replace(
-            snapshot,
-            time_s=end_s,
-            round_count=int(self._round_count),
-            held_counts=held_counts,
-            levels_wh=np.maximum(levels_wh, floors_wh + reserves_wh / 4),
-        )
+def _total_epoch(
+    world: World, schedule: Schedule, before: PlannerInput, after: PlannerInput
+) -> Totals:
+    trainer_count = len(schedule.training)
+    tile_hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
+    return Totals(
+        duration_s=after.time_s - before.time_s,
+        progress=1 / decode_state(after).predicted_rounds if trainer_count else 0.0,
+        round_count=float(trainer_count > 0),
+        sample_total=float(schedule.sample_counts.sum()) / max(trainer_count, 1),
+        trainer_total=trainer_count,
+        energy_wh=after.spent_wh - before.spent_wh,
+        transfer_energy_wh=float(compute_radio_energy(world, tile_hops).sum()),
+        moved_tile_count=float(schedule.transfers["tile_count"].sum()),
+        moved_bits=float(tile_hops["bits"].sum()),
+    )
 
-    def _summarize(self) -> Forecast:
-        end_s, flows = self._snapshot.time_s, self._flows
-        moves, hop_count = list_moves(flows, end_s)
-        transfer_energy_wh = float(
-            sum(flow.get_share(end_s) * flow.energy_wh.sum() for flow in flows)
-        )
-        initial = self._planner.build_initial_snapshot()
-        moved_tile_count = int(moves["tile_count"].sum())
-        estimate = estimate_remaining_progress(self._planner.predictor, ProgressState())
-        return Forecast(
-            mission_time_s=end_s,
-            interval_s=(end_s * estimate.low, end_s * estimate.high),
-            reaches_target=self._get_remaining_share() <= 1e-9,
-            round_count=round(self._round_count),
-            samples_per_round=float(self._sample_total / max(self._round_count, 1e-9)),
-            moved_tile_count=moved_tile_count,
-            moved_share=moved_tile_count / int(initial.held_counts.sum()),
-            moved_bits=8 * self._scenario.data.tile_bytes * hop_count,
-            energy_wh=self._round_energy_wh + transfer_energy_wh,
-            transfer_energy_wh=transfer_energy_wh,
-            moves=moves,
-            final_counts=apply_transfers(initial, moves).held_counts,
-            limit=find_limit(flows, end_s, self._scenario.planner.policy == "planned"),
-        )
+
+def _complete_run(
+    scenario: Scenario, world: World, epochs: Sequence[Totals], may_continue: bool
+) -> tuple[Totals, str]:
+    """Return the totals at the first bound that the run meets, and a description of that bound."""
+    training, columns = scenario.training, np.array(epochs)
+    totals, rates = (
+        Totals(*rows.sum(0).tolist()) for rows in (columns, columns[len(epochs) // 2 :])
+    )
+    reached, missed = "the target is predicted", "the target is not predicted"
+    horizon = f"{missed} within training.horizon_s = {training.horizon_s:g}"
+    if totals.progress >= 1:
+        excess_s = epochs[-1].duration_s * (totals.progress - 1) / epochs[-1].progress
+        if totals.duration_s - excess_s <= training.horizon_s:
+            return totals._replace(duration_s=totals.duration_s - excess_s), reached
+        return totals._replace(duration_s=training.horizon_s, progress=0.0), horizon
+    budget_wh = training.energy_budget_wh or math.inf
+    bounds = [
+        (1 - totals.progress, rates.progress, reached),
+        (training.horizon_s - totals.duration_s, rates.duration_s, horizon),
+        (
+            world.contacts.end_s - totals.duration_s,
+            rates.duration_s,
+            f"{missed} before the contact or sunlight table is exhausted, at "
+            f"{world.contacts.end_s:.0f} s",
+        ),
+        (
+            budget_wh - totals.energy_wh,
+            rates.energy_wh,
+            f"{missed} within training.energy_budget_wh = {budget_wh:g}",
+        ),
+    ]
+    factor, reason = min((left / rate, reason) for left, rate, reason in bounds if rate > 0)
+    return Totals(*np.add(totals, max(factor, 0) * may_continue * np.array(rates)).tolist()), reason

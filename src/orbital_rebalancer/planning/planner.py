@@ -3,7 +3,6 @@
 import copy
 import math
 from collections.abc import Sequence
-from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -18,14 +17,13 @@ from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import schedule_amendment
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
-from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
 from orbital_rebalancer.planning.scheduling.epoch import (
     Draft,
     TransferReservation,
     draft_control_epoch,
-    draft_round,
 )
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.waiting import (
@@ -38,11 +36,17 @@ from orbital_rebalancer.planning.snapshots import (
     build_initial_snapshot,
     delay_snapshot,
 )
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.planning.spending import (
+    EnergyBudgetError,
+    compute_schedule_energy,
+    is_within_budget,
+)
+from orbital_rebalancer.planning.strategy import StrategySelector
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
 SAMPLE_COUNT_STREAM = 0x5C4ED
@@ -50,14 +54,6 @@ SAMPLE_COUNT_STREAM = 0x5C4ED
 
 MIN_AMENDMENT_HOP_COUNT = 20
 """An amendment may last this many model hops, however short the round was."""
-
-LINK_RETRY_RATIO = 3.0
-"""A round tries the failed links again if avoiding them makes it this much longer."""
-
-MAX_TRANSFER_EPOCH_S = 150.0
-
-MAX_STALLED_ORBIT_COUNT = 1.5
-"""A policy that moves first starts training once no tile has moved for this long."""
 
 
 class PreparedEpoch(NamedTuple):
@@ -73,15 +69,20 @@ class Planner:
     """Schedules are pure functions of the snapshot, unless planner.planning_s is "measured"."""
 
     def __init__(
-        self, scenario: Scenario, world: World, label_counts: IntArray, class_names: Sequence[str]
+        self,
+        scenario: Scenario,
+        world: World,
+        label_counts: IntArray,
+        class_names: Sequence[str],
+        profile: JobProfile,
     ) -> None:
         self._scenario, self._training, self._world = scenario, scenario.training, world
-        self.predictor = build_predictor(scenario, label_counts.shape[1])
         self.budget = EnergyBudget(world, scenario.training)
-        model_bits = 8 * scenario.training.model_bytes
-        self._cost = RoundCost(model_bits, model_bits, 0.0, 1.0, 0.0, 0.0)
+        self.selector = StrategySelector(scenario, world, profile, self.budget)
+        self.predictor = self.selector.predictors[0]
+        """All of them share one error model, which is all that progress estimates read."""
         self.redistributor = Redistributor(
-            scenario, world, self.predictor, self.budget, label_counts, class_names
+            scenario, world, self.selector, self.budget, label_counts, class_names
         )
         self.initial_counts = self.redistributor.initial_counts
         self.pipeline = FlowPipeline(scenario.planner, world, self.redistributor)
@@ -98,15 +99,31 @@ class Planner:
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
-        return schedule_amendment(
-            self._scenario, self._world, snapshot, targets, self._cost, max_duration_s
+        training, world = self._training, self._world
+        cost = self.selector.costs[state.choice.option_index]
+        schedule = schedule_amendment(
+            self._scenario, world, snapshot, targets, cost, max_duration_s
         )
+        if schedule and is_within_budget(training.energy_budget_wh, world, snapshot, schedule):
+            return schedule
+        return None
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
+        schedule, budget_wh = self._build_schedule(snapshot), self._training.energy_budget_wh
+        if not is_within_budget(budget_wh, self._world, snapshot, schedule):
+            raise EnergyBudgetError(
+                f"training.energy_budget_wh = {budget_wh:g} is exhausted: {snapshot.spent_wh:.4g} "
+                f"Wh are spent, and the next epoch needs "
+                f"{compute_schedule_energy(self._world, schedule):.4g} Wh"
+            )
+        return schedule
+
+    def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
         require_feasibility(self._world, snapshot)
         if snapshot.round_count == 0:
-            require_model_capacity(self._scenario, self._world, self._cost.broadcast_bits)
+            model_bits = min(cost.broadcast_bits for cost in self.selector.costs)
+            require_model_capacity(self._scenario, self._world, model_bits)
         start_s = snapshot.time_s
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
@@ -116,6 +133,7 @@ class Planner:
         prepared = None if state.is_training else self._prepare_transfer_epoch(snapshot, state)
         snapshot, draft, plan = prepared or self._prepare_round(snapshot, state)
         state.record_draft(draft, snapshot.time_s)
+        self.selector.record_round(snapshot, state, draft)
         state.silent_count = int(snapshot.silent.sum())
         outlook = self.estimate_outlook(snapshot, state)
 
@@ -156,13 +174,17 @@ class Planner:
             ),
             eligible=draft.eligible,
             transfers=transfers,
+            recipe=self.selector.recipes[state.choice.option_index]
+            if len(draft.training)
+            else None,
             stripe_bounds=draft.forest.broadcast.stripe_bounds,
             paused_satellite_s=draft.paused_satellite_s,
             plan_age_s=plan_age_s,
             planner_state=state.to_bytes(),
+            move_reason=flows.reason if flows and len(transfers) else None,
         )
 
-    def draft_epoch(
+    def _draft_epoch(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
     ) -> Draft:
         """Draft a round, or else an epoch without one."""
@@ -172,18 +194,16 @@ class Planner:
         tolerated_count = (1 - training.min_contributor_share) * world.satellite_count
         if tolerated_count < snapshot.silent.sum() < state.silent_count:
             return draft_control_epoch(world, self.budget, snapshot, MIN_WAIT_S)
-        ground_s = self._scenario.ground.round_overhead_s + self._cost.server_s
-        demand = RoundDemand(self._cost, training.batch_size, ground_s)
-        draft_from = partial(draft_round, self._scenario, world, self.predictor, self.budget)
-        draft = draft_from(snapshot, demand, state.round_s, reservation)
+        draft = self.selector.draft_round(snapshot, state, reservation)
         duration_s = draft.forest.deadline_s - snapshot.time_s if draft else math.inf
-        if snapshot.failed_links and 0 < LINK_RETRY_RATIO * state.mean_round_s < duration_s:
+        if snapshot.failed_links and 0 < TUNING.link_retry_ratio * state.mean_round_s < duration_s:
             # If a link is still down, the satellites behind it become silent and ineligible.
             healed = msgspec.structs.replace(snapshot, failed_links=())
-            retry = draft_from(healed, demand, state.round_s, reservation)
+            retry = self.selector.draft_round(healed, state, reservation)
             if (
                 retry
-                and LINK_RETRY_RATIO * (retry.forest.deadline_s - snapshot.time_s) < duration_s
+                and TUNING.link_retry_ratio * (retry.forest.deadline_s - snapshot.time_s)
+                < duration_s
             ):
                 return retry
         if draft is not None:
@@ -217,30 +237,42 @@ class Planner:
         plan = flows.decode_plan() if flows else FlowPlan()
         displaced_satellites = flows.displaced_satellites if flows else ()
         reservation = self.redistributor.reserve_resources(plan, displaced_satellites, snapshot)
-        return PreparedEpoch(snapshot, self.draft_epoch(snapshot, state, reservation), plan)
+        return PreparedEpoch(snapshot, self._draft_epoch(snapshot, state, reservation), plan)
 
     def _prepare_transfer_epoch(
         self, snapshot: PlannerInput, state: PlannerState
     ) -> PreparedEpoch | None:
         """Draft an epoch of a policy that moves first. Return None once nothing more can move."""
-        world = self._world
+        world, pipeline = self._world, self.pipeline
         outlook = self.estimate_outlook(snapshot, state)
         idle_s = snapshot.time_s - state.busy_until_s
-        draft = draft_control_epoch(world, self.budget, snapshot, MAX_TRANSFER_EPOCH_S)
-        start_s = snapshot.time_s + self.pipeline.planning_s
+        # While nothing moves, epochs grow until they reach the satellites that a round would.
+        max_duration_s = max(
+            2 * pipeline.interval_s, min(idle_s, 2 * self._training.max_contact_wait_s)
+        )
+        draft = draft_control_epoch(world, self.budget, snapshot, max_duration_s)
+        start_s = snapshot.time_s + pipeline.planning_s
         problem = self.redistributor.build_problem(
-            snapshot, draft, outlook, start_s, start_s + MAX_TRANSFER_EPOCH_S
+            snapshot, state, draft, outlook, start_s, start_s + max_duration_s
         )
         request_count = int(problem.demand.request_counts.sum((1, 2)).max())
         needed_s = self.redistributor.tile_s * request_count
-        duration_s = min(max(needed_s, idle_s, MIN_WAIT_S), MAX_TRANSFER_EPOCH_S)
+        duration_s = min(max(needed_s, idle_s, MIN_WAIT_S), max_duration_s)
+        timeout_s = TUNING.max_stalled_orbit_count * float(world.energy.period_s.max()) - idle_s
         flows = None
-        if idle_s < MAX_STALLED_ORBIT_COUNT * world.energy.period_s.max():
-            flows = self.pipeline.solve(
-                snapshot, state, problem._replace(end_s=start_s + duration_s)
-            )
+        if timeout_s > 0:
+            flows = pipeline.solve(snapshot, state, problem._replace(end_s=start_s + duration_s))
         plan = flows.decode_plan() if flows else FlowPlan()
-        if flows is None or plan.is_empty or not self.pipeline.can_wait(flows):
+        # Later epochs reach other satellites, so an empty plan does not show that nothing can move.
+        is_stalled = (
+            flows
+            and plan.is_empty
+            and (
+                np.isfinite(draft.forest.arrivals_s[: world.satellite_count]).all()
+                or not self._has_mesh_contact(start_s, start_s + max(timeout_s, 0))
+            )
+        )
+        if flows is None or is_stalled or not pipeline.can_wait(flows):
             state.is_training, state.adopted_flows = True, None
             state.busy_until_s = snapshot.time_s
             return None
@@ -250,3 +282,7 @@ class Planner:
             world, self.budget, snapshot, duration_s, self.redistributor.count_routes(plan)
         )
         return PreparedEpoch(snapshot, draft, plan)
+
+    def _has_mesh_contact(self, start_s: float, end_s: float) -> bool:
+        links = get_links(self._world, start_s, end_s)
+        return bool((np.maximum(links.source, links.target) < self._world.satellite_count).any())

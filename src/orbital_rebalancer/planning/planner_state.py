@@ -12,6 +12,7 @@ from orbital_rebalancer.prediction.progress import (
     record_accuracy,
     record_progress,
 )
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
 
 SMOOTHING = 0.4
@@ -26,9 +27,18 @@ class SolvedFlows(msgspec.Struct, frozen=True):
     ready_s: float
     displaced_satellites: tuple[int, ...]
     """Satellites that train less to afford the flows."""
+    reason: MoveReason | None = None
 
     def decode_plan(self) -> FlowPlan:
         return FlowPlan.from_bytes(self.payload)
+
+
+class TrainingChoice(msgspec.Struct, frozen=True):
+    """The recipe of the next rounds, and the bounds within which the scheduler shapes them."""
+
+    option_index: int = 0
+    excluded_satellites: tuple[int, ...] = ()
+    max_sample_total: int | None = None
 
 
 class PlannerState(msgspec.Struct, kw_only=True):
@@ -54,6 +64,15 @@ class PlannerState(msgspec.Struct, kw_only=True):
     pending_flows: SolvedFlows | None = None
     next_solve_s: float = 0.0
     solve_backoff_s: float = 0.0
+    choice: TrainingChoice = TrainingChoice()
+    trained_index: int | None = None
+    """The option of the last scheduled round."""
+    overheads: tuple[tuple[float, float], ...] = ()
+    """Per option: TrainingOption.overhead_s and trainer_wh."""
+    turnover: float = 1.0
+    """Reach.turnover at the last review of choice."""
+    reviewed_counts_hash: int = 0
+    next_review_progress: float = 0.0
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -85,13 +104,18 @@ class PlannerState(msgspec.Struct, kw_only=True):
         )
 
 
+def decode_state(snapshot: PlannerInput) -> PlannerState:
+    """Return the state as the previous epoch's planner left it."""
+    if not snapshot.planner_state:
+        return PlannerState()
+    return msgspec.msgpack.decode(snapshot.planner_state, type=PlannerState)
+
+
 def restore_state(
     snapshot: PlannerInput, predictor: Predictor, target_accuracy: float
 ) -> PlannerState:
     """Decode snapshot.planner_state and record the rounds and accuracies since it was written."""
-    state = PlannerState()
-    if snapshot.planner_state:
-        state = msgspec.msgpack.decode(snapshot.planner_state, type=PlannerState)
+    state = decode_state(snapshot)
     for _ in range(state.round_count, snapshot.round_count):
         state.progress = record_progress(state.progress, state.predicted_rounds)
     for accuracy in snapshot.accuracies[state.accuracy_count :]:

@@ -1,5 +1,6 @@
 """Connects the policy and the router to an epoch's draft."""
 
+import math
 from collections.abc import Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -10,7 +11,10 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.demand import Demand, PlanningContext
+from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
+from orbital_rebalancer.planning.policies.no_transfer import NonePolicy
 from orbital_rebalancer.planning.policies.registry import (
     build_policy,
     get_initial_counts,
@@ -25,8 +29,12 @@ from orbital_rebalancer.planning.scheduling.pricing import (
     RemainingWorkEstimate,
     price_transfer_energy,
 )
-from orbital_rebalancer.planning.valuation import choose_sample_totals, limit_to_training_reserve
-from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.planning.strategy import StrategySelector
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.planning.valuation import (
+    compute_transfer_allowance,
+    limit_to_training_reserve,
+)
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -35,9 +43,6 @@ WINDOW_TILE_COUNT = 4
 
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
-
-BALANCE_TOLERANCE = 0.001
-"""Share of the tiles that may remain unmoved when a policy that moves first starts training."""
 
 
 class FlowProblem(NamedTuple):
@@ -48,6 +53,8 @@ class FlowProblem(NamedTuple):
     start_s: float
     end_s: float
     displaces_training: BoolArray
+    max_energy_wh: float = math.inf
+    """What training.energy_budget_wh leaves for these flows."""
 
 
 class Redistributor:
@@ -57,24 +64,60 @@ class Redistributor:
         self,
         scenario: Scenario,
         world: World,
-        predictor: Predictor,
+        selector: StrategySelector,
         budget: EnergyBudget,
         label_counts: IntArray,
         class_names: Sequence[str],
     ) -> None:
         self._scenario, self._world = scenario, world
-        self._predictor, self._budget = predictor, budget
+        self._selector, self._budget = selector, budget
         satellite_names = world.node_names[: world.satellite_count]
-        self._policy = build_policy(scenario, satellite_names, class_names, label_counts)
+        self.policy = build_policy(scenario, satellite_names, class_names, label_counts)
         self._router = Router(world, scenario.data.tile_bytes)
         self._capacities = np.minimum(world.storage_bytes / scenario.data.tile_bytes, 2**40)
-        self.tile_s = budget.hop_s * scenario.data.tile_bytes / scenario.training.model_bytes
-        self.initial_counts = get_initial_counts(self._policy, label_counts)
-        self.moves_before_training = moves_before_training(self._policy)
+        self.tile_s = selector.tile_s
+        self.initial_counts = get_initial_counts(self.policy, label_counts)
+        self.moves_before_training = moves_before_training(self.policy)
+
+    def build_context(
+        self,
+        snapshot: PlannerInput,
+        planner_state: PlannerState,
+        outlook: RemainingWorkEstimate,
+        delay_s: float,
+        hop_cost_s: float,
+    ) -> PlanningContext:
+        """Return what a policy reads to decide on transfers that start after delay_s."""
+        model = self._selector.build_model(
+            snapshot, planner_state, outlook.round_s, outlook.remaining_s
+        )
+        # Skew favours small rounds, which hide the value of moving.
+        strategy = model.choose_strategy(compute_balanced_counts(snapshot.held_counts))
+        sample_totals = np.ceil(model.scale_sample_total(strategy.sample_total)).astype(np.int64)
+        return PlanningContext(
+            scenario=self._scenario,
+            predictor=model.options[strategy.option_index].predictor,
+            time_s=snapshot.time_s,
+            round_count=snapshot.round_count,
+            initial_counts=self.initial_counts,
+            held_counts=snapshot.held_counts,
+            sample_totals=sample_totals * ~snapshot.silent,
+            round_s=outlook.round_s,
+            remaining_s=outlook.remaining_s,
+            arrival_s=delay_s + outlook.round_s,
+            job_model=model,
+            hop_cost_s=hop_cost_s,
+        )
+
+    def count_free_tiles(self, snapshot: PlannerInput) -> IntArray:
+        """Return the tiles that each satellite can store besides those that it owns."""
+        owned_counts = (snapshot.held_counts + snapshot.missing_counts).sum(1)
+        return np.asarray(np.maximum(self._capacities.astype(np.int64) - owned_counts, 0))
 
     def build_problem(
         self,
         snapshot: PlannerInput,
+        planner_state: PlannerState,
         draft: Draft,
         outlook: RemainingWorkEstimate,
         start_s: float,
@@ -85,34 +128,41 @@ class Redistributor:
         state = self._build_state(
             snapshot, draft, outlook, energy.budgets_wh, energy.prices_s_per_wh
         )
-        context = PolicyContext(
-            scenario=self._scenario,
-            predictor=self._predictor,
-            time_s=snapshot.time_s,
-            round_count=snapshot.round_count,
-            initial_counts=self.initial_counts,
-            held_counts=snapshot.held_counts,
-            sample_totals=choose_sample_totals(
-                self._scenario.training, self._world, self._predictor, snapshot, outlook
-            ),
-            round_s=outlook.round_s,
-            remaining_s=outlook.remaining_s,
-            arrival_s=max(start_s + outlook.round_s, (start_s + end_s) / 2) - snapshot.time_s,
-            hop_cost_s=self._router.estimate_hop_cost(state),
+        no_demand = Demand.from_counts(snapshot.held_counts, 0, 0)
+        if isinstance(self.policy, NonePolicy):
+            return FlowProblem(no_demand, state, start_s, end_s, np.zeros_like(snapshot.silent))
+        context = self.build_context(
+            snapshot,
+            planner_state,
+            outlook,
+            start_s - snapshot.time_s,
+            self._router.estimate_hop_cost(state),
         )
-        demand = self._policy.compute_demand(context)
+        demand = self.policy.compute_demand(context)
         is_training = outlook.sample_total > 0
         if is_training and demand.is_mandatory and not demand.is_empty:
             demand, state = limit_to_training_reserve(demand, context, state, energy)
         if self.moves_before_training and (is_training or _is_balanced(demand, context)):
-            demand = Demand.from_counts(snapshot.held_counts, 0, 0)
+            demand = no_demand
         state = msgspec.structs.replace(state, waits_for_contacts=not is_training)
         return FlowProblem(
-            demand, state, start_s, end_s, state.energy_budgets_wh > energy.surplus_wh
+            demand,
+            state,
+            start_s,
+            end_s,
+            state.energy_budgets_wh > energy.surplus_wh,
+            compute_transfer_allowance(context, demand),
         )
 
     def solve(self, problem: FlowProblem) -> FlowPlan:
-        return self._router.solve(problem.demand, problem.state, problem.start_s, problem.end_s)
+        """Return the routes of problem, scaled down to its max_energy_wh."""
+        plan = self._router.solve(problem.demand, problem.state, problem.start_s, problem.end_s)
+        energy_wh = float(self.compute_plan_energy(plan).sum())
+        if energy_wh <= problem.max_energy_wh:
+            return plan
+        share, replace = problem.max_energy_wh / energy_wh, msgspec.structs.replace
+        routes = [replace(route, tile_count=int(share * route.tile_count)) for route in plan.routes]
+        return replace(plan, routes=tuple(route for route in routes if route.tile_count))
 
     def pack(
         self, plan: FlowPlan, snapshot: PlannerInput, draft: Draft, outlook: RemainingWorkEstimate
@@ -183,7 +233,6 @@ class Redistributor:
     ) -> RoutingState:
         forest, count = draft.forest, self._world.satellite_count
         is_member = np.isfinite(forest.arrivals_s[:count])
-        owned_counts = (snapshot.held_counts + snapshot.missing_counts).sum(1)
         return RoutingState(
             start_s=snapshot.time_s,
             end_s=forest.deadline_s,
@@ -192,7 +241,7 @@ class Redistributor:
             reserved_hops=draft.hops,
             held_counts=snapshot.held_counts,
             missing_counts=snapshot.missing_counts,
-            free_tile_counts=np.maximum(self._capacities.astype(np.int64) - owned_counts, 0),
+            free_tile_counts=self.count_free_tiles(snapshot),
             energy_budgets_wh=budgets_wh,
             energy_prices_s_per_wh=prices_s_per_wh,
             failed_links=snapshot.failed_links,
@@ -205,5 +254,5 @@ def _has_lost_most_tiles(snapshot: PlannerInput) -> bool:
     return bool(snapshot.missing_counts.sum() > snapshot.held_counts.sum())
 
 
-def _is_balanced(demand: Demand, context: PolicyContext) -> bool:
-    return bool(demand.request_counts.sum() <= BALANCE_TOLERANCE * context.held_counts.sum())
+def _is_balanced(demand: Demand, context: PlanningContext) -> bool:
+    return bool(demand.request_counts.sum() <= TUNING.balance_tolerance * context.held_counts.sum())

@@ -5,6 +5,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
@@ -65,6 +66,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
         time_s=schedule.deadline_s,
         round_count=snapshot.round_count + (len(schedule.training) > 0),
         levels_wh=trajectory.end_levels_wh,
+        spent_wh=snapshot.spent_wh + compute_schedule_energy(world, schedule),
         silent=snapshot.silent & ~has_reported,
         planner_state=schedule.planner_state,
     )

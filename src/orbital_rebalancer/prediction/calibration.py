@@ -1,17 +1,28 @@
 """The calibration file: corrections to the default constants for one data set and model."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.prediction.defaults import ErrorModel, load_coefficients
+from orbital_rebalancer.prediction.defaults import (
+    SGD_TABLE,
+    ErrorModel,
+    get_table_name,
+    load_coefficients,
+)
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_text
+from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_CALIBRATION_BYTES = 2**20
 MAX_OFFSET = 20.0
+SCALE_CONSTANT_NAMES = ("level", "floor")
+
+Offsets: TypeAlias = dict[str, Annotated[float, msgspec.Meta(ge=-MAX_OFFSET, le=MAX_OFFSET)]]
 
 
 class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -21,8 +32,35 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     model: str
     class_count: int
     target_accuracy: float
-    offsets: dict[str, Annotated[float, msgspec.Meta(ge=-MAX_OFFSET, le=MAX_OFFSET)]]
+    offsets: Offsets
+    """For SGD_TABLE. Those of SCALE_CONSTANT_NAMES apply to every algorithm."""
     error_model: ErrorModel
+    algorithm_offsets: dict[str, Offsets] = {}
+    """Added for one algorithm."""
+    max_accuracy: float = 1.0
+    """The accuracy that the best trial approached, if all trials levelled off."""
+
+    def get_offset(self, recipe: Recipe, constant_name: str) -> float:
+        """Return what is added to one default constant of recipe."""
+        is_shared = constant_name in SCALE_CONSTANT_NAMES or get_table_name(recipe) == SGD_TABLE
+        own_offset = self.algorithm_offsets.get(recipe.algorithm, {}).get(constant_name, 0.0)
+        return own_offset + is_shared * self.offsets.get(constant_name, 0.0)
+
+
+class JobProfile(msgspec.Struct, frozen=True):
+    """What the planner knows of the model and the images, so that it needs to load neither."""
+
+    layout: ParameterLayout
+    calibration: Calibration | None = None
+    """From planner.calibration or from a pilot."""
+
+
+def read_profile(directory: RunDirectory) -> JobProfile:
+    """Return the profile that a run was planned with. Raise InputError if it has none."""
+    try:
+        return msgspec.json.decode(directory.profile.read_bytes(), type=JobProfile)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{directory.profile} is missing or damaged.") from error
 
 
 def read_calibration(path: Path, scenario: Scenario, class_count: int) -> Calibration:
@@ -32,7 +70,8 @@ def read_calibration(path: Path, scenario: Scenario, class_count: int) -> Calibr
         calibration = msgspec.json.decode(read_text(path, MAX_CALIBRATION_BYTES), type=Calibration)
     except msgspec.DecodeError as error:
         raise InputError(f"{origin}: {error}") from error
-    if unknown_names := sorted(calibration.offsets.keys() - load_coefficients().keys()):
+    names = set(calibration.offsets).union(*calibration.algorithm_offsets.values())
+    if unknown_names := sorted(names - load_coefficients()[SGD_TABLE].keys()):
         raise InputError(f"{origin}: unknown offsets {', '.join(unknown_names)}")
     for key, fitted, actual in (
         ("training.model", calibration.model, scenario.training.model),

@@ -1,7 +1,7 @@
-"""The formula's constants for a scenario's trainer settings, without calibration.
+"""The formula's constants for a recipe, a model and a target, without calibration.
 
-Each constant is a polynomial in a few covariates of the settings. benchmarks/predictor/fit.py
-writes the coefficients to defaults.json.
+Each constant is a polynomial in a few covariates. defaults.json holds one table of coefficients per
+algorithm, which benchmarks/predictor/fit.py writes.
 """
 
 import math
@@ -13,7 +13,8 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.scenario.schema import Scenario
 
 COEFFICIENTS_PATH = Path(__file__).with_name("defaults.json")
 
@@ -30,24 +31,37 @@ class ErrorModel(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Profile(NamedTuple):
     """A model on a kind of data."""
 
-    ceiling: float  # the accuracy that the validation curve approaches
+    ceiling: float
+    """The accuracy that the validation curves of the best algorithms approach."""
+    sgd_ceiling: float
+    """The same for SGD_TABLE."""
     error_model: ErrorModel
 
 
 PROFILES = {
-    # (is synthetic, is mlp). Profiles that are not synthetic were measured on EuroSAT RGB.
-    (False, False): Profile(0.88, ErrorModel(0.28, 15.5)),
-    (False, True): Profile(0.77, ErrorModel(0.65, 17.5)),
-    (True, False): Profile(0.94, ErrorModel(0.32, 11.5)),
-    (True, True): Profile(0.93, ErrorModel(0.60, 12.5)),
+    # (is synthetic, model). Profiles that are not synthetic were measured on EuroSAT RGB.
+    (False, "patch_cnn"): Profile(0.91, 0.88, ErrorModel(0.28, 15.5)),
+    (False, "mlp"): Profile(0.78, 0.77, ErrorModel(0.65, 17.5)),
+    (False, "conv_net"): Profile(0.95, 0.95, ErrorModel(0.5, 15.5)),
+    (True, "patch_cnn"): Profile(0.96, 0.94, ErrorModel(0.32, 11.5)),
+    (True, "mlp"): Profile(0.94, 0.93, ErrorModel(0.60, 12.5)),
 }
 GENERIC_ERROR_MODEL = ErrorModel(1.1, 15.5)
 """For other models, data and predictors. The factor of 3 either way is an assumption."""
+GENERIC_PROFILE = Profile(0.95, 0.95, GENERIC_ERROR_MODEL)
 
-# The measured ranges. A setting outside its range gets the constants of the nearer end.
+SGD_TABLE = "fedavgm"
+"""The table of local SGD with server momentum. It also serves algorithms without their own."""
+ONE_GRADIENT_ALGORITHMS = ("kfac", "soap")
+NUMPY_MODELS = ("patch_cnn", "mlp")
+REFERENCE_BATCH_SIZE = 32
+MIN_GRADIENT_SAMPLE_COUNT = 4
+
+# The measured ranges of SGD_TABLE. A setting outside gets the constants of the nearer end.
 LEARNING_RATE_RANGE = (0.06, 0.5)
 MOMENTUM_RANGE = (0.0, 0.95)
 BATCH_SIZE_RANGE = (16, 128)
+
 GAP_RANGE = (0.05, 0.25)
 """Of the ceiling minus the target. Beyond it, rounds scale with gap ** -GAP_EXPONENT."""
 GAP_EXPONENT = 1.3
@@ -56,22 +70,49 @@ MEASURED_CLASS_COUNT = 10
 MEASURED_TILE_SIZE = 16
 
 
-def get_profile(training: TrainingSettings, is_synthetic: bool) -> Profile:
-    """Return the profile of the built-in model; a custom model gets that of patch_cnn."""
-    return PROFILES[is_synthetic, training.model == "mlp"]
+def get_profile(scenario: Scenario) -> Profile:
+    """Return the profile of the scenario's model and kind of data."""
+    key = scenario.data.source == "synthetic", scenario.training.model.removesuffix("_bn")
+    return PROFILES.get(key, GENERIC_PROFILE)
 
 
-def compute_covariates(training: TrainingSettings, is_synthetic: bool) -> dict[str, float]:
-    """Return the covariates. All are 0 for the default settings on real images."""
-    gap = get_profile(training, is_synthetic).ceiling - training.target_accuracy
+def get_table_name(recipe: Recipe) -> str:
+    """Return the key of the recipe's coefficients."""
+    return recipe.algorithm if recipe.algorithm in load_coefficients() else SGD_TABLE
+
+
+def get_step_sample_count(recipe: Recipe) -> float:
+    """Return the samples that the formula counts as one local step."""
+    if recipe.algorithm in ONE_GRADIENT_ALGORITHMS:
+        return math.inf
+    return recipe.batch_size if get_table_name(recipe) == SGD_TABLE else REFERENCE_BATCH_SIZE
+
+
+def get_min_sample_count(recipe: Recipe) -> int:
+    """Return the fewest samples of a satellite for which the recipe's constants hold."""
+    if recipe.algorithm in ONE_GRADIENT_ALGORITHMS:
+        return MIN_GRADIENT_SAMPLE_COUNT
+    return max(recipe.batch_size, int(get_step_sample_count(recipe)))
+
+
+def compute_covariates(
+    scenario: Scenario, recipe: Recipe, has_batch_statistics: bool
+) -> dict[str, float]:
+    """Return the covariates. All are 0 for patch_cnn on real images, 0.08 below its ceiling."""
+    profile, model = get_profile(scenario), scenario.training.model
+    ceiling = profile.sgd_ceiling if get_table_name(recipe) == SGD_TABLE else profile.ceiling
+    gap = max(ceiling - scenario.training.target_accuracy, MIN_GAP)
     return {
-        "momentum": math.log(0.3 / (1 - np.clip(training.server_momentum, *MOMENTUM_RANGE))),
-        "rate": math.log(np.clip(training.learning_rate, *LEARNING_RATE_RANGE) / 0.25),
-        "batch": math.log(np.clip(training.batch_size, *BATCH_SIZE_RANGE) / 32),
+        "momentum": math.log(0.3 / (1 - np.clip(recipe.server_momentum, *MOMENTUM_RANGE))),
+        "rate": math.log(np.clip(recipe.learning_rate, *LEARNING_RATE_RANGE) / 0.25),
+        "batch": math.log(np.clip(recipe.batch_size, *BATCH_SIZE_RANGE) / REFERENCE_BATCH_SIZE),
         "target": math.log(0.08 / np.clip(gap, *GAP_RANGE)),
-        "unadjusted": float(not training.logit_adjustment),
-        "mlp": float(training.model == "mlp"),
-        "synthetic": float(is_synthetic),
+        "extrapolation": GAP_EXPONENT * math.log(np.clip(gap, *GAP_RANGE) / gap),
+        "unadjusted": float(not recipe.logit_adjustment),
+        "mlp": float(model == "mlp"),
+        "deep": float(model not in NUMPY_MODELS),
+        "batch_norm": float(has_batch_statistics),
+        "synthetic": float(scenario.data.source == "synthetic"),
     }
 
 
@@ -80,39 +121,60 @@ def evaluate_term(term: str, covariates: Mapping[str, float]) -> float:
     return 1.0 if term == "1" else math.prod(covariates[name] for name in term.split("*"))
 
 
-def compute_default_constants(training: TrainingSettings, is_synthetic: bool) -> dict[str, float]:
+def compute_default_constants(
+    scenario: Scenario, recipe: Recipe, has_batch_statistics: bool
+) -> dict[str, float]:
     """Return the value of every constant of the formula."""
-    covariates = compute_covariates(training, is_synthetic)
-    constants = {
+    covariates = compute_covariates(scenario, recipe, has_batch_statistics)
+    return {
         name: sum(value * evaluate_term(term, covariates) for term, value in terms.items())
-        for name, terms in load_coefficients().items()
+        for name, terms in load_coefficients()[get_table_name(recipe)].items()
     }
-    gap = max(get_profile(training, is_synthetic).ceiling - training.target_accuracy, MIN_GAP)
-    log_scale = GAP_EXPONENT * math.log(np.clip(gap, *GAP_RANGE) / gap)
-    constants["level"] += log_scale
-    constants["floor"] += log_scale
-    return constants
+
+
+def list_unmeasured_inputs(scenario: Scenario, class_count: int) -> list[str]:
+    """Name what sets the model and the tiles apart from those that the constants come from."""
+    training, data = scenario.training, scenario.data
+    differences = {
+        f"training.model = {training.model!r}": get_profile(scenario) is GENERIC_PROFILE,
+        "training.initial_model": training.initial_model is not None,
+        f"{class_count} classes": class_count != MEASURED_CLASS_COUNT,
+        f"data.tile_size = {data.tile_size}": data.tile_size != MEASURED_TILE_SIZE,
+        "data.bands": data.bands is not None,
+    }
+    return [name for name, is_different in differences.items() if is_different]
+
+
+def list_unmeasured_settings(scenario: Scenario) -> list[str]:
+    """Name the other settings that are outside the measured ranges."""
+    training, ceiling = scenario.training, get_profile(scenario).ceiling
+    ranges = {
+        "target_accuracy": (ceiling - GAP_RANGE[1] - MIN_GAP, ceiling - MIN_GAP),
+        "learning_rate": LEARNING_RATE_RANGE,
+        "server_momentum": MOMENTUM_RANGE,
+        "batch_size": BATCH_SIZE_RANGE,
+        "target_class_recall": (0, 0),
+    }
+    names = [
+        f"training.{key} = {value:g}"
+        for key, (low, high) in ranges.items()
+        if (value := getattr(training, key)) is not None and not low <= value <= high
+    ]
+    if training.algorithm not in ("auto", "fedavg", *load_coefficients()):
+        names.append(f"training.algorithm = {training.algorithm!r}")
+    return names + ["data.plane_images"] * scenario.data.plane_images
 
 
 def compute_default_error_model(scenario: Scenario, class_count: int) -> ErrorModel:
     """Return the measured error model, or the generic one if the job differs from the study's."""
-    training, data = scenario.training, scenario.data
-    profile = get_profile(training, data.source == "synthetic")
-    target_gap = profile.ceiling - training.target_accuracy
-    is_measured = (
-        training.model in ("patch_cnn", "mlp")
-        and (class_count, data.tile_size) == (MEASURED_CLASS_COUNT, MEASURED_TILE_SIZE)
-        and data.bands is None
-        and MIN_GAP <= target_gap <= GAP_RANGE[1]
-        and LEARNING_RATE_RANGE[0] <= training.learning_rate <= LEARNING_RATE_RANGE[1]
-        and training.server_momentum <= MOMENTUM_RANGE[1]
-        and BATCH_SIZE_RANGE[0] <= training.batch_size <= BATCH_SIZE_RANGE[1]
-        and training.target_class_recall is None
-    )
-    return profile.error_model if is_measured else GENERIC_ERROR_MODEL
+    if list_unmeasured_inputs(scenario, class_count) or list_unmeasured_settings(scenario):
+        return GENERIC_ERROR_MODEL
+    return get_profile(scenario).error_model
 
 
 @cache
-def load_coefficients() -> dict[str, dict[str, float]]:
-    """Return the coefficient of each term of each constant. Callers must not modify it."""
-    return msgspec.json.decode(COEFFICIENTS_PATH.read_bytes(), type=dict[str, dict[str, float]])
+def load_coefficients() -> dict[str, dict[str, dict[str, float]]]:
+    """Return the coefficients by algorithm, constant and term. Callers must not modify them."""
+    return msgspec.json.decode(
+        COEFFICIENTS_PATH.read_bytes(), type=dict[str, dict[str, dict[str, float]]]
+    )

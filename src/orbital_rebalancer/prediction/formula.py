@@ -20,6 +20,9 @@ SUMMARY_CONSTANT_NAMES = ("pair_exponent", "sharing", "sharing_decay", "step_pow
 REFERENCE_STEP_COUNT = 16
 REFERENCE_SATELLITE_COUNT = 6
 REFERENCE_SAMPLE_COUNT = 100
+REFERENCE_TILE_COUNT = 100
+MAX_PARTNER_COUNT = 32
+"""Each class is paired with at most this many others, which keeps the cost linear in classes."""
 MIN_ROUNDS = 3.0
 MAX_LOG_PENALTY = 8.0
 _SHARE_FLOOR = 0.01  # of a balanced class share; keeps the imbalance finite if a class is missing
@@ -44,10 +47,11 @@ class Summary(NamedTuple):
     imbalance: FloatArray  # KL divergence of uniform from the pooled class mix
     concentration: FloatArray  # 1 / effective number of satellites
     sample_count: FloatArray
+    reuse: FloatArray  # see compute_reuse; 0 if no tile is sampled twice
 
 
 def compute_contributions(
-    sample_counts: FloatArray, batch_size: FloatArray | int, constants: Constants
+    sample_counts: FloatArray, batch_size: FloatArray | float, constants: Constants
 ) -> Contributions:
     """Evaluate each row of sample_counts[..., C] on its own."""
     class_count = sample_counts.shape[-1]
@@ -71,23 +75,25 @@ def compute_contributions(
 
 
 def compute_pair_coverage(contributions: Contributions, constants: Constants) -> FloatArray:
-    """Sum contributions[..., N, :] over N into coverage[..., C, C], with the floor added."""
+    """Sum contributions[..., N, :] over N into coverage[..., C, partner], with the floor added."""
     factors = contributions.pair_factors
     terms = contributions.pair_terms.sum(axis=-2)
     floors = np.exp(constants["pair_floor"]) * contributions.sums[..., 0].sum(axis=-1) + _TINY
-    products = factors.swapaxes(-1, -2) @ factors
-    return np.asarray(products + terms[..., None] + terms[..., None, :] + floors[..., None, None])
-
-
-def build_pair_weights(class_count: int) -> FloatArray:
-    """Return the weights[C, C] of a mean over the pairs of different classes."""
-    is_pair = ~np.eye(class_count, dtype=bool) | (class_count == 1)
-    return np.asarray(is_pair / is_pair.sum())
+    partners = _select_partners(factors.shape[-1])
+    products = factors.swapaxes(-1, -2) @ factors[..., partners]
+    products += terms[..., None] + terms[..., None, partners]
+    return np.asarray(products + floors[..., None, None])
 
 
 def compute_log_coverage(coverage: FloatArray) -> FloatArray:
-    """Return the mean of log(coverage[..., c, d]) over the pairs."""
-    return np.asarray((np.log(coverage) * build_pair_weights(coverage.shape[-1])).sum((-1, -2)))
+    """Return the mean of log(coverage[..., c, d]) over the pairs of different classes."""
+    classes = np.arange(coverage.shape[-2])
+    is_pair = (classes[:, None] != classes[_select_partners(len(classes))]) | (len(classes) == 1)
+    return np.asarray((np.log(coverage) * is_pair).sum((-1, -2)) / is_pair.sum())
+
+
+def _select_partners(class_count: int) -> slice:
+    return slice(None, None, -(-class_count // MAX_PARTNER_COUNT))
 
 
 def build_summary(sums: FloatArray, log_coverage: FloatArray, constants: Constants) -> Summary:
@@ -104,17 +110,24 @@ def build_summary(sums: FloatArray, log_coverage: FloatArray, constants: Constan
         imbalance=np.maximum(np.log1p(_SHARE_FLOOR) - np.log(shares + _SHARE_FLOOR).mean(-1), 0),
         concentration=square / total**2,
         sample_count=total,
+        reuse=np.zeros_like(total),
     )
 
 
 def summarize_samples(
-    sample_counts: FloatArray, batch_size: FloatArray | int, constants: Constants
+    sample_counts: FloatArray, batch_size: FloatArray | float, constants: Constants
 ) -> Summary:
     """Summarize sample_counts[..., N, C]. batch_size and the constants broadcast against [...]."""
     per_row = {name: np.asarray(constants[name])[..., None] for name in SUMMARY_CONSTANT_NAMES}
     contributions = compute_contributions(sample_counts, np.asarray(batch_size)[..., None], per_row)
     log_coverage = compute_log_coverage(compute_pair_coverage(contributions, constants))
     return build_summary(contributions.sums.sum(axis=-2), log_coverage, constants)
+
+
+def compute_reuse(sample_counts: FloatArray, held_counts: FloatArray) -> FloatArray:
+    """Return the mean over the classes of 1 / the effective number of tiles that are sampled."""
+    weights = sample_counts / np.maximum(sample_counts.sum(axis=-2, keepdims=True), _TINY)
+    return np.asarray((weights**2 / np.maximum(held_counts, 1)).sum(axis=-2).mean(axis=-1))
 
 
 def compute_rounds(summary: Summary, constants: Constants) -> FloatArray:
@@ -129,8 +142,11 @@ def compute_rounds(summary: Summary, constants: Constants) -> FloatArray:
         + get_weight("drift") * summary.drift
         + get_weight("imbalance") * summary.imbalance
         + get_weight("satellite_noise") * summary.concentration * REFERENCE_SATELLITE_COUNT
-        + np.exp(constants["sample_noise"]) * REFERENCE_SAMPLE_COUNT / summary.sample_count
     )
+    # The loss weights of rare classes shrink the effective batch.
+    log_noise = constants["sample_noise"] + np.exp(constants["noise_imbalance"]) * summary.imbalance
+    noise = np.exp(np.minimum(log_noise, 50)) * REFERENCE_SAMPLE_COUNT / summary.sample_count
+    log_penalty += np.exp(constants["noise_power"]) * np.log1p(noise)
     # A smooth bound keeps the slope positive, so that even a hopeless mix has marginal gains.
     log_penalty = MAX_LOG_PENALTY * log_penalty / np.hypot(MAX_LOG_PENALTY, log_penalty)
     log_work = np.log(summary.work) - _logistic(constants["step_power"]) * np.log(
@@ -140,7 +156,10 @@ def compute_rounds(summary: Summary, constants: Constants) -> FloatArray:
         constants["level"] - np.exp(constants["step_gain"]) * log_work + log_penalty
     )
     fixed_rounds = np.exp(constants["floor"] + _logistic(constants["floor_penalty"]) * log_penalty)
-    return np.asarray(MIN_ROUNDS + step_rounds + fixed_rounds)
+    reuse = np.exp(constants["reuse"]) * REFERENCE_TILE_COUNT * summary.reuse
+    log_reuse_penalty = np.exp(constants["reuse_power"]) * np.log1p(reuse)
+    reuse_factor = np.exp(np.minimum(log_reuse_penalty, MAX_LOG_PENALTY))
+    return np.asarray(MIN_ROUNDS + (step_rounds + fixed_rounds) * reuse_factor)
 
 
 def _compress_counts(counts: FloatArray, exponent: FloatArray) -> FloatArray:

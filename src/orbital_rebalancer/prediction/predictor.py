@@ -6,9 +6,15 @@ import reprlib
 from numbers import Real
 from typing import Any, Protocol, runtime_checkable
 
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.prediction.builtin import build_builtin_predictor
+from orbital_rebalancer.prediction.builtin import BuiltinPredictor, build_builtin_predictor
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.imports import import_object
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -24,11 +30,13 @@ class Predictor(Protocol):
         """
 
 
-def build_predictor(scenario: Scenario, class_count: int) -> Predictor:
-    """Build the built-in predictor, or call the factory that planner.predictor names."""
-    name = scenario.planner.predictor
+def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> Predictor:
+    """Build the built-in predictor of recipe, or call the factory that planner.predictor names."""
+    name, class_count = scenario.planner.predictor, profile.layout.class_count
     if name == "builtin":
-        return build_builtin_predictor(scenario, class_count)
+        return build_builtin_predictor(
+            scenario, class_count, recipe, profile.layout.has_batch_statistics, profile.calibration
+        )
     factory = import_object(name, "planner.predictor")
     predictor = factory(scenario, class_count) if _accepts_two_arguments(factory) else None
     if not isinstance(predictor, Predictor):
@@ -37,6 +45,13 @@ def build_predictor(scenario: Scenario, class_count: int) -> Predictor:
             "and returns an object with a predict_rounds(sample_counts) method"
         )
     return _CheckedPredictor(predictor, name)
+
+
+def bind_held_counts(predictor: Predictor, held_counts: ArrayLike) -> Predictor:
+    """Let the built-in predictor charge for samples that repeat a few of held_counts[N, C]."""
+    if isinstance(predictor, BuiltinPredictor):
+        return msgspec.structs.replace(predictor, held_counts=np.asarray(held_counts, np.float64))
+    return predictor
 
 
 def _accepts_two_arguments(factory: Any) -> bool:

@@ -25,6 +25,7 @@ class CommittedState:
     accuracies: tuple[float, ...] = ()
     min_recalls: tuple[float, ...] = ()
     moved_tile_count: int = 0
+    spent_wh: float = 0.0
     planner_state: bytes = b""
 
     @staticmethod
@@ -60,6 +61,7 @@ class CommittedState:
             silent=commit.silent,
             failed_links=commit.failed_links,
             moved_tile_count=self.moved_tile_count + moved_tile_count,
+            spent_wh=self.spent_wh + commit.energy_wh,
             planner_state=plan.schedule.planner_state,
         )
         if commit.model is None:
@@ -86,4 +88,5 @@ class CommittedState:
             failed_links=tuple(link[:2] for link in self.failed_links),
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
+            spent_wh=self.spent_wh,
         )

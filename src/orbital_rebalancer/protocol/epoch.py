@@ -100,11 +100,13 @@ class EpochOutcome:
 
     def build_amendment_snapshot(self) -> PlannerInput:
         """Return the state at the last deadline, for planning an amendment."""
-        snapshot = self._committed.build_snapshot()
+        snapshot, charge = self._committed.build_snapshot(), self.compute_charge(self.deadline_s)
         return msgspec.structs.replace(
             snapshot,
             time_s=self.deadline_s,
-            levels_wh=self.compute_charge(self.deadline_s).levels_wh,
+            levels_wh=charge.levels_wh,
+            spent_wh=snapshot.spent_wh + charge.energy_wh,
+            planner_state=self.plans[0].schedule.planner_state,
             silent=snapshot.silent | self._build_mask(self._failed_nodes),
             failed_links=(*snapshot.failed_links, *sorted(self._failed_links)),
         )

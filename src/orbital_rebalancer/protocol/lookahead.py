@@ -109,6 +109,7 @@ class Lookahead:
         is_equal = (
             (assumed.time_s, assumed.model_version, assumed.failed_links)
             == (committed.time_s, committed.model_version, committed.failed_links)
+            and assumed.spent_wh == committed.spent_wh
             and np.array_equal(assumed.levels_wh, committed.levels_wh)
             and np.array_equal(assumed.silent, committed.silent)
             and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)

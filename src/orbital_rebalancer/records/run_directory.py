@@ -55,6 +55,10 @@ class RunDirectory:
         return self.root / "forecast.json"
 
     @property
+    def profile(self) -> Path:
+        return self.root / "profile.json"
+
+    @property
     def commit_log(self) -> Path:
         """The SQLite log. A run on etcd copies its log here when it ends."""
         return self.root / "commit-log.sqlite"

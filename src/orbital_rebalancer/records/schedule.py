@@ -3,6 +3,7 @@
 import msgspec
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
 
 
@@ -35,6 +36,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """
     planner_state: bytes
     """Schedule.planner_state of the previous epoch. Empty before the first."""
+    spent_wh: float = 0.0
+    """Energy charged so far on top of the idle load, over all satellites."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):
@@ -82,3 +85,5 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     is_restoration: bool = False
     """The epoch follows the target, and only polls the satellites and restores lost tiles."""
     planner_state: bytes = b""
+    move_reason: MoveReason | None = None
+    """Why the transfers were requested, if the policy says."""

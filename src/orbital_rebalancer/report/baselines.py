@@ -8,6 +8,7 @@ from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.scenario.loader import apply_overrides
@@ -63,6 +64,7 @@ def predict_baseline(directory: RunDirectory, world: World, policy: str) -> Time
         world,
         genesis.initial_counts,
         genesis.class_names,
+        read_profile(directory),
     )
     return TimeToTarget(
         policy, "predicted", forecast.mission_time_s, *forecast.interval_s, forecast.reaches_target

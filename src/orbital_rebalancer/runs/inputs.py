@@ -1,6 +1,8 @@
 """Everything that a scenario refers to, loaded and checked before any process starts."""
 
 from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 
@@ -10,9 +12,14 @@ from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
+from orbital_rebalancer.prediction.scope import list_prediction_notices
+from orbital_rebalancer.runs.pilot import Pilot, load_pilot, needs_pilot
 from orbital_rebalancer.scenario.faults import Fault, read_faults
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
+from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
+from orbital_rebalancer.training.trainer import Trainer
 
 
 @dataclass(frozen=True)
@@ -33,9 +40,26 @@ class Inputs:
     def satellite_names(self) -> tuple[str, ...]:
         return tuple(self.world.node_names[: self.world.satellite_count])
 
+    @cached_property
+    def trainer(self) -> Trainer:
+        """Raises InputError if the model fails its rehearsal."""
+        return build_rehearsed_trainer(self.scenario, self.dataset)
+
+    @cached_property
+    def pilot(self) -> Pilot | None:
+        """Trained on first use, unless the job needs none or it is cached."""
+        return load_pilot(self) if needs_pilot(self) else None
+
+    @cached_property
+    def profile(self) -> JobProfile:
+        calibration = self.pilot.calibration if self.pilot else None
+        if path := self.scenario.planner.calibration:
+            calibration = read_calibration(Path(path), self.scenario, len(self.class_names))
+        return JobProfile(self.trainer.model.layout, calibration)
+
     @property
     def notices(self) -> tuple[str, ...]:
-        """What the readers skipped, and the classes without tiles, by name."""
+        """What the readers skipped, the classes without tiles, and the predictor's limits."""
         is_held = self.label_counts.any(axis=0)
         absent_class_notices = format_notice(
             f"No satellite holds these classes, so expect an accuracy of at most "
@@ -43,7 +67,15 @@ class Inputs:
             f"{self.scenario.training.target_accuracy:g}",
             [self.class_names[index] for index in np.flatnonzero(~is_held)],
         )
-        return (*self.world.notices, *self.dataset.notices, *absent_class_notices)
+        return (
+            *self.world.notices,
+            *self.dataset.notices,
+            *absent_class_notices,
+            *list_prediction_notices(
+                self.scenario, self.dataset.spec, self.label_counts, self.profile.calibration
+            ),
+            *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
+        )
 
 
 @enter_stage("Reading the orbits and tables")

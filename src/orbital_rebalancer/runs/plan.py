@@ -7,9 +7,19 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.policies.table import write_move_table
+from orbital_rebalancer.prediction.scope import explain_unreachable_target
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import require_replaceable, write_output
 from orbital_rebalancer.scenario.validation import get_input_paths
+
+UNREACHABLE_FORECAST = {
+    "reaches_target": False,
+    "predicted_mission_time_s": None,
+    "predicted_mission_time_low_s": None,
+    "predicted_mission_time_high_s": None,
+    "predicted_round_count": None,
+    "energy_wh": None,
+}
 
 
 @enter_stage("Forecasting the run")
@@ -19,48 +29,59 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
         require_replaceable(moves_path, get_input_paths(inputs.scenario).values())
     explanation = explain_plan(
-        inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names
+        inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
     if moves_path is not None:
         with write_output(moves_path) as temporary_path:
             write_move_table(
                 temporary_path, explanation.chosen.moves, inputs.satellite_names, inputs.class_names
             )
-    policy, node_names = inputs.scenario.planner.policy, inputs.world.node_names
-    forecasts = {policy: explanation.chosen, "none": explanation.none, "full": explanation.full}
+    policy, chosen = inputs.scenario.planner.policy, explanation.chosen
+    obstacle = explain_unreachable_target(
+        inputs.scenario, inputs.dataset.spec, inputs.label_counts, inputs.profile.calibration
+    )
+    forecasts = [
+        _describe_forecast(name, forecast) | (UNREACHABLE_FORECAST if obstacle else {})
+        for name, forecast in {
+            policy: chosen,
+            "none": explanation.none,
+            "full": explanation.full,
+        }.items()
+    ]
     return {
         "satellite_count": inputs.world.satellite_count,
         "tile_count": int(inputs.label_counts.sum()),
-        **_describe_forecast(policy, explanation.chosen),
-        "reason": _describe_end(inputs, explanation.chosen),
-        "limit": explanation.limit,
+        **forecasts[0],
+        "reason": obstacle or chosen.stop_reason,
+        "limit": "target" if obstacle else chosen.limit,
         "planning_wall_s": explanation.planning_wall_s,
         "notices": inputs.notices,
-        "forecasts": [_describe_forecast(name, forecast) for name, forecast in forecasts.items()],
-        "curve": explanation.curve,
+        "forecasts": forecasts,
+        "phases": chosen.phases,
+        "algorithms": () if obstacle else chosen.algorithms,
+        "curve": () if obstacle else explanation.curve,
+        "energy_curve": () if obstacle else explanation.energy_curve,
+        "move_reasons": chosen.move_reasons,
         "moves_file": moves_path,
-        "moves": [
-            {
-                "source": node_names[source],
-                "target": node_names[target],
-                "class": inputs.class_names[class_index],
-                "tile_count": tile_count,
-            }
-            for source, target, class_index, tile_count in explanation.chosen.moves.tolist()
-        ],
+        "moves": _describe_moves(inputs, chosen),
     }
 
 
-def _describe_end(inputs: Inputs, forecast: Forecast) -> str:
-    horizon_s = inputs.scenario.training.horizon_s
-    if forecast.reaches_target:
-        return "the target is predicted"
-    if min(forecast.mission_time_s, inputs.world.contacts.end_s) < horizon_s:
-        return (
-            "the target is not predicted before the contact or sunlight table is exhausted, at "
-            f"{forecast.mission_time_s:.0f} s"
+def _describe_moves(inputs: Inputs, forecast: Forecast) -> list[dict[str, Any]]:
+    node_names, class_names = inputs.world.node_names, inputs.class_names
+    return [
+        {
+            "source": node_names[source],
+            "target": node_names[target],
+            "class": class_names[class_index],
+            "tile_count": tile_count,
+            **detail._asdict(),
+            "route": [node_names[node] for node in detail.route],
+        }
+        for (source, target, class_index, tile_count), detail in zip(
+            forecast.moves.tolist(), forecast.move_details, strict=True
         )
-    return f"the target is not predicted within training.horizon_s = {horizon_s:g}"
+    ]
 
 
 def _describe_forecast(policy: str, forecast: Forecast) -> dict[str, Any]:
@@ -72,6 +93,8 @@ def _describe_forecast(policy: str, forecast: Forecast) -> dict[str, Any]:
         "predicted_mission_time_high_s": forecast.interval_s[1],
         "predicted_round_count": forecast.round_count,
         "samples_per_round": forecast.samples_per_round,
+        "trainers_per_round": forecast.trainers_per_round,
+        "algorithm": ", then ".join(phase.algorithm for phase in forecast.phases) or None,
         "moved_tile_count": forecast.moved_tile_count,
         "moved_share": forecast.moved_share,
         "moved_bits": forecast.moved_bits,

@@ -11,10 +11,10 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.cache import get_cache_directory
 from orbital_rebalancer.datasets.provisioning import estimate_provisioning_bytes
 from orbital_rebalancer.planning.deferred import DeferredPlanner
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
 from orbital_rebalancer.runs.outputs import find_existing_ancestor, require_empty_directory
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.trainer import build_trainer
 
 # Fitted to the peak summed PSS of runs with 16, 60 and 600 satellites (journal/grid-runner.md),
 # with room for kernels that interleave the satellites' training (journal/satellite-memory.md).
@@ -38,7 +38,7 @@ def estimate_resources(inputs: Inputs) -> Resources:
     """Return the summed PSS of the run's processes, and its disk use with the initial tiles."""
     scenario, spec = inputs.scenario, inputs.dataset.spec
     satellite_count = inputs.world.satellite_count
-    parameter_count = build_trainer(scenario, spec).parameter_count
+    parameter_count = inputs.trainer.parameter_count
     satellite_bytes = SATELLITE_MEMORY_BYTES + BYTES_PER_PARAMETER * parameter_count
     tile_bytes = estimate_provisioning_bytes(spec, inputs.label_counts)
     moved_share = MOVED_SHARES.get(scenario.planner.policy, DEFAULT_MOVED_SHARE)
@@ -116,7 +116,13 @@ def prepare_run(scenario: Scenario, output_directory: Path | None) -> Inputs:
     inputs = load_inputs(scenario)
     require_resources(estimate_resources(inputs), available)
     # A bad policy or predictor is refused before the output directory is created.
-    DeferredPlanner(scenario, inputs.world, inputs.label_counts, inputs.class_names)
+    DeferredPlanner(
+        scenario,
+        inputs.world,
+        inputs.label_counts,
+        inputs.class_names,
+        JobProfile(inputs.trainer.model.layout),
+    )
     return inputs
 
 

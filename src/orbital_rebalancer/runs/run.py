@@ -19,6 +19,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.deferred import DeferredPlanner
+from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_product_code, hash_value
@@ -48,7 +49,6 @@ from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.topology import Deployment, Topology
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
-from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
 __all__ = [
@@ -76,17 +76,19 @@ def run_scenario(
 
 
 @enter_stage("Loading the model and the policy")
-def build_job(inputs: Inputs, job_id: str) -> Job:
+def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
     """Build the trainer and the planner."""
     scenario, dataset = inputs.scenario, inputs.dataset
-    planner = DeferredPlanner(scenario, inputs.world, inputs.label_counts, inputs.class_names)
+    planner = DeferredPlanner(
+        scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
+    )
     return Job(
         job_id=job_id,
         scenario=scenario,
         world=inputs.world,
         dataset=dataset,
         initial_counts=planner.initial_counts,
-        trainer=build_rehearsed_trainer(scenario, dataset),
+        trainer=inputs.trainer,
         planner=planner,
         faults=inputs.faults,
     )
@@ -103,7 +105,8 @@ def launch_host(
     """Start or continue one host's part of a run. Only host 0 returns the full summary."""
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
     description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
-    job = build_job(inputs, compute_job_id(description))
+    profile = read_profile(directory) if directory.profile.exists() else inputs.profile
+    job = build_job(inputs, compute_job_id(description), profile)
     location = encode_path(os.path.abspath(run_directory))
     identity = RunIdentity(
         FORMAT_VERSION, job.job_id, options, description, hash_product_code(), location
@@ -165,6 +168,8 @@ def _run_cluster(
         write_inventory(directory, topology.host_index, satellites, job.initial_counts, byte_count)
 
     with contextlib.ExitStack() as stack:
+        if not directory.profile.exists():
+            write_json(directory.profile, inputs.profile)
         forecaster = None
         if topology.host_index == 0 and not directory.forecast.exists():
             forecaster = fork_child(lambda _: _write_forecast(inputs, directory))
@@ -231,7 +236,13 @@ def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
     """Predict the run from the initial state alone, beside the start of the cluster."""
     from orbital_rebalancer.planning.forecast import forecast_run
 
-    forecast = forecast_run(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names)
+    forecast = forecast_run(
+        inputs.scenario,
+        inputs.world,
+        inputs.label_counts,
+        inputs.class_names,
+        read_profile(directory),
+    )
     names = ("mission_time_s", "interval_s", "reaches_target", "round_count", "moved_tile_count")
     write_json(directory.forecast, {name: getattr(forecast, name) for name in names})
 

@@ -1,5 +1,6 @@
 """A complete check of a scenario that starts no satellite."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -10,13 +11,13 @@ from orbital_rebalancer.runs.resources import (
     estimate_resources,
     measure_available_resources,
 )
-from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
+from orbital_rebalancer.scenario.loader import apply_overrides
 
 
 def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
     """Load the model, policy and predictor, and return the run's size and resource estimate."""
-    build_rehearsed_trainer(inputs.scenario, inputs.dataset)
-    Planner(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names)
+    inputs = replace(inputs, scenario=apply_overrides(inputs.scenario, {"planner.pilot": False}))
+    Planner(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile)
     required = estimate_resources(inputs)
     available = measure_available_resources(output_directory)
     return {

@@ -279,6 +279,10 @@ class PlannerSettings(Section, frozen=True):
         describe_key('Mission time charged per solve. "measured" is not reproducible.'),
     ] = 1.0
     predictor: Annotated[str, describe_key('"builtin" or "package.module:name".')] = "builtin"
+    pilot: Annotated[
+        bool,
+        describe_key("Calibrate the predictor by short trials if it was not fitted to such a job."),
+    ] = False
     calibration: Annotated[
         str | None, describe_file("Predictor constants written by `calibrate`.")
     ] = None

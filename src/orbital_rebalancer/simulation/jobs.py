@@ -15,6 +15,7 @@ from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.tiles import get_stored_checksums
@@ -119,8 +120,8 @@ def build_custom_job(overrides: dict[str, Any]) -> Job:
     world, dataset = build_world(scenario), load_dataset(scenario)
     class_names = dataset.spec.class_names
     counts = build_label_counts(scenario, class_names, world)
-    planner = Planner(scenario, world, counts, class_names)
     trainer = build_trainer(scenario, dataset.spec)
+    planner = Planner(scenario, world, counts, class_names, JobProfile(trainer.model.layout))
     job_id = f"simulation-{scenario.seed}"
     return Job(job_id, scenario, world, dataset, counts, trainer, planner, [])
 

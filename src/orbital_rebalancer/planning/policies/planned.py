@@ -1,140 +1,196 @@
-"""The product's policy: request the tiles whose predicted time saving exceeds their cost."""
+"""The product's policy: the move after which the best training strategy finishes soonest."""
 
-from collections.abc import Iterator
+import math
+from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
-from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.demand import Demand, PlanningContext, PolicyContext
+from orbital_rebalancer.planning.job_model import GridPoint, Strategy, search_local_minimum
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.no_transfer import NonePolicy
-from orbital_rebalancer.prediction.gains import compute_class_gains, predict_held_rounds
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.placements import match_requests
+from orbital_rebalancer.records.move_reason import MoveReason
 
-QUOTA_LEVELS = np.array([0, 1 / 8, 1 / 4, 1 / 2, 1, 1.75, 3])
-UNIFORM_LEVELS = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4, 1, 1.4, 2, 4])
-"""Breakpoints of the value curves, relative to a class's share of a balanced sample or store."""
+SEGMENT_BOUNDS = np.array([0, 1 / 16, 1 / 4, 1 / 2, 1])
+"""Shares of the floor at which a tile's gain halves, so that every class arrives early."""
 
-LONG_ROUND_RATIO = 3
-LONG_ROUND_SHARE = 0.1
-"""Automatic rounds vary with the contacts: this share is valued at that multiple of the samples."""
+RECEIVER_STREAM = 0x2ECE1
+"""Separates the random stream that orders equal receivers from the seed's other uses."""
 
-TYPICAL_HOP_COUNT = 2.0
-MIN_SAVING_SHARE = 0.001
-"""No demand unless the best placement saves this share of the remaining time, net of its cost."""
-MIN_GAIN_PER_MOVED_SHARE = 0.005
-"""However cheap a hop is, moving 1% of the tiles must save this times 1% of the remaining time."""
-LOSS_MARGIN = 0.25
-"""Senders' losses are overstated by this share, so that a revised prediction reverses no move."""
+
+class Move(NamedTuple):
+    """Raises some satellites to a floor in every class."""
+
+    floor_counts: IntArray
+    """Per class. A scarce class has a lower floor."""
+    request_counts: IntArray
+    tile_count: float
+    tile_hop_count: float
+    delivery_s: float
+    strategy: Strategy
+    """The best one once the tiles have arrived."""
 
 
 class PlannedPolicy:
-    """Turns the predictor into concave value curves per satellite and class.
-
-    Predicted rounds are convex in the total skew, so a tile's gain at the current placement
-    overstates what the last tile of a joint move is worth. The curves are therefore taken at a
-    reference placement: the best of a few whole candidates, net of their estimated cost.
-    """
+    """Searches the floor and the number of receivers, each with its own best training strategy."""
 
     def compute_demand(self, context: PolicyContext) -> Demand:
-        held_counts, useful_s = context.held_counts, context.remaining_s - context.arrival_s
-        if useful_s <= 0:
-            return NonePolicy().compute_demand(context)
-        model = _TimeModel(context)
-        min_gain_s = MIN_GAIN_PER_MOVED_SHARE * useful_s / max(held_counts.sum(), 1)
-        tile_cost_s = TYPICAL_HOP_COUNT * context.hop_cost_s + min_gain_s
-        levels = _compute_levels(context)
-        reference_counts, best_saving_s = None, MIN_SAVING_SHARE * context.remaining_s
-        for counts in _generate_candidates(held_counts, levels):
-            saving_s = useful_s * (1 - model.predict_share(counts))
-            saving_s -= tile_cost_s * np.maximum(counts - held_counts, 0).sum()
-            if saving_s > best_saving_s:
-                reference_counts, best_saving_s = counts, saving_s
-        if reference_counts is None:
-            return NonePolicy().compute_demand(context)
-        bounds = np.broadcast_to(levels[:, None], (*held_counts.shape, levels.shape[1]))
-        values_s = useful_s * model.compute_gains(reference_counts, bounds)
-        return _build_demand(held_counts, bounds, values_s, min_gain_s)
+        assert isinstance(context, PlanningContext)
+        demand = None
+        if context.remaining_s > context.arrival_s:
+            demand = _MoveSearch(context).find_demand()
+        return demand or NonePolicy().compute_demand(context)
 
 
-class _TimeModel:
-    """The remaining time as a share of that at the current placement, averaged over round sizes."""
+class _MoveSearch:
+    """The grid point (i, j) halves the highest floor i times and the receivers j times."""
 
-    def __init__(self, context: PolicyContext) -> None:
-        training = context.scenario.training
-        self._predictor, self._sampler = context.predictor, training.sampler
-        sizes = [(context.sample_totals, 1.0)]
-        if training.samples_per_round == "auto":
-            long_totals = np.minimum(
-                LONG_ROUND_RATIO * context.sample_totals, training.max_samples_per_round
-            )
-            sizes = [(context.sample_totals, 1 - LONG_ROUND_SHARE), (long_totals, LONG_ROUND_SHARE)]
-        self._terms = [
-            (totals, share / self._predict_rounds(context.held_counts, totals))
-            for totals, share in sizes
-        ]
+    def __init__(self, context: PlanningContext) -> None:
+        self._context, self._model = context, context.job_model
+        self._held_counts = held_counts = context.held_counts
+        self._unmoved = self._model.choose_strategy(held_counts)
+        can_train = self._model.reach.can_train
+        # Tiles arrive after the next round at the earliest.
+        self._training_shares = can_train[min(1, len(can_train) - 1) :].mean(0)
+        self._candidate_count = int(np.count_nonzero(self._training_shares))
+        rng = np.random.default_rng([context.scenario.seed, RECEIVER_STREAM])
+        self._tie_breakers = rng.permutation(len(held_counts))
+        self._max_floor = max(float(context.initial_counts.mean()), 1.0)
+        self._build_move = cache(self._build_uncached_move)
 
-    def predict_share(self, counts: FloatArray) -> float:
-        return sum(weight * self._predict_rounds(counts, totals) for totals, weight in self._terms)
-
-    def compute_gains(self, counts: FloatArray, bounds: IntArray) -> FloatArray:
-        """Return the share that is saved if one count alone is replaced by each of its bounds."""
-        gains = np.zeros(bounds.shape)
-        for totals, weight in self._terms:
-            gains += weight * compute_class_gains(
-                self._predictor, counts, totals, self._sampler, bounds
-            )
-        return gains
-
-    def _predict_rounds(self, counts: FloatArray | IntArray, totals: IntArray) -> float:
-        return predict_held_rounds(self._predictor, counts, totals, self._sampler)
-
-
-def _compute_levels(context: PolicyContext) -> IntArray:
-    """Return each satellite's ascending breakpoints. The last is at least its largest count."""
-    held_counts = context.held_counts
-    if context.scenario.training.sampler == "quota":
-        levels = np.outer(context.sample_totals, QUOTA_LEVELS)
-    else:
-        # Breakpoints that followed the held total would move with every transfer.
-        totals = np.maximum(context.initial_counts.sum(1), context.sample_totals)
-        levels = np.outer(totals, UNIFORM_LEVELS)
-    levels = np.ceil(levels / held_counts.shape[1]).astype(np.int64)
-    return np.column_stack([levels, np.maximum(levels[:, -1], held_counts.max(1))])
-
-
-def _generate_candidates(held_counts: IntArray, levels: IntArray) -> Iterator[FloatArray]:
-    """Yield placements that raise every class to a level, or move towards the global mix."""
-    for floor_counts in levels.T[1:-1]:
-        deficits = np.maximum(floor_counts[:, None] - held_counts, 0)
-        surpluses = np.maximum(held_counts - floor_counts[:, None], 0)
-        moved_counts = np.minimum(deficits.sum(0), surpluses.sum(0))
-        yield (
-            held_counts
-            + deficits * moved_counts / np.maximum(deficits.sum(0), 1)
-            - surpluses * moved_counts / np.maximum(surpluses.sum(0), 1)
+    def find_demand(self) -> Demand | None:
+        """Return the demand of the best move, or None if it saves less than min_move_gain."""
+        model, max_ratio = self._model, 1 - TUNING.min_move_gain
+        unmoved_objective = model.compute_objective(*self._predict_outcome([]))
+        max_objective = unmoved_objective + math.log(max_ratio)
+        balanced = model.choose_strategy(compute_balanced_counts(self._held_counts))
+        no_counts = np.zeros(0, np.int64)
+        instant_move = Move(no_counts, no_counts, 0, 0, 0, balanced)
+        if model.compute_objective(*self._predict_outcome([instant_move])) > max_objective:
+            return None
+        shape = int(math.log2(self._max_floor)) + 1, max(self._candidate_count.bit_length() - 1, 1)
+        start = min(((index, 0) for index in range(0, shape[0], 2)), key=self._rank_point)
+        point = search_local_minimum(self._rank_point, start, shape)
+        move = self._build_move(point)
+        if move.tile_count < 1 or self._score_point(point) > max_objective:
+            return None
+        unmoved_s = self._predict_outcome([])[0]
+        reason = MoveReason(
+            time_s=self._context.time_s,
+            floor_count=int(move.floor_counts.max()),
+            receiver_count=int(move.request_counts.any(1).sum()),
+            tile_count=round(move.tile_count),
+            unmoved_algorithm=model.options[self._unmoved.option_index].algorithm,
+            unmoved_remaining_s=unmoved_s,
+            algorithm=model.options[move.strategy.option_index].algorithm,
+            gain_s=unmoved_s - self._predict_outcome(self._list_stages(point))[0],
+            cost_s=move.tile_hop_count * self._context.hop_cost_s,
+            energy_wh=move.tile_hop_count * model.tile_wh,
+            delivery_s=move.delivery_s,
         )
-    changes = compute_balanced_counts(held_counts) - held_counts
-    for share in (0.001, 0.004, 0.016, 0.06, 0.25, 1.0):
-        yield np.asarray(held_counts + share * changes, np.float64)
+        return self._build_demand(move, reason)
 
+    def _list_stages(self, point: GridPoint) -> list[Move]:
+        """Return the move and the lower floors that it passes, in their order of delivery."""
+        indices = [point[0] + offset for offset in (4, 2, 0)]
+        return [self._build_move((i, point[1])) for i in indices if 2**i <= self._max_floor]
 
-def _build_demand(
-    held_counts: IntArray, bounds: IntArray, values_s: FloatArray, min_gain_s: float
-) -> Demand:
-    """Split the curves at the held counts: segments above are requests, those below offers."""
-    widths = np.diff(bounds)
-    slopes_s = np.diff(values_s) / np.maximum(widths, 1)
-    # The smallest non-increasing majorant: no tile is worth less than a later one.
-    slopes_s = np.where(widths > 0, slopes_s, -np.inf)
-    slopes_s = np.maximum.accumulate(slopes_s[..., ::-1], axis=-1)[..., ::-1]
-    slopes_s = np.where(widths > 0, slopes_s, 0.0)
-    offer_counts = np.diff(np.minimum(bounds, held_counts[..., None]))
-    losses_s = slopes_s + LOSS_MARGIN * np.abs(slopes_s)
-    gains_s = slopes_s - min_gain_s
-    least_losses_s = losses_s.min((0, 2), where=offer_counts > 0, initial=np.inf)
-    return Demand(
-        request_counts=np.where(gains_s > least_losses_s[:, None], widths - offer_counts, 0),
-        request_gains_s=gains_s,
-        offer_counts=offer_counts,
-        offer_losses_s=losses_s,
-    )
+    def _rank_point(self, point: GridPoint) -> float:
+        """Prefer the smaller of two moves that are about equally good, however cheap a hop is."""
+        hop_count = self._build_move(point).tile_hop_count
+        if hop_count < 1:
+            return math.inf
+        return self._score_point(point) + TUNING.move_tolerance * math.log2(hop_count)
+
+    def _score_point(self, point: GridPoint) -> float:
+        time_s, energy_wh = self._predict_outcome(self._list_stages(point))
+        hop_count = self._build_move(point).tile_hop_count
+        return self._model.compute_objective(
+            time_s + hop_count * self._context.hop_cost_s,
+            energy_wh + hop_count * self._model.tile_wh,
+        )
+
+    def _predict_outcome(self, stages: list[Move]) -> tuple[float, float]:
+        """Return the remaining time and training energy if each stage is used once delivered."""
+        strategy, time_s, energy_wh = self._unmoved, 0.0, 0.0
+        remaining_count = self._model.count_remaining_rounds(strategy)
+        for stage in stages:
+            wait_s = max(stage.delivery_s, 1e-9) - time_s
+            round_count = max(math.ceil(wait_s / strategy.round_s), 0)
+            later_share = (remaining_count - round_count) / strategy.round_count
+            later_count = max(later_share * stage.strategy.round_count, 1)
+            if stage.strategy.option_index != strategy.option_index:
+                later_count += TUNING.switch_round_count
+            unchanged_s = (remaining_count - round_count) * strategy.round_s
+            if later_count * stage.strategy.round_s < unchanged_s:
+                time_s += round_count * strategy.round_s
+                energy_wh += round_count * strategy.round_wh
+                strategy, remaining_count = stage.strategy, later_count
+        energy_wh += remaining_count * strategy.round_wh
+        return time_s + remaining_count * strategy.round_s, TUNING.budget_margin * energy_wh
+
+    def _build_uncached_move(self, point: GridPoint) -> Move:
+        context, model, held_counts = self._context, self._model, self._held_counts
+        receiver_count = max(math.ceil(self._candidate_count / 2 ** point[1]), 1)
+        floor_counts = np.minimum(
+            math.ceil(self._max_floor / 2 ** point[0]), held_counts.sum(0) // receiver_count
+        )
+        offer_counts = np.maximum(held_counts - floor_counts, 0)
+        deficits = np.maximum(floor_counts - held_counts, 0)
+        # A sender with a few spare tiles does not shorten the typical route.
+        is_source = offer_counts >= np.maximum(np.minimum(floor_counts, offer_counts.max(0) / 2), 1)
+        hop_counts = np.maximum(model.reach.count_hops(is_source), 1)
+        order = np.lexsort((self._tie_breakers, deficits.sum(1), -self._training_shares))
+        is_requested = np.isfinite(hop_counts) & (held_counts >= context.initial_counts)
+        is_requested[order[receiver_count:]] = False
+        request_counts = deficits * is_requested
+        counts = match_requests(held_counts, request_counts, offer_counts)
+        received_counts = np.maximum(counts - held_counts, 0)
+        tile_hop_counts = received_counts * np.where(is_requested, hop_counts, 0)
+        return Move(
+            floor_counts,
+            request_counts,
+            float(received_counts.sum()),
+            float(tile_hop_counts.sum()),
+            self._estimate_delivery(received_counts.sum(1), float(tile_hop_counts.sum())),
+            model.choose_strategy(counts) if received_counts.any() else self._unmoved,
+        )
+
+    def _estimate_delivery(self, received_counts: FloatArray, tile_hop_count: float) -> float:
+        """Bound the time by the receivers' own links, and by all links that the routes can use."""
+        if not received_counts.any():
+            return 0.0
+        context, reach, is_receiver = self._context, self._model.reach, received_counts > 0
+        link_counts = reach.mesh.sum(axis=1)
+        tile_count = float(received_counts.sum())
+        is_on_route = reach.count_hops(is_receiver[:, None])[:, 0] < tile_hop_count / tile_count
+        tiles_per_link = max(
+            tile_count / max(link_counts[is_receiver].sum(), 1e-9),
+            tile_hop_count / max(link_counts[is_on_route].sum(), 1e-9),
+        )
+        delay_s = max(context.arrival_s - context.round_s, 0)
+        return float(delay_s + tiles_per_link * self._model.tile_s / TUNING.link_efficiency)
+
+    def _build_demand(self, move: Move, reason: MoveReason) -> Demand:
+        """Request up to the floor and offer what exceeds it, so that no satellite is emptied."""
+        context, held_counts = self._context, self._held_counts
+        levels = np.ceil(move.floor_counts[:, None] * SEGMENT_BOUNDS).astype(np.int64)
+        target_counts = held_counts + move.request_counts
+        request_counts = np.diff(np.clip(levels, held_counts[..., None], target_counts[..., None]))
+        weights = self._training_shares[:, None, None] * 0.5 ** np.arange(request_counts.shape[2])
+        weights = np.broadcast_to(weights, request_counts.shape)
+        mean_weight = (weights * request_counts).sum() / request_counts.sum()
+        offer_counts = np.maximum(held_counts - np.maximum(move.floor_counts, 1), 0)
+        # Routes take one more hop rather than leave a sender with under half of a class.
+        surplus_counts = np.clip(held_counts - context.initial_counts // 2, 0, offer_counts)
+        return Demand(
+            request_counts=request_counts,
+            request_gains_s=weights * (reason.gain_s / move.tile_count / mean_weight),
+            offer_counts=np.stack([surplus_counts, offer_counts - surplus_counts], -1),
+            offer_losses_s=np.broadcast_to([0.0, context.hop_cost_s], (*held_counts.shape, 2)),
+            reason=reason,
+        )

@@ -1,0 +1,227 @@
+"""The time and energy of the rest of the job, for any placement of the tiles.
+
+It compares algorithms, round sizes and trainer sets without scheduling them: a round takes its
+algorithm's measured communication time plus its samples.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import cache, cached_property, partial
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.predictor import Predictor, bind_held_counts
+from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.sampler import compute_expected_samples
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.planning.reach import Reach
+
+SAMPLE_RATIO = 2**0.5
+"""Ratio of consecutive round sizes that are compared."""
+EVENNESS_STEP_COUNT = 20
+"""Satellites whose sample evenness, from 0 to 1, falls into the same step rank equally."""
+OVERSPENDING_EXPONENT = 20.0
+"""Weight of the log of the excess over the energy budget, so that any affordable plan wins."""
+
+GridPoint: TypeAlias = tuple[int, int]
+
+
+class TrainingOption(NamedTuple):
+    """One recipe, as far as it affects the job's time and energy."""
+
+    algorithm: str
+    predictor: Predictor
+    overhead_s: float
+    """Duration of a round without its training. Infinite if no round can be scheduled."""
+    trainer_wh: float
+    """Radio energy of a round, per satellite that trains."""
+    min_sample_total: int
+    sample_cost: float = 1.0
+    fixed_sample_cost: float = 0.0
+
+
+class Strategy(NamedTuple):
+    """How to train on one placement, and what a run from scratch would then take."""
+
+    option_index: int
+    sample_total: float
+    trainer_share: float
+    """Share of the satellites in reach that train: those with the most even samples."""
+    round_count: float
+    round_s: float
+    round_wh: float
+
+    @property
+    def time_s(self) -> float:
+        return self.round_count * self.round_s
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class JobModel:
+    """The model at one snapshot."""
+
+    training: TrainingSettings
+    options: Sequence[TrainingOption]
+    current_index: int | None
+    """The option of the last round, if there was one."""
+    reach: "Reach"
+    tiles_per_s: FloatArray
+    sample_wh: FloatArray
+    remaining_share: float
+    """Share of a run from scratch that remains."""
+    remaining_wh: float
+    """What training.energy_budget_wh leaves. Infinite without a budget."""
+    tile_s: float
+    tile_wh: float
+    """Time and energy of one tile on a typical hop."""
+    _start_points: dict[int, GridPoint] = field(default_factory=dict)
+
+    def compute_objective(self, time_s: float, energy_wh: float) -> float:
+        """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
+        log_energy = math.log(max(energy_wh, 1e-12))
+        excess = max(log_energy - math.log(max(self.remaining_wh, 1e-12)), 0)
+        energy_weight = TUNING.time_tolerance / math.log(2)
+        return math.log(time_s) + energy_weight * log_energy + OVERSPENDING_EXPONENT * excess
+
+    def count_remaining_rounds(self, strategy: Strategy) -> float:
+        """Return the rounds to the target if strategy is used from the next round on."""
+        is_switch = self.current_index not in (None, strategy.option_index)
+        round_count = max(self.remaining_share * strategy.round_count, 1)
+        return round_count + TUNING.switch_round_count * is_switch
+
+    def choose_strategy(self, held_counts: IntArray | FloatArray) -> Strategy:
+        """Return the best algorithm, round size and trainer share for held_counts[N, C]."""
+        return min(self.list_strategies(held_counts), key=self._score_strategy)
+
+    def list_strategies(self, held_counts: IntArray | FloatArray) -> list[Strategy]:
+        """Return the best strategy of each option that can be scheduled."""
+        rank_satellites = cache(partial(self._rank_satellites, held_counts))
+        return [
+            self._optimize_option(index, held_counts, rank_satellites)
+            for index, option in enumerate(self.options)
+            if option.overhead_s < math.inf
+        ]
+
+    def select_trainers(self, held_counts: IntArray, strategy: Strategy) -> BoolArray:
+        """Return the satellites that may train in the next round.
+
+        Without an energy budget, all satellites that rank equally with a chosen one are admitted,
+        so that their data takes its turn.
+        """
+        _, steps, order = self._rank_satellites(held_counts, strategy.sample_total)
+        chosen = _take_share(order, self.reach.can_train[0], strategy.trainer_share)
+        if strategy.trainer_share == 1 or len(chosen) == 0:
+            return np.ones(len(order), bool)
+        if self.remaining_wh < math.inf:
+            return np.isin(np.arange(len(order)), chosen)
+        return np.asarray(steps >= steps[chosen[-1]])
+
+    def scale_sample_total(self, sample_total: float) -> FloatArray:
+        """Return each satellite's samples in the time in which the median draws sample_total."""
+        totals = sample_total * self.tiles_per_s / self._median_tiles_per_s
+        return np.minimum(totals, self._max_sample_total)
+
+    @cached_property
+    def _slices(self) -> list[tuple[BoolArray, float]]:
+        """The distinct nonempty slices and their shares of the time. Similar slices are merged."""
+        masks: list[BoolArray] = []
+        weights: list[float] = []
+        for mask in filter(np.any, self.reach.can_train):
+            if not masks or (mask ^ masks[-1]).sum() > 0.1 * mask.sum():
+                masks.append(mask)
+                weights.append(0.0)
+            weights[-1] += 1 / len(self.reach.can_train)
+        return list(zip(masks, weights, strict=True))
+
+    def _score_strategy(self, strategy: Strategy) -> float:
+        round_count = self.count_remaining_rounds(strategy)
+        energy_wh = TUNING.budget_margin * round_count * strategy.round_wh
+        return self.compute_objective(round_count * strategy.round_s, energy_wh)
+
+    def _rank_satellites(
+        self, held_counts: IntArray | FloatArray, sample_total: float
+    ) -> tuple[FloatArray, IntArray, IntArray]:
+        """Return the expected samples, their evenness steps, and the satellites, best first."""
+        totals = self.scale_sample_total(sample_total)
+        samples = compute_expected_samples(held_counts, totals, self.training.sampler)
+        evenness = np.sqrt(samples).sum(1) / np.sqrt(totals * samples.shape[1])
+        steps = np.rint(EVENNESS_STEP_COUNT * evenness).astype(np.int64)
+        return samples, steps, np.lexsort((self.reach.ground_hop_counts, -steps))
+
+    @cached_property
+    def _median_tiles_per_s(self) -> float:
+        return float(np.median(self.tiles_per_s))
+
+    @property
+    def _max_sample_total(self) -> int:
+        total = self.training.samples_per_round
+        return self.training.max_samples_per_round if total == "auto" else total
+
+    def _optimize_option(
+        self,
+        index: int,
+        held_counts: IntArray | FloatArray,
+        rank_satellites: Callable[[float], tuple[FloatArray, IntArray, IntArray]],
+    ) -> Strategy:
+        option, training = self.options[index], self.training
+        predictor = bind_held_counts(option.predictor, held_counts * self.reach.turnover)
+        size_count = share_count = 1
+        if training.samples_per_round == "auto":
+            size_ratio = max(self._max_sample_total / option.min_sample_total, 1)
+            size_count += int(math.log(size_ratio, SAMPLE_RATIO) + 1e-9)
+        if training.min_participation == "auto":
+            share_count += int(math.log2(self.reach.can_train.sum(1).max()))
+
+        @cache
+        def build_strategy(point: GridPoint) -> Strategy:
+            total, share = self._max_sample_total / SAMPLE_RATIO ** point[0], 0.5 ** point[1]
+            samples, _, order = rank_satellites(total)
+            costs = option.fixed_sample_cost + option.sample_cost * samples.sum(1)
+            energies_wh = costs * self.sample_wh + option.trainer_wh
+            progress = round_wh = 0.0
+            for can_train, weight in self._slices:
+                trains = np.zeros(len(order))
+                trains[_take_share(order, can_train, share)] = 1
+                progress += weight / predictor.predict_rounds(samples * trains[:, None])
+                round_wh += weight * float((energies_wh * trains).sum())
+            cost = option.fixed_sample_cost + option.sample_cost * total
+            round_s = option.overhead_s + cost / self._median_tiles_per_s
+            return Strategy(index, total, share, 1 / progress, round_s, round_wh)
+
+        def score_point(point: GridPoint) -> float:
+            return self._score_strategy(build_strategy(point))
+
+        # The objective has one minimum per group of similar satellites, so every share is tried.
+        size_index = self._start_points.get(index, (size_count // 2, 0))[0]
+        start = min(((size_index, step) for step in range(min(share_count, 5))), key=score_point)
+        point = search_local_minimum(score_point, start, (size_count, share_count))
+        self._start_points[index] = point
+        best, unrestricted = build_strategy(point), build_strategy((point[0], 0))
+        is_tie = unrestricted.time_s <= (1 + TUNING.time_tolerance) * best.time_s
+        return unrestricted if is_tie and self.remaining_wh == math.inf else best
+
+
+def search_local_minimum(
+    compute_score: Callable[[GridPoint], float], start: GridPoint, shape: GridPoint
+) -> GridPoint:
+    """Descend from start to a point of the grid that none of its eight neighbors improves on."""
+    while True:
+        points = [
+            (row, column)
+            for row in range(max(start[0] - 1, 0), min(start[0] + 2, shape[0]))
+            for column in range(max(start[1] - 1, 0), min(start[1] + 2, shape[1]))
+        ]
+        best = min([start, *points], key=compute_score)
+        if best == start:
+            return best
+        start = best
+
+
+def _take_share(order: IntArray, can_train: BoolArray, share: float) -> IntArray:
+    candidates = order[can_train[order]]
+    return candidates[: math.ceil(share * len(candidates))]

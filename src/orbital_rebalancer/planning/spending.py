@@ -1,0 +1,25 @@
+"""The bound of training.energy_budget_wh on what the schedules of a job may spend."""
+
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+
+
+class EnergyBudgetError(InfeasibleError):
+    """The next epoch does not fit in training.energy_budget_wh."""
+
+
+def compute_schedule_energy(world: World, schedule: Schedule) -> float:
+    """Return the watt-hours that all satellites spend on schedule, besides their idle load."""
+    loads = world.energy.build_loads(schedule.hops, schedule.training)
+    return float((loads["power_w"] * (loads["end_s"] - loads["start_s"])).sum()) / HOUR_S
+
+
+def is_within_budget(
+    budget_wh: float | None, world: World, snapshot: PlannerInput, schedule: Schedule
+) -> bool:
+    """Return whether the job has spent at most budget_wh after schedule."""
+    return budget_wh is None or (
+        snapshot.spent_wh + compute_schedule_energy(world, schedule) <= budget_wh
+    )

@@ -1,0 +1,194 @@
+"""Chooses the algorithm and the trainers for the current placement, and drafts their round."""
+
+import math
+from functools import cache
+
+import msgspec
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.job_model import JobModel, TrainingOption
+from orbital_rebalancer.planning.planner_state import SMOOTHING, PlannerState, TrainingChoice
+from orbital_rebalancer.planning.reach import sample_reach
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
+from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
+from orbital_rebalancer.planning.scheduling.epoch import Draft, TransferReservation, draft_round
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.defaults import get_min_sample_count
+from orbital_rebalancer.prediction.predictor import bind_held_counts, build_predictor
+from orbital_rebalancer.prediction.progress import estimate_remaining_progress
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.cost import RoundCost, compute_round_cost
+from orbital_rebalancer.training.recipes import build_recipe, list_recipes
+
+EXECUTES_RECIPES = False
+"""Whether the protocol follows Schedule.recipe. Until then, every round is float32 FedAvgM."""
+
+
+class StrategySelector:
+    """The methods update the choice and the measured overheads in the state that they are given."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        world: World,
+        profile: JobProfile,
+        budget: EnergyBudget,
+    ) -> None:
+        self._training, self._world = scenario.training, world
+        self._scenario, self._budget = scenario, budget
+        self.recipes = list_recipes(scenario, profile.layout)
+        self.costs = [
+            compute_round_cost(recipe, profile.layout, scenario) for recipe in self.recipes
+        ]
+        if not EXECUTES_RECIPES:
+            self.recipes = [build_recipe("fedavgm", scenario.training)]
+            model_bits = 8 * scenario.training.model_bytes
+            self.costs = [RoundCost(model_bits, model_bits, 0.0, 1.0, 0.0, 0.0)]
+        self.predictors = [build_predictor(scenario, profile, recipe) for recipe in self.recipes]
+        self._demands = [
+            RoundDemand(
+                cost,
+                get_min_sample_count(recipe),
+                scenario.ground.round_overhead_s + cost.server_s,
+            )
+            for recipe, cost in zip(self.recipes, self.costs, strict=True)
+        ]
+        tile_ratio = scenario.data.tile_bytes / scenario.training.model_bytes
+        self.tile_s = budget.hop_s * tile_ratio
+        self._tile_wh = float(np.median(budget.leaf_wh)) * tile_ratio
+
+    def build_model(
+        self, snapshot: PlannerInput, state: PlannerState, round_s: float, remaining_s: float
+    ) -> JobModel:
+        """Return the model of the job's next remaining_s, in rounds of about round_s."""
+        overheads = state.overheads or ((0.0, 0.0),) * len(self.predictors)
+        return JobModel(
+            training=self._training,
+            options=[
+                TrainingOption(
+                    recipe.algorithm,
+                    predictor,
+                    *overhead,
+                    demand.min_sample_count,
+                    demand.cost.sample_cost,
+                    demand.cost.fixed_sample_cost,
+                )
+                for recipe, predictor, demand, overhead in zip(
+                    self.recipes, self.predictors, self._demands, overheads, strict=True
+                )
+            ],
+            current_index=state.trained_index,
+            reach=sample_reach(self._world, self._budget, snapshot, round_s, remaining_s),
+            tiles_per_s=self._world.tiles_per_s,
+            sample_wh=self._budget.sample_wh,
+            remaining_share=estimate_remaining_progress(self.predictors[0], state.progress).median,
+            remaining_wh=(self._training.energy_budget_wh or math.inf) - snapshot.spent_wh,
+            tile_s=self.tile_s,
+            tile_wh=self._tile_wh,
+        )
+
+    def draft_round(
+        self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
+    ) -> Draft | None:
+        """Return the best affordable round, or None."""
+
+        @cache
+        def draft_choice(choice: TrainingChoice) -> Draft | None:
+            return self._draft_choice(snapshot, state, choice, reservation)
+
+        round_s, round_count = state.mean_round_s, state.predicted_rounds
+        if state.trained_index is None:
+            drafts = [draft_choice(TrainingChoice(index)) for index in range(len(self.predictors))]
+            if not any(drafts):
+                return None
+            state.overheads = tuple(self._measure_overhead(snapshot, draft) for draft in drafts)
+            round_s, round_count = min(
+                (
+                    (draft.forest.deadline_s - snapshot.time_s, draft.predicted_rounds)
+                    for draft in drafts
+                    if draft
+                ),
+                key=math.prod,
+            )
+        counts_hash = xxh3_64_intdigest(snapshot.held_counts.tobytes())
+        if (
+            counts_hash != state.reviewed_counts_hash
+            or state.progress.progress >= state.next_review_progress
+            or state.choice != TrainingChoice(state.choice.option_index)
+        ):
+            turnover = state.turnover
+            self._review_choice(snapshot, state, round_s, round_count)
+            state.reviewed_counts_hash = counts_hash
+            if state.turnover != turnover:
+                draft_choice.cache_clear()
+        return draft_choice(state.choice) or draft_choice(TrainingChoice(state.choice.option_index))
+
+    def record_round(self, snapshot: PlannerInput, state: PlannerState, draft: Draft) -> None:
+        """Scale every option's overhead as that of the drafted option has changed."""
+        if len(draft.training) == 0:
+            return
+        state.trained_index = state.choice.option_index
+        ratios = np.divide(
+            self._measure_overhead(snapshot, draft), state.overheads[state.trained_index]
+        )
+        time_ratio, energy_ratio = (1 + SMOOTHING * (ratios - 1)).tolist()
+        state.overheads = tuple(
+            (overhead_s * time_ratio, trainer_wh * energy_ratio)
+            for overhead_s, trainer_wh in state.overheads
+        )
+
+    def _review_choice(
+        self, snapshot: PlannerInput, state: PlannerState, round_s: float, round_count: float
+    ) -> None:
+        share = estimate_remaining_progress(self.predictors[0], state.progress).median
+        model = self.build_model(snapshot, state, round_s, share * round_count * round_s)
+        strategy = model.choose_strategy(snapshot.held_counts)
+        excluded = np.flatnonzero(~model.select_trainers(snapshot.held_counts, strategy))
+        state.choice = TrainingChoice(
+            strategy.option_index,
+            tuple(excluded.tolist()),
+            round(strategy.sample_total) if self._training.energy_budget_wh else None,
+        )
+        state.turnover = model.reach.turnover
+        progress = state.progress.progress
+        state.next_review_progress = progress + TUNING.review_share * max(progress, 1)
+
+    def _draft_choice(
+        self,
+        snapshot: PlannerInput,
+        state: PlannerState,
+        choice: TrainingChoice,
+        reservation: TransferReservation,
+    ) -> Draft | None:
+        held_counts, training = snapshot.held_counts.copy(), self._training
+        held_counts[list(choice.excluded_satellites)] = 0
+        if choice.max_sample_total is not None:
+            training = msgspec.structs.replace(
+                training, max_samples_per_round=choice.max_sample_total
+            )
+        return draft_round(
+            msgspec.structs.replace(self._scenario, training=training),
+            self._world,
+            bind_held_counts(self.predictors[choice.option_index], held_counts * state.turnover),
+            self._budget,
+            msgspec.structs.replace(snapshot, held_counts=held_counts),
+            self._demands[choice.option_index],
+            state.round_s if choice.option_index == state.trained_index else 0.0,
+            reservation,
+        )
+
+    def _measure_overhead(self, snapshot: PlannerInput, draft: Draft | None) -> tuple[float, float]:
+        """Return the round's time without its training, and its radio energy per trainer."""
+        if draft is None:
+            return math.inf, math.inf
+        rows = draft.training
+        training_s = np.average(
+            rows["end_s"] - rows["start_s"], weights=draft.sample_totals[rows["satellite"]]
+        )
+        overhead_s = draft.forest.deadline_s - snapshot.time_s - float(training_s)
+        radio_wh = float(compute_radio_energy(self._world, draft.hops).sum())
+        return max(overhead_s, 1e-9), max(radio_wh / len(rows), 1e-18)

@@ -1,0 +1,45 @@
+"""The constants that change the planner's decisions and do not follow from the job."""
+
+import msgspec
+
+
+class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
+    """Ratios and counts only; journal/joint-plan.md has the measurements behind them."""
+
+    time_tolerance: float = 0.01
+    """Share of the mission time that halving the job's energy is worth."""
+    move_tolerance: float = 0.003
+    """Share of the mission time that halving a move is worth, besides the energy that it saves."""
+    min_move_gain: float = 0.03
+    """Share of the remaining time that a move must save. Smaller gains are prediction error."""
+    switch_round_count: float = 0.5
+    """Rounds of progress that a change of algorithm loses with the optimizer's state."""
+    link_efficiency: float = 0.5
+    """Share of the usable link time that routed flows achieve."""
+    max_hop_count: int = 12
+    """Longest route over which a tile is expected to reach a receiver."""
+    slice_count: int = 6
+    """Times in the remaining job at which the reachable satellites are determined."""
+    review_share: float = 0.1
+    """Progress after which the training strategy is chosen again, if no tile moved before."""
+    budget_margin: float = 1.25
+    """A strategy must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
+    solves_per_contact: float = 3.0
+    """Solve intervals in the median inter-satellite contact."""
+    first_interval_share: float = 0.25
+    """Length of the first solve interval, relative to later ones."""
+    min_solve_count: float = 8.0
+    """Solve intervals that the remaining job has at least."""
+    max_backoff_interval_count: float = 8.0
+    """Solve intervals between solves that find nothing to move."""
+    blocking_share: float = 0.05
+    """A round waits for a solve that takes at most this share of it, to deliver a round sooner."""
+    link_retry_ratio: float = 3.0
+    """A round tries the failed links again if avoiding them makes it this much longer."""
+    max_stalled_orbit_count: float = 1.5
+    """A policy that moves first starts training once no tile has moved for this long."""
+    balance_tolerance: float = 0.001
+    """Share of the tiles that may remain unmoved when a policy that moves first starts training."""
+
+
+TUNING = PlannerTuning()

@@ -1,0 +1,26 @@
+"""Why the planner requested the tiles that an epoch moves."""
+
+import msgspec
+
+
+class MoveReason(msgspec.Struct, frozen=True, kw_only=True):
+    """The predictions behind one demand of the policy `planned`, made at time_s."""
+
+    time_s: float
+    floor_count: int
+    """Tiles of every class that each receiver is raised to."""
+    receiver_count: int
+    tile_count: int
+    """Tiles that were still to move."""
+    unmoved_algorithm: str
+    unmoved_remaining_s: float
+    """Mission time to the target if nothing more moves."""
+    algorithm: str
+    """The algorithm that is best once the tiles have arrived."""
+    gain_s: float
+    """Mission time that the tiles save."""
+    cost_s: float
+    """Mission time that their link time and energy are priced at."""
+    energy_wh: float
+    delivery_s: float
+    """Time until the last tile arrives."""

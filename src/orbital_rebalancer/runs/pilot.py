@@ -1,0 +1,76 @@
+"""Calibrates the predictor for a job that its default constants were not fitted to."""
+
+import time
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+import msgspec
+from xxhash import xxh3_128_hexdigest
+
+from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.parallel import call_in_worker
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.datasets.cache import lock_entry
+from orbital_rebalancer.prediction.calibration import Calibration
+from orbital_rebalancer.prediction.scope import list_job_differences
+from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_value
+from orbital_rebalancer.scenario.schema import ClusterSettings, FaultSettings, PlannerSettings
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.runs.inputs import Inputs
+
+
+class Pilot(msgspec.Struct, frozen=True):
+    """The result of a pilot, and what it cost when it was trained."""
+
+    calibration: Calibration | None
+    """None if the job has no round to calibrate."""
+    trial_count: int
+    sample_count: int
+    wall_s: float
+
+    def describe_cost(self) -> str:
+        """Return a sentence for the user."""
+        return (
+            f"A pilot calibrated the predictor for this job: {self.trial_count} link-free trials, "
+            f"{self.sample_count:,} samples, {self.wall_s:.1f} s. It is cached, and costs no "
+            "mission time."
+        )
+
+
+def needs_pilot(inputs: "Inputs") -> bool:
+    """Return whether the built-in predictor would otherwise guess at the model or the images."""
+    settings = inputs.scenario.planner
+    is_enabled = settings.pilot and settings.predictor == "builtin" and not settings.calibration
+    return is_enabled and bool(list_job_differences(inputs.scenario, inputs.dataset.spec))
+
+
+def load_pilot(inputs: "Inputs") -> Pilot:
+    """Return the job's pilot from the cache, or train it. Every policy gets the same one."""
+    scenario = msgspec.structs.replace(
+        inputs.scenario,
+        planner=PlannerSettings(policy="none"),
+        faults=FaultSettings(),
+        cluster=ClusterSettings(),
+    )
+    fingerprinter = Fingerprinter()
+    description = fingerprinter.describe_job(scenario, inputs.dataset)
+    key = hash_value(["pilot", description, fingerprinter.product_hash])
+    with (
+        enter_stage("Training a pilot for the predictor"),
+        lock_entry(xxh3_128_hexdigest(key.encode())) as entry,
+    ):
+        path = entry / "pilot.json"
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode(path.read_bytes(), type=Pilot)
+        started_s, trainer = time.perf_counter(), inputs.trainer
+
+        def train_in_worker() -> tuple[Calibration | None, int, int]:
+            # The caller forks the satellites, so it must not load SciPy or run a backward pass.
+            from orbital_rebalancer.planning.pilot import train_pilot
+
+            return train_pilot(scenario, inputs.world, inputs.label_counts, inputs.dataset, trainer)
+
+        pilot = Pilot(*call_in_worker(train_in_worker), wall_s=time.perf_counter() - started_s)
+        publish_file(path, [msgspec.json.encode(pilot)])
+        return pilot
