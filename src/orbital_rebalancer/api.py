@@ -19,7 +19,12 @@ from orbital_rebalancer.experiments.worker import TaskName, execute_task
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
 from orbital_rebalancer.runs.status import read_progress, require_run_directory
 from orbital_rebalancer.scenario.keys import get_values
-from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+from orbital_rebalancer.scenario.loader import (
+    Overrides,
+    apply_overrides,
+    load_scenario,
+    parse_overrides,
+)
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
@@ -87,10 +92,21 @@ def run(
     return _execute_run("run", resolved, directory, on_progress)
 
 
-def resume(run_directory: Path | str, *, on_progress: ProgressCallback | None = None) -> RunResult:
-    """Continue a stopped run from its last commit."""
+def resume(
+    run_directory: Path | str,
+    overrides: Overrides = (),
+    *,
+    finish: bool = False,
+    on_progress: ProgressCallback | None = None,
+) -> RunResult:
+    """Continue a stopped run from its last commit, or restore the tiles that a run lacks.
+
+    overrides may change when the run stops, and where its inputs are. If finish, the run ends at
+    its last commit.
+    """
     scenario = read_stored_scenario(require_run_directory(Path(run_directory)).scenario)
-    return _execute_run("resume", scenario, Path(run_directory), on_progress)
+    options = {"overrides": parse_overrides(overrides), "finish": finish}
+    return _execute_run("resume", scenario, Path(run_directory), on_progress, **options)
 
 
 def open_run(run_directory: Path | str) -> RunResult:
@@ -135,7 +151,7 @@ def compare(
 
 def sweep(
     scenario: ScenarioSource,
-    vary: Mapping[str, Iterable[Any]],
+    vary: Mapping[str, Any],
     seeds: Iterable[int] | str | None = None,
     *,
     vary_start_time: bool = True,
@@ -167,7 +183,11 @@ def _build_options(
 
 
 def _execute_run(
-    task_name: TaskName, scenario: Scenario, directory: Path, on_progress: ProgressCallback | None
+    task_name: TaskName,
+    scenario: Scenario,
+    directory: Path,
+    on_progress: ProgressCallback | None,
+    **options: Any,
 ) -> RunResult:
     reported: dict[str, Any] = {}
 
@@ -177,7 +197,7 @@ def _execute_run(
             reported = progress
             on_progress(progress)
 
-    summary = execute_task(task_name, [scenario], directory, report_progress)
+    summary = execute_task(task_name, [scenario], directory, report_progress, **options)
     if on_progress is not None:  # progress.json is written when an epoch starts.
         on_progress(
             {name: summary[name] for name in ("mission_time_s", "round_count", "moved_tile_count")}

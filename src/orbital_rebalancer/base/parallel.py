@@ -127,18 +127,25 @@ def _run_worker(
     size_writer: int,
     parent_pid: int,
 ) -> NoReturn:
+    offset = 0
+
+    def send_outcome(result: object, error: Exception | None) -> None:
+        nonlocal offset
+        payload, size = memoryview(pickle.dumps((result, error))), 0
+        while size < len(payload):
+            size += os.pwrite(file.fileno(), payload[size:], offset + size)
+        offset += size
+        os.write(size_writer, size.to_bytes(SIZE_BYTES))
+
     try:
         for item in items:
             if os.getppid() != parent_pid:
                 break
             try:
-                payload = pickle.dumps((function(item), None))
+                send_outcome(function(item), None)
             except Exception as error:
                 error.add_note(traceback.format_exc())
-                payload = pickle.dumps((None, error))
-            file.write(payload)
-            file.flush()
-            os.write(size_writer, len(payload).to_bytes(SIZE_BYTES))
+                send_outcome(None, error)
         os._exit(0)
     finally:
         os._exit(1)

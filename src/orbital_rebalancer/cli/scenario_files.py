@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.cli.options import (
     JsonOption,
@@ -42,18 +43,20 @@ def write_scenario(
     """Write a scenario with every key and its description."""
     from orbital_rebalancer.runs.outputs import prepare_output_file
     from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
+    from orbital_rebalancer.scenario.paths import encode_path, map_paths
     from orbital_rebalancer.scenario.reference import format_template
     from orbital_rebalancer.scenario.schema import Scenario
 
     base = Scenario() if reference else load_scenario()
-    text = format_template(apply_overrides(base, collect_overrides(assignments, policy, seed)))
+    scenario = apply_overrides(base, collect_overrides(assignments, policy, seed))
+    text = format_template(map_paths(scenario, encode_path))
     path = path or output or Path.cwd()
     if path.is_dir() or not path.suffix:
         path /= "scenario.toml"
     if os.path.lexists(path):
         raise InputError(f"{path} exists, and is never overwritten.")
-    with prepare_output_file(path):
-        path.write_text(text, encoding="utf-8")
+    with prepare_output_file(path), replace_file(path) as temporary_path:
+        temporary_path.write_text(text, encoding="utf-8")
     if as_json:
         print_json({"scenario": path})
     else:
@@ -116,14 +119,16 @@ def write_contact_plan(
         assignments = [*(assignments or ()), f"training.horizon_s={until_s}"]
     scenario = resolve_scenario(scenario_path, variants, assignments)
 
+    from orbital_rebalancer.constellation.contact_table import get_contact_format
     from orbital_rebalancer.constellation.export import export_contacts
     from orbital_rebalancer.constellation.world import build_world
-    from orbital_rebalancer.runs.outputs import prepare_output_file
+    from orbital_rebalancer.runs.output_files import write_output
     from orbital_rebalancer.scenario.reference import format_value
 
     world = build_world(scenario)
-    with prepare_output_file(output), enter_stage("Computing and writing the contacts"):
-        result = export_contacts(world, output, file_format, scenario.training.horizon_s)
+    format_name = file_format or get_contact_format(output)
+    with write_output(output) as temporary_path, enter_stage("Computing and writing the contacts"):
+        result = export_contacts(world, temporary_path, format_name, scenario.training.horizon_s)
     notices = [*world.notices, *result.notices]
     for notice in notices:
         print_message(f"Notice: {notice}")

@@ -34,7 +34,7 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
     covered = (*get_input_paths(scenario).values(), *module_paths.values(), PACKAGE_DIRECTORY)
     excluded = (*covered, *SYSTEM_DIRECTORIES, run_directory, get_cache_directory())
     prefixes, seen_paths = tuple(f"{path}/" for path in excluded), set()
-    with tempfile.TemporaryFile("a+b", buffering=0) as log:
+    with tempfile.NamedTemporaryFile() as log:
 
         def record_open(event: str, arguments: tuple[Any, ...]) -> None:
             if event != "open" or log.closed or isinstance(arguments[0], int):
@@ -45,11 +45,11 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
             is_read = arguments[2] & os.O_ACCMODE == os.O_RDONLY
             if is_read and not f"{path}/".startswith(prefixes) and path not in seen_paths:
                 seen_paths.add(path)
-                log.write(os.fsencode(path) + b"\0")
+                with open(log.name, "ab") as file:  # A satellite closes inherited descriptors.
+                    file.write(os.fsencode(path) + b"\0")
 
         sys.addaudithook(record_open)
         yield hashes
-        log.seek(0)
         paths = [Path(os.fsdecode(name)) for name in set(log.read().split(b"\0"))]
     hashes |= {
         str(path): hash_file(path) for path in paths if path.is_file() and not is_installed(path)

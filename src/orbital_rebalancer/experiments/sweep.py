@@ -20,7 +20,9 @@ from orbital_rebalancer.experiments.grid_table import (
     write_rows,
 )
 from orbital_rebalancer.experiments.seeds import apply_seed, parse_seeds
+from orbital_rebalancer.scenario.keys import get_keys
 from orbital_rebalancer.scenario.loader import apply_overrides, get_variant, parse_overrides
+from orbital_rebalancer.scenario.paths import encode_path, map_value_paths
 from orbital_rebalancer.scenario.schema import Scenario
 
 VARIANT_AXIS = "variant"
@@ -80,7 +82,15 @@ def _list_axis_values(name: str, axis: Any) -> list[Any]:
         is_single = isinstance(axis, Mapping) or not isinstance(axis, Iterable)
         values = [axis] if is_single else list(axis)
     values = [os.fspath(value) if isinstance(value, os.PathLike) else value for value in values]
+    if name in get_keys():  # A label is written to tables and figures, so it must be valid text.
+        values = [_encode_label(name, value) for value in values]
     return list({repr(value): value for value in values}.values())
+
+
+def _encode_label(name: str, value: Any) -> Any:
+    resolved = parse_overrides({name: value})[name]
+    encoded = map_value_paths(name, resolved, encode_path)
+    return value if encoded == resolved else encoded
 
 
 def _split_values(text: str) -> list[str]:

@@ -11,8 +11,8 @@ from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.scenario.loader import apply_overrides
-from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 BASELINE_POLICIES = ("none", "full")
 
@@ -31,7 +31,7 @@ class TimeToTarget(NamedTuple):
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Return the run's world. Raise InputError if its input files are absent or have changed."""
-    world = build_world(read_stored_scenario(directory.scenario))
+    world = build_world(read_relocated_scenario(directory))
     rows = world.contacts.rows  # a whole table, or no rows if contacts are computed on demand
     if not (
         world.node_names == read_genesis(directory).node_names
@@ -54,7 +54,7 @@ def predict_baseline(directory: RunDirectory, world: World, policy: str) -> Time
     """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
     from orbital_rebalancer.planning.forecast import forecast_run  # only its workers need SciPy
 
-    scenario, genesis = read_stored_scenario(directory.scenario), read_genesis(directory)
+    scenario, genesis = read_relocated_scenario(directory), read_genesis(directory)
     if scenario.planner.predictor != "builtin":
         raise InputError("planner.predictor is an import path, and a report imports no user code.")
     if scenario.planner.policy == "free":

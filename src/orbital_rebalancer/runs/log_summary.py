@@ -15,6 +15,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import count_unscheduled_faults, read_injected_faults
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.scenario.paths import encode_path, map_paths
 
 BEST_MODEL_STATUSES = ("plateau", "diverged")
 TOTAL_NAMES = (
@@ -211,7 +212,7 @@ class LogSummary:
             "reached_target": reader.target_epoch is not None,
             "outcome": finish.status if finish else None,
             "reason": self._explain_finish(finish) if finish else "the run has not finished",
-            "policy": scenario.planner.policy,
+            "policy": map_paths(scenario, encode_path).planner.policy,
             "seed": scenario.seed,
             "mission_time_s": committed.time_s,
             "predicted_mission_time_s": forecast.get("mission_time_s"),

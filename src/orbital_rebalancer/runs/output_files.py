@@ -35,7 +35,7 @@ def require_replaceable(path: Path, input_paths: Iterable[Path | str] = ()) -> N
     """Raise InputError unless writing path is possible, and loses nothing of the user's."""
     if path.exists() and any(os.path.exists(item) and path.samefile(item) for item in input_paths):
         raise InputError(f"{path} is an input of this command. Choose another output file.")
-    if path.is_dir() or has_user_content(path):
+    if path.is_dir() or os.path.islink(os.path.realpath(path)) or has_user_content(path):
         raise InputError(
             f"{path} exists and is not an unmodified output of this program, so it is not "
             "overwritten. Delete it, or choose another output."

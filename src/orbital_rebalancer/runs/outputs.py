@@ -80,6 +80,8 @@ def find_existing_ancestor(path: Path) -> Path:
 @contextmanager
 def prepare_output_file(path: Path) -> Iterator[Path]:
     """Create the parent directories of path. A failure to write it is bad input."""
+    if not path.exists():
+        require_writable_directory(path.parent)
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         yield path

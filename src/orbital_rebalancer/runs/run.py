@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
@@ -49,6 +49,7 @@ from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.topology import Deployment, Topology
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
+from orbital_rebalancer.training.aggregation import DivergenceError
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
 __all__ = [
@@ -136,11 +137,9 @@ def launch_host(
         publish_file(directory.scenario, [format_scenario(inputs.scenario).encode()])
         provisioning_wall_s = 0.0
         if mode != "finish":
-            provisioning_wall_s = _run_cluster(
-                inputs, job, deployment, topology, directory, on_progress
-            )
+            provisioning_wall_s = _run_cluster(inputs, job, log, topology, on_progress)
         elif options.host_index == 0:
-            log.finish_job()
+            log.finish_job("stopped", "finished early on request")
         if options.host_index > 0:
             summary = {"host_index": options.host_index, "reason": "host 0 has the results"}
             write_json(directory.summary, summary)
@@ -151,12 +150,12 @@ def launch_host(
 def _run_cluster(
     inputs: Inputs,
     job: Job,
-    deployment: Deployment,
+    log: StoppedLog,
     topology: Topology,
-    directory: RunDirectory,
     on_progress: ProgressCallback,
 ) -> float:
     """Return the provisioning time. A run that stops still gets its tables and models."""
+    directory, provisioning_wall_s = log.directory, 0.0
 
     def report_progress(progress: Progress) -> None:
         write_json(directory.progress, progress, is_durable=False)
@@ -177,8 +176,12 @@ def _run_cluster(
         try:
             with enter_stage("Waiting for the next commit"):
                 provisioning_wall_s = run_host(
-                    job, deployment, topology, directory, report_progress, verify_stores
+                    job, log.deployment, topology, directory, report_progress, verify_stores
                 )
+        except DivergenceError as error:
+            if topology.host_index > 0:
+                raise InfeasibleError(str(error)) from error
+            log.finish_job("diverged", str(error))
         except BaseException:
             if not job.scenario.cluster.etcd_endpoints:
                 with contextlib.suppress(InputError, OSError):  # an empty log, or a full disk

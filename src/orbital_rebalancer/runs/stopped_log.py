@@ -14,7 +14,13 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import Appended, Elected, HostStarted, HostStopped
-from orbital_rebalancer.records.log import Continuation, Finish, LogRecord, decode_log_record
+from orbital_rebalancer.records.log import (
+    Continuation,
+    Finish,
+    FinishStatus,
+    LogRecord,
+    decode_log_record,
+)
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_summary import read_summary
 from orbital_rebalancer.runtime.cluster import call_in_child
@@ -43,10 +49,10 @@ class StoppedLog:
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(lambda log: log.archive_log())
 
-    def finish_job(self) -> None:
+    def finish_job(self, status: FinishStatus, reason: str) -> None:
         """End the job at its last commit."""
         self.copy_from_etcd()
-        finish = Finish(previous_hash=b"", status="stopped", reason="finished early on request")
+        finish = Finish(previous_hash=b"", status=status, reason=reason)
         if read_summary(self.directory)["reached_target"]:
             finish = Finish(previous_hash=b"", status="reached", reason="target reached")
         self._use_log(lambda log: self._append_entry(log, finish))

@@ -88,10 +88,22 @@ def _are_close(first: RecordArray, second: RecordArray) -> bool:
     return first.shape == second.shape and np.allclose(first, second, rtol=1e-9, atol=1e-6)
 
 
+def _cut_sunlight(world: WorldRecord, end_s: float) -> RecordArray:
+    """Eclipses are computed as far as the horizon, which may have been extended."""
+    rows = world.sunlight[world.sunlight["start_s"] < end_s]
+    rows["end_s"] = np.minimum(rows["end_s"], end_s)
+    return rows
+
+
 def _has_same_world(directory: RunDirectory, job: Job) -> bool:
     """Logged plans refer to contacts by row, so a new release must compute the same rows."""
     stored, current, contacts = read_world(directory), job.build_world_record(), job.world.contacts
-    names = set(WorldRecord.__struct_fields__) - {"format_version"}
+    names = set(WorldRecord.__struct_fields__) - {"format_version", "sunlight"}
+    horizon_s = read_identity(directory).description.settings.get("training.horizon_s")
+    horizon_s = horizon_s or read_stored_scenario(directory.scenario).training.horizon_s
+    end_s = min(horizon_s, stored.sunlight["end_s"].max(initial=0))
+    if not _are_close(_cut_sunlight(stored, end_s), _cut_sunlight(current, end_s)):
+        return False
     if not all(_are_close(getattr(stored, name), getattr(current, name)) for name in names):
         return False
     if not (directory.contacts.exists() or directory.contacts_v1.exists()):

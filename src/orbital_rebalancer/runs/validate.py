@@ -4,6 +4,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.resources import (
@@ -14,6 +15,7 @@ from orbital_rebalancer.runs.resources import (
 from orbital_rebalancer.scenario.loader import apply_overrides
 
 
+@enter_stage("Trying the model and the policy")
 def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
     """Load the model, policy and predictor, and return the run's size and resource estimate."""
     inputs = replace(inputs, scenario=apply_overrides(inputs.scenario, {"planner.pilot": False}))

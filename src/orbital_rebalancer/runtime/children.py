@@ -23,7 +23,7 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
-from orbital_rebalancer.storage.commit_log import LogUnwritableError
+from orbital_rebalancer.storage.commit_log import LogUnavailableError
 from orbital_rebalancer.training.aggregation import DivergenceError
 
 Main = Callable[[socket.socket], None]
@@ -135,7 +135,9 @@ def describe_failure(error: BaseException) -> StopRun:
     """Return how error ends the run."""
     if isinstance(error, InputError) or getattr(error, "errno", None) in DISK_ERROR_NUMBERS:
         return StopRun("bad_input", str(error))
-    if isinstance(error, InfeasibleError | DivergenceError | LogUnwritableError):
+    if isinstance(error, DivergenceError):
+        return StopRun("diverged", str(error))
+    if isinstance(error, InfeasibleError | LogUnavailableError):
         return StopRun("stalled", str(error))
     return StopRun(
         "failed", "".join(traceback.format_exception(error))[-CHILD_MESSAGE_BYTES // 4 :]

@@ -25,6 +25,7 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.topology import Deployment, Topology, build_topology
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
+from orbital_rebalancer.training.aggregation import DivergenceError
 
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""
@@ -36,7 +37,12 @@ def raise_for_stop(stop: StopRun | None) -> None:
     if stop is None:
         raise KeyboardInterrupt
     if stop.status != "finished":
-        errors = {"bad_input": InputError, "stalled": InfeasibleError, "failed": RuntimeError}
+        errors = {
+            "bad_input": InputError,
+            "stalled": InfeasibleError,
+            "diverged": DivergenceError,
+            "failed": RuntimeError,
+        }
         raise errors[stop.status](stop.reason)
 
 

@@ -51,7 +51,7 @@ def write_table(path: Path, column_names: Sequence[str], rows: Iterable[Iterable
     """Write a CSV in which text stays text. read_table removes the escapes."""
     if path.suffix.lower() in WORKBOOK_SUFFIXES:
         raise InputError(f"{path}: tables are written as CSV. Choose a name that ends in .csv.")
-    with path.open("w", encoding="utf-8", newline="") as file:
+    with path.open("w", encoding="utf-8", errors="backslashreplace", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows(
             [escape_text(cell) if isinstance(cell, str) else cell for cell in row]
             for row in itertools.chain([column_names], rows)

@@ -1,0 +1,71 @@
+"""A grid reuses a result only while it is valid, and loses none."""
+
+import sys
+
+import pandas
+import pytest
+from cli_runner import QUICK_OPTIONS
+
+import orbital_rebalancer as orbital
+
+POLICY = """
+import os, signal, threading
+from pathlib import Path
+from orbital_rebalancer.planning.demand import Demand
+
+def compute_demand(context):
+    if Path("crash").exists() and threading.active_count() > 1:  # only a coordinator has threads
+        Path("crash").unlink()
+        os.kill(os.getpid(), signal.SIGKILL)
+    return Demand.from_targets(context.held_counts, int(Path("floor.txt").read_text()))
+"""
+
+
+@pytest.fixture
+def scenario(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(sys, "path", list(sys.path))
+    (tmp_path / "floor_from_file.py").write_text(POLICY)
+    (tmp_path / "floor.txt").write_text("0")
+    overrides = [*QUICK_OPTIONS[1::2], "planner.policy=floor_from_file:compute_demand"]
+    return orbital.load_scenario(None, overrides)
+
+
+def run_cell(scenario, **options):
+    sweep = orbital.sweep(scenario, {"training.batch_size": "64"}, output="grid", **options)
+    (row,) = sweep.summary["runs"]
+    assert (row["training.batch_size"], row["status"]) == (64, "reached"), row
+    return row
+
+
+def test_cell_is_repeated_after_a_change_to_a_file_that_user_code_reads(scenario, tmp_path):
+    first = run_cell(scenario)
+    assert run_cell(scenario) == first
+    (tmp_path / "floor.txt").write_text("5")
+    assert run_cell(scenario)["moved_tile_count"] > first["moved_tile_count"] == 0
+
+
+def test_keep_runs_repeats_a_pruned_cell_and_keeps_foreign_files(scenario, tmp_path):
+    first = run_cell(scenario)
+    directory = tmp_path / "grid/runs" / first["run_id"]
+    (directory / "notes.txt").write_text("kept")
+    assert run_cell(scenario, keep_runs=True)["model_sha256"] == first["model_sha256"]
+    assert orbital.check(directory).passed
+    assert (directory / "notes.txt").read_text() == "kept"
+
+
+def test_cell_with_an_unscheduled_fault_is_repeated(scenario, tmp_path):
+    (tmp_path / "crash").touch()
+    row = run_cell(scenario)
+    assert not (tmp_path / "crash").exists()
+    assert (row["unscheduled_fault_count"], row["term_count"]) == (0, 1)
+
+
+def test_infeasible_cell_is_marked_and_a_second_sweep_keeps_the_first_table(scenario, tmp_path):
+    runs = orbital.sweep(scenario, {"energy.reserve_wh": [48, 500]}, output="grid").runs
+    assert runs["status"].tolist() == ["reached", "infeasible"]
+    assert "reserve_wh = 500 is above" in runs["reason"][1]
+    table = (tmp_path / "grid/results.csv").read_bytes()
+    orbital.sweep(scenario, {"energy.reserve_wh": [48, 600]}, output="grid")
+    assert (tmp_path / "grid/previous-1/results.csv").read_bytes() == table
+    assert pandas.read_csv(tmp_path / "grid/results.csv")["energy.reserve_wh"].tolist() == [48, 600]
