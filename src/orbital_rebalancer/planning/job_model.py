@@ -5,8 +5,8 @@ algorithm's measured communication time plus its samples.
 """
 
 import math
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cache, cached_property, partial
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
@@ -25,6 +25,8 @@ SAMPLE_RATIO = 2**0.5
 """Ratio of consecutive round sizes that are compared."""
 EVENNESS_STEP_COUNT = 20
 """Satellites whose sample evenness, from 0 to 1, falls into the same step rank equally."""
+PRUNING_RATIO = 1.5
+"""Another round size is not expected to make an option faster by this factor."""
 OVERSPENDING_EXPONENT = 20.0
 """Weight of the log of the excess over the energy budget, so that any affordable plan wins."""
 
@@ -92,20 +94,35 @@ class JobModel:
         """Return the rounds to the target if strategy is used from the next round on."""
         is_switch = self.current_index not in (None, strategy.option_index)
         round_count = max(self.remaining_share * strategy.round_count, 1)
-        return round_count + TUNING.switch_round_count * is_switch
+        return add_switch_cost(round_count) if is_switch else round_count
 
     def choose_strategy(self, held_counts: IntArray | FloatArray) -> Strategy:
         """Return the best algorithm, round size and trainer share for held_counts[N, C]."""
-        return min(self.list_strategies(held_counts), key=self._score_strategy)
+        rank_satellites = cache(partial(self._rank_satellites, held_counts))
+        strategies: list[Strategy] = []
+        for index in self._list_feasible_options():
+            bound = min(map(self._score_strategy, strategies), default=math.inf)
+            strategies.append(self._optimize_option(index, held_counts, rank_satellites, bound))
+        return min(strategies, key=self._score_strategy)
 
     def list_strategies(self, held_counts: IntArray | FloatArray) -> list[Strategy]:
         """Return the best strategy of each option that can be scheduled."""
         rank_satellites = cache(partial(self._rank_satellites, held_counts))
         return [
-            self._optimize_option(index, held_counts, rank_satellites)
-            for index, option in enumerate(self.options)
-            if option.overhead_s < math.inf
+            self._optimize_option(index, held_counts, rank_satellites, math.inf)
+            for index in self._list_feasible_options()
         ]
+
+    def restrict_options(self, indices: Container[int]) -> "JobModel":
+        """Return the model in which only the options of indices can be scheduled."""
+        options = [
+            option if index in indices else option._replace(overhead_s=math.inf)
+            for index, option in enumerate(self.options)
+        ]
+        return replace(self, options=options)
+
+    def _list_feasible_options(self) -> list[int]:
+        return [index for index, option in enumerate(self.options) if option.overhead_s < math.inf]
 
     def select_trainers(self, held_counts: IntArray, strategy: Strategy) -> BoolArray:
         """Return the satellites that may train in the next round.
@@ -119,7 +136,8 @@ class JobModel:
             return np.ones(len(order), bool)
         if self.remaining_wh < math.inf:
             return np.isin(np.arange(len(order)), chosen)
-        return np.asarray(steps >= steps[chosen[-1]])
+        # With changing contacts, the chosen satellites may be out of reach within the round.
+        return np.asarray((steps >= steps[chosen[-1]]) | (len(self._slices) > 1))
 
     def scale_sample_total(self, sample_total: float) -> FloatArray:
         """Return each satellite's samples in the time in which the median draws sample_total."""
@@ -167,7 +185,9 @@ class JobModel:
         index: int,
         held_counts: IntArray | FloatArray,
         rank_satellites: Callable[[float], tuple[FloatArray, IntArray, IntArray]],
+        bound: float,
     ) -> Strategy:
+        """Search round sizes and shares, unless the option's score is far above bound."""
         option, training = self.options[index], self.training
         predictor = bind_held_counts(option.predictor, held_counts * self.reach.turnover)
         size_count = share_count = 1
@@ -199,11 +219,18 @@ class JobModel:
         # The objective has one minimum per group of similar satellites, so every share is tried.
         size_index = self._start_points.get(index, (size_count // 2, 0))[0]
         start = min(((size_index, step) for step in range(min(share_count, 5))), key=score_point)
+        if index in self._start_points and score_point(start) > bound + math.log(PRUNING_RATIO):
+            return build_strategy(start)
         point = search_local_minimum(score_point, start, (size_count, share_count))
         self._start_points[index] = point
         best, unrestricted = build_strategy(point), build_strategy((point[0], 0))
         is_tie = unrestricted.time_s <= (1 + TUNING.time_tolerance) * best.time_s
         return unrestricted if is_tie and self.remaining_wh == math.inf else best
+
+
+def add_switch_cost(round_count: float) -> float:
+    """Return the rounds that round_count becomes if they follow another algorithm."""
+    return (1 + TUNING.switch_share) * round_count + TUNING.switch_round_count
 
 
 def search_local_minimum(

@@ -12,8 +12,9 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the mission time that halving a move is worth, besides the energy that it saves."""
     min_move_gain: float = 0.03
     """Share of the remaining time that a move must save. Smaller gains are prediction error."""
-    switch_round_count: float = 0.5
-    """Rounds of progress that a change of algorithm loses with the optimizer's state."""
+    switch_round_count: float = 1.0
+    switch_share: float = 0.05
+    """A change of algorithm costs that many rounds, plus this share of the remaining ones."""
     link_efficiency: float = 0.5
     """Share of the usable link time that routed flows achieve."""
     max_hop_count: int = 12

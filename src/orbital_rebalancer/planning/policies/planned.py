@@ -8,7 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.demand import Demand, PlanningContext, PolicyContext
-from orbital_rebalancer.planning.job_model import GridPoint, Strategy, search_local_minimum
+from orbital_rebalancer.planning.job_model import GridPoint, Strategy, add_switch_cost, search_local_minimum
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.no_transfer import NonePolicy
 from orbital_rebalancer.planning.tuning import TUNING
@@ -67,11 +67,14 @@ class _MoveSearch:
         model, max_ratio = self._model, 1 - TUNING.min_move_gain
         unmoved_objective = model.compute_objective(*self._predict_outcome([]))
         max_objective = unmoved_objective + math.log(max_ratio)
-        balanced = model.choose_strategy(compute_balanced_counts(self._held_counts))
-        no_counts = np.zeros(0, np.int64)
-        instant_move = Move(no_counts, no_counts, 0, 0, 0, balanced)
-        if model.compute_objective(*self._predict_outcome([instant_move])) > max_objective:
-            return None
+        no_counts, useful_indices = np.zeros(0, np.int64), set()
+        for strategy in model.list_strategies(compute_balanced_counts(self._held_counts)):
+            outcome = self._predict_outcome([Move(no_counts, no_counts, 0, 0, 0, strategy)])
+            if model.compute_objective(*outcome) <= max_objective:
+                useful_indices.add(strategy.option_index)
+        if not useful_indices:
+            return None  # Not even instant and free balancing would pay.
+        self._model = model.restrict_options(useful_indices)
         shape = int(math.log2(self._max_floor)) + 1, max(self._candidate_count.bit_length() - 1, 1)
         start = min(((index, 0) for index in range(0, shape[0], 2)), key=self._rank_point)
         point = search_local_minimum(self._rank_point, start, shape)
@@ -124,7 +127,7 @@ class _MoveSearch:
             later_share = (remaining_count - round_count) / strategy.round_count
             later_count = max(later_share * stage.strategy.round_count, 1)
             if stage.strategy.option_index != strategy.option_index:
-                later_count += TUNING.switch_round_count
+                later_count = add_switch_cost(later_count)
             unchanged_s = (remaining_count - round_count) * strategy.round_s
             if later_count * stage.strategy.round_s < unchanged_s:
                 time_s += round_count * strategy.round_s
