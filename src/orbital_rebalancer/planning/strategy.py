@@ -13,7 +13,13 @@ from orbital_rebalancer.planning.planner_state import SMOOTHING, PlannerState, T
 from orbital_rebalancer.planning.reach import sample_reach
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
-from orbital_rebalancer.planning.scheduling.epoch import Draft, TransferReservation, draft_round
+from orbital_rebalancer.planning.scheduling.epoch import (
+    LOOKAHEAD_ROUND_COUNT,
+    MIN_LOOKAHEAD_S,
+    Draft,
+    TransferReservation,
+    draft_round,
+)
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_min_sample_count
@@ -135,7 +141,8 @@ class StrategySelector:
         ratios = np.divide(
             self._measure_overhead(snapshot, draft), state.overheads[state.trained_index]
         )
-        time_ratio, energy_ratio = (1 + SMOOTHING * (ratios - 1)).tolist()
+        # A round that waited for a contact says little about the next one.
+        time_ratio, energy_ratio = np.minimum(ratios, ratios**SMOOTHING).tolist()
         state.overheads = tuple(
             (overhead_s * time_ratio, trainer_wh * energy_ratio)
             for overhead_s, trainer_wh in state.overheads
@@ -170,16 +177,40 @@ class StrategySelector:
             training = msgspec.structs.replace(
                 training, max_samples_per_round=choice.max_sample_total
             )
-        return draft_round(
-            msgspec.structs.replace(self._scenario, training=training),
-            self._world,
-            bind_held_counts(self.predictors[choice.option_index], held_counts * state.turnover),
-            self._budget,
-            msgspec.structs.replace(snapshot, held_counts=held_counts),
-            self._demands[choice.option_index],
-            state.round_s if choice.option_index == state.trained_index else 0.0,
-            reservation,
+        predictor = bind_held_counts(
+            self.predictors[choice.option_index], held_counts * state.turnover
         )
+
+        def draft_within(max_wait_s: float) -> Draft | None:
+            settings = msgspec.structs.replace(training, max_contact_wait_s=max_wait_s)
+            return draft_round(
+                msgspec.structs.replace(self._scenario, training=settings),
+                self._world,
+                predictor,
+                self._budget,
+                msgspec.structs.replace(snapshot, held_counts=held_counts),
+                self._demands[choice.option_index],
+                state.round_s if choice.option_index == state.trained_index else 0.0,
+                reservation,
+            )
+
+        def predict_time(draft: Draft) -> float:
+            return (draft.forest.deadline_s - snapshot.time_s) * draft.predicted_rounds
+
+        draft = draft_within(training.max_contact_wait_s)
+        usual_s = state.overheads[choice.option_index][0] if state.trained_index is not None else 0
+        prompt_s = max(LOOKAHEAD_ROUND_COUNT * usual_s, MIN_LOOKAHEAD_S)
+        if (
+            draft is None
+            or training.min_participation != "auto"
+            or min(self._measure_overhead(snapshot, draft)[0], training.max_contact_wait_s)
+            <= prompt_s
+        ):
+            return draft
+        if draft.hops["start_s"].min() > snapshot.time_s + prompt_s:
+            return None  # An idle epoch waits for the uplink, so that the round stays short.
+        # The round waits for missing classes. Rounds without them may finish the job sooner.
+        return min(draft, draft_within(prompt_s) or draft, key=predict_time)
 
     def _measure_overhead(self, snapshot: PlannerInput, draft: Draft | None) -> tuple[float, float]:
         """Return the round's time without its training, and its radio energy per trainer."""

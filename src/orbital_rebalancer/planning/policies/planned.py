@@ -8,7 +8,12 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.demand import Demand, PlanningContext, PolicyContext
-from orbital_rebalancer.planning.job_model import GridPoint, Strategy, add_switch_cost, search_local_minimum
+from orbital_rebalancer.planning.job_model import (
+    GridPoint,
+    Strategy,
+    add_switch_cost,
+    search_local_minimum,
+)
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.no_transfer import NonePolicy
 from orbital_rebalancer.planning.tuning import TUNING
