@@ -4,6 +4,7 @@ import ctypes
 import errno
 import faulthandler
 import gc
+import math
 import mmap
 import os
 import signal
@@ -161,19 +162,23 @@ def _clear_attribute_cache() -> None:
         sys._clear_type_cache()
 
 
+def _close_other_descriptors(kept: Iterable[socket.socket]) -> None:
+    # Inherited objects are never collected, so their pages stay shared and their finalizers
+    # cannot close descriptor numbers that this process reuses.
+    gc.freeze()
+    signal.set_wakeup_fd(-1)
+    first = 3
+    for descriptor in sorted(item.fileno() for item in kept):
+        os.closerange(first, descriptor)
+        first = descriptor + 1
+    os.closerange(first, 2**31 - 1)
+
+
 def _run_child(
     main: Main, control: socket.socket, kept: Iterable[socket.socket], launcher_id: int
 ) -> NoReturn:
     try:
-        # Inherited objects are never collected, so their pages stay shared and their finalizers
-        # cannot close descriptor numbers that this process reuses.
-        gc.freeze()
-        first = 3
-        for descriptor in sorted(item.fileno() for item in (control, *kept)):
-            os.closerange(first, descriptor)
-            first = descriptor + 1
-        signal.set_wakeup_fd(-1)
-        os.closerange(first, 2**31 - 1)
+        _close_other_descriptors([control, *kept])
         os.setpgid(0, 0)  # terminal signals reach only the launcher
         control.recv(1)  # the launcher has become the parent, or has died
         _PRCTL(_PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -192,8 +197,9 @@ def _run_child(
 def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> list[Child]:
     """Run each main(control socket) in a process that has no other descriptors than its sockets.
 
-    A fork takes milliseconds in the parent, so short-lived processes share a long list, and this
-    process adopts their children (journal/wall-clock-time.md).
+    A fork takes milliseconds and copies every descriptor. So short-lived processes, which keep only
+    the descriptors of their share, fork a long list, and this process adopts their children
+    (journal/wall-clock-time.md).
     """
     pairs = [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in entries]
     launcher_id = os.getpid()
@@ -206,7 +212,8 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
             process_ids[index] = process_id
 
     _clear_attribute_cache()
-    forker_count = min(get_core_count(), len(entries) // _MIN_FORKS_PER_FORKER)
+    forker_count = max(get_core_count(), math.isqrt(len(entries)))
+    forker_count = min(forker_count, len(entries) // _MIN_FORKS_PER_FORKER)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _LAUNCHER_SIGNALS)
     try:
         if forker_count < 2:
@@ -217,7 +224,11 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
             for first in range(forker_count):
                 if (process_id := os.fork()) == 0:
                     try:
-                        fork_entries(range(first, len(entries), forker_count))
+                        share = range(first, len(entries), forker_count)
+                        _close_other_descriptors(
+                            item for index in share for item in (pairs[index][1], *entries[index][1])
+                        )
+                        fork_entries(share)
                     finally:
                         os._exit(0)
                 forker_ids.append(process_id)
