@@ -205,6 +205,7 @@ def _execute_run(
                 "epoch": summary["epoch_count"],
                 "accuracy": summary["validation_accuracy"],
                 "silent_count": len(summary["silent_satellites"]),
+                "missing_tile_count": sum(summary["missing_tile_counts"].values()),
             }
         )
     return RunResult(

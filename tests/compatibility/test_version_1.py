@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.migration import VERSION_1_STEPS
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
@@ -19,10 +21,7 @@ from orbital_rebalancer.scenario.stored import read_stored_scenario
 def runs(tmp_path):
     with tarfile.open(Path(__file__).with_name("version-1.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
-    project = tmp_path / "project"
-    for path in project.glob("runs/*/scenario.toml"):
-        path.write_text(path.read_text().replace("/original/project", str(project)))
-    return project / "runs"
+    return tmp_path / "project/runs"
 
 
 def read_files(directory):
@@ -84,5 +83,40 @@ def test_stored_scenario_resolves_to_the_released_trainer(runs):
 
 
 def test_stored_scenario_starts_a_new_run(runs):
-    arguments = (runs / "finished/scenario.toml", "--output", runs / "new", "--check")
+    arguments = [runs / "finished/scenario.toml", "--output", runs / "new", "--check"]
+    arguments += ["--set", f"faults.schedule={runs.parent / 'faults.csv'}"]
     assert run_json_command("run", *arguments)["reached_target"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("split_seed = 0", "split_seed = 1", "the tiles"),
+        ("tiles_per_satellite = 100", "tiles_per_satellite = 101", "the label counts"),
+        ("max_rate_bps = 2500000000.0", "max_rate_bps = 3e9", "the contacts"),
+    ],
+)
+def test_killed_run_does_not_resume_as_another_job(runs, old, new, expected):
+    path = runs / "killed/scenario.toml"
+    path.write_text(path.read_text().replace(old, new))
+    files = read_files(path.parent)
+    assert expected in run_command("resume", path.parent, exit_status=2).stderr
+    assert read_files(path.parent) == files
+
+
+@pytest.mark.parametrize("step_count", range(1, len(VERSION_1_STEPS) + 1))
+def test_migration_that_was_interrupted_is_completed(runs, step_count):
+    for migrate in VERSION_1_STEPS[:step_count]:
+        migrate(RunDirectory(runs / "killed"))
+    run_command("check", runs / "killed")
+    assert run_json_command("resume", runs / "killed", "--check")["reached_target"]
+
+
+def test_finished_run_gets_its_lost_tiles_back(runs):
+    directory = runs / "finished"
+    released = json.loads((directory / "summary.json").read_text())
+    shutil.rmtree(directory / "satellites/2")
+    summary = run_json_command("resume", directory, "--check")
+    assert summary["restored_tile_count"] > 0
+    for key in ("mission_time_s", "energy_wh", "test_accuracy"):
+        assert summary[key] == released[key]

@@ -20,11 +20,12 @@ PLAIN_LINE_INTERVAL_S = 1.0
 def describe_progress(progress: Progress, target_accuracy: float) -> str:
     accuracy = "-" if progress.accuracy is None else f"{progress.accuracy:.3f}"
     silent = f"  silent {progress.silent_count}" if progress.silent_count else ""
+    missing = f"  missing {progress.missing_tile_count:,}" if progress.missing_tile_count else ""
     warnings = "".join(f"  [{warning}]" for warning in progress.warnings)
     return (
         f"round {progress.round_count}  mission time {progress.mission_time_s:,.0f} s  "
         f"accuracy {accuracy}/{target_accuracy:g}  moved {progress.moved_tile_count:,}{silent}"
-        f"{warnings}"
+        f"{missing}{warnings}"
     )
 
 
@@ -37,6 +38,7 @@ def display_progress(target_accuracy: float) -> Iterator[Callable[[Progress], No
 
         def print_line(progress: Progress) -> None:
             nonlocal next_line_s, warnings
+            HEARTBEAT.record_output()
             if time.monotonic() >= next_line_s or progress.warnings != warnings:
                 warnings = progress.warnings
                 next_line_s = time.monotonic() + PLAIN_LINE_INTERVAL_S

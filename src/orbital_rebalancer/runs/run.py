@@ -156,8 +156,15 @@ def _run_cluster(
 ) -> float:
     """Return the provisioning time. A run that stops still gets its tables and models."""
     directory, provisioning_wall_s = log.directory, 0.0
+    start_stage, start_description = contextlib.ExitStack(), "Starting the satellites and planning"
+    if topology.host_count > 1:
+        start_description = (
+            f"Waiting for {topology.host_count} hosts with the same code, scenario and inputs "
+            f"(here: code {hash_product_code()}, job {job.job_id})"
+        )
 
     def report_progress(progress: Progress) -> None:
+        start_stage.close()
         write_json(directory.progress, progress, is_durable=False)
         if on_progress is not None:
             on_progress(progress)
@@ -174,7 +181,8 @@ def _run_cluster(
             forecaster = fork_child(lambda _: _write_forecast(inputs, directory))
             stack.callback(forecaster.kill)
         try:
-            with enter_stage("Waiting for the next commit"):
+            with enter_stage("Waiting for the next commit"), start_stage:
+                start_stage.enter_context(enter_stage(start_description))
                 provisioning_wall_s = run_host(
                     job, log.deployment, topology, directory, report_progress, verify_stores
                 )

@@ -23,6 +23,7 @@ class Progress(msgspec.Struct, frozen=True):
     accuracy: float | None
     moved_tile_count: int
     silent_count: int
+    missing_tile_count: int = 0
     warnings: tuple[str, ...] = ()
     """The hosts that are slow or absent, and any error of the commit log."""
 

@@ -231,6 +231,7 @@ class CoordinatorProcess:
             accuracy=committed.accuracies[-1] if committed.accuracies else None,
             moved_tile_count=committed.moved_tile_count,
             silent_count=int(committed.silent.sum()),
+            missing_tile_count=int(committed.ownership.counts[1].sum()),
             warnings=tuple(hosts.warnings),
         )
         excluded = [index for index in range(topology.host_count) if index not in hosts.members]

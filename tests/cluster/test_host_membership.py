@@ -1,0 +1,51 @@
+"""Hosts that run other code, and hosts that never return."""
+
+import json
+import shutil
+import signal
+
+from cli_runner import wait_until
+from cluster_support import HOST_COUNT, get_outcome
+from etcd_support import SECRET
+
+from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY
+
+
+def test_hosts_with_different_code_refuse_each_other(start_host, tmp_path):
+    package = shutil.copytree(PACKAGE_DIRECTORY, tmp_path / "edited/orbital_rebalancer")
+    with (package / "planning/planner.py").open("a") as file:
+        file.write("EDITED = True\n")
+    settings = {"cluster.stall_timeout_s": 8, "cluster.failure_timeout_s": 0.2}
+    leader = start_host(0, settings)
+    start_host(1, settings)
+    start_host(2, settings, {"PYTHONPATH": str(package.parent)})
+    leader.wait(exit_status=3)
+    assert "2] did not join" in leader.read_stderr()
+
+
+def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement(
+    start_host, start_launcher
+):
+    settings = {"cluster.failure_timeout_s": 2}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    erased = launchers.pop()
+    erased.stop(signal.SIGKILL)
+    shutil.rmtree(erased.directory)
+    incomplete = launchers[0].wait(exit_status=4)
+    launchers[1].wait()
+    assert (incomplete["verdict"], incomplete["violations"]) == ("incomplete", [])
+    assert list(incomplete["missing_tile_counts"]) == ["sat6", "sat7", "sat8"]
+
+    def resume_host(directory):
+        environment = {"ORBITAL_REBALANCER_SECRET": SECRET}
+        return start_launcher(directory, "resume", directory, environment=environment)
+
+    leader = resume_host(launchers[0].directory)
+    wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
+    resume_host(launchers[1].directory)
+    start_host(2, settings)
+    summary = json.loads(leader.process.communicate()[0])
+    assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
+    assert summary["restored_tile_count"] == sum(incomplete["missing_tile_counts"].values())
+    assert get_outcome(summary) == get_outcome(incomplete)
