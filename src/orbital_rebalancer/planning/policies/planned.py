@@ -147,11 +147,14 @@ class _MoveSearch:
         floor_counts = np.minimum(
             math.ceil(self._max_floor / 2 ** point[0]), held_counts.sum(0) // receiver_count
         )
-        offer_counts = np.maximum(held_counts - floor_counts, 0)
+        offer_counts = self._count_offers(floor_counts)
         deficits = np.maximum(floor_counts - held_counts, 0)
         # A sender with a few spare tiles does not shorten the typical route.
         is_source = offer_counts >= np.maximum(np.minimum(floor_counts, offer_counts.max(0) / 2), 1)
         hop_counts = np.maximum(model.reach.count_hops(is_source), 1)
+        if np.isinf(hop_counts).any():
+            any_hop_counts = np.maximum(model.reach.count_hops(offer_counts > 0), 1)
+            hop_counts = np.where(np.isinf(hop_counts), any_hop_counts, hop_counts)
         order = np.lexsort((self._tie_breakers, deficits.sum(1), -self._training_shares))
         is_requested = np.isfinite(hop_counts) & (held_counts >= context.initial_counts)
         is_requested[order[receiver_count:]] = False
@@ -167,6 +170,13 @@ class _MoveSearch:
             self._estimate_delivery(received_counts.sum(1), float(tile_hop_counts.sum())),
             model.choose_strategy(counts) if received_counts.any() else self._unmoved,
         )
+
+    def _count_offers(self, floor_counts: IntArray) -> IntArray:
+        """A satellite keeps the floor, except for received tiles that it will not train on."""
+        kept_counts = np.maximum(floor_counts, 1)
+        own_counts = np.minimum(kept_counts, self._context.initial_counts)
+        kept_counts = np.where(self._training_shares[:, None] > 0, kept_counts, own_counts)
+        return np.asarray(np.maximum(self._held_counts - kept_counts, 0))
 
     def _estimate_delivery(self, received_counts: FloatArray, tile_hop_count: float) -> float:
         """Bound the time by the receivers' own links, and by all links that the routes can use."""
@@ -192,7 +202,7 @@ class _MoveSearch:
         weights = self._training_shares[:, None, None] * 0.5 ** np.arange(request_counts.shape[2])
         weights = np.broadcast_to(weights, request_counts.shape)
         mean_weight = (weights * request_counts).sum() / request_counts.sum()
-        offer_counts = np.maximum(held_counts - np.maximum(move.floor_counts, 1), 0)
+        offer_counts = self._count_offers(move.floor_counts)
         # Routes take one more hop rather than leave a sender with under half of a class.
         surplus_counts = np.clip(held_counts - context.initial_counts // 2, 0, offer_counts)
         return Demand(
