@@ -1,3 +1,7 @@
+import os
+
+import pytest
+
 from orbital_rebalancer.records.history import EpochStarted, read_events
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 
@@ -24,3 +28,11 @@ def test_truncation_keeps_the_prefix_before_a_hole(tmp_path):
     (intact_path := tmp_path / "host-0-5.jsonl").write_bytes(b"{}\n")
     truncate_at_holes(tmp_path)
     assert (path.read_bytes(), intact_path.read_bytes()) == (expected, b"{}\n")
+
+
+def test_short_write_raises(tmp_path, monkeypatch):
+    writer = HistoryWriter(tmp_path / "host-0-5.jsonl")
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="host-0-5"):
+        patch.setattr(os, "write", lambda descriptor, data: len(data) - 1)
+        writer.write(EpochStarted(1, 1))
+    writer.close()

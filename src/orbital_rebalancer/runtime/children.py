@@ -226,7 +226,9 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
                     try:
                         share = range(first, len(entries), forker_count)
                         _close_other_descriptors(
-                            item for index in share for item in (pairs[index][1], *entries[index][1])
+                            item
+                            for index in share
+                            for item in (pairs[index][1], *entries[index][1])
                         )
                         fork_entries(share)
                     finally:

@@ -1,5 +1,6 @@
 """Appending to a host's history file."""
 
+import errno
 import os
 import time
 from pathlib import Path
@@ -39,6 +40,7 @@ class HistoryWriter:
     """Buffers events, and appends them with one write that other processes cannot split."""
 
     def __init__(self, path: Path) -> None:
+        self._path = path
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         self._events: list[HistoryEvent] = []
 
@@ -56,7 +58,9 @@ class HistoryWriter:
     def flush(self) -> None:
         """Append the queued events. The leading newline ends a killed writer's partial line."""
         if self._events:
-            os.write(self._descriptor, b"\n" + _ENCODER.encode_lines(self._events))
+            data = b"\n" + _ENCODER.encode_lines(self._events)
+            if os.write(self._descriptor, data) < len(data):  # The action must not go unrecorded.
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._path))
             self._events.clear()
 
     def close(self) -> None:

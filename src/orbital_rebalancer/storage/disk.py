@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 from typing import Protocol
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import sync_path
 
 
@@ -100,7 +101,21 @@ class DirectoryDisk:
         return os.preadv(self._open(name, os.O_RDONLY), [buffer], position)
 
     def append(self, name: str, data: bytes | memoryview) -> None:
-        byte_count = 0 if self.is_full else os.write(self._open_for_append(name), data)
+        if self.is_full:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), name)
+        try:
+            self._append_all(name, data)
+        except OSError as error:
+            # The run's own disk is no part of the mission: refusing tiles would change the result.
+            is_shared = os.fstat(self._directory).st_dev == self._path.parents[1].stat().st_dev
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and is_shared:
+                raise InputError(
+                    f"{self._path / name}: {error.strerror}. Free some space, then resume the run."
+                ) from error
+            raise
+
+    def _append_all(self, name: str, data: bytes | memoryview) -> None:
+        byte_count = os.write(self._open_for_append(name), data)
         if byte_count:
             inode, size = self._files[name]
             self._files[name] = (inode, size + byte_count)
