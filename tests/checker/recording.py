@@ -25,6 +25,7 @@ class Recording:
     world: object
     contacts: object
     stores: dict
+    tensor_files: dict
 
     @staticmethod
     def from_directory(path):
@@ -43,6 +44,7 @@ class Recording:
                 int(store.name): {file.name: file.read_bytes() for file in store.iterdir()}
                 for store in directory.satellites.iterdir()
             },
+            {file.name: file.read_bytes() for file in directory.tensors.iterdir()},
         )
 
     @property
@@ -61,7 +63,7 @@ class Recording:
     def check(self, entries=None):
         entries = self.build_entries() if entries is None else entries
         arguments = (self.terms, self.files, self.world, self.contacts, self.stores)
-        return check_history(self.scenario, entries, *arguments)
+        return check_history(self.scenario, entries, *arguments, self.tensor_files)
 
     def find_event(self, event_type, predicate=lambda event: True):
         """Return the index and value of the first match."""

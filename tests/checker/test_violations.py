@@ -24,6 +24,7 @@ from orbital_rebalancer.records.history import (
     Trained,
 )
 from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.tensor_files import build_file_name, decode_tensors, encode_tensors
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
 
 COMPLETE_JOURNAL_BYTES = 2**40
@@ -45,6 +46,17 @@ def find_handoff(run):
 
 def find_round(run):
     return run.find_commit(lambda commit: commit.model is not None)
+
+
+def edit_newest_tensor(run, kind, tensor_name):
+    """Change one element, and give the commit the name of the changed file."""
+    commit = [record for record in run.records if getattr(record, "model", None)][-1]
+    model = commit.model
+    tensors = decode_tensors(run.tensor_files[getattr(model.files, kind)])
+    tensors[tensor_name][0] += 1
+    name = build_file_name(model.version, kind, data := encode_tensors(tensors))
+    run.tensor_files[name] = data
+    run.edit_record(commit, model=replace(model, files=replace(model.files, **{kind: name})))
 
 
 def find_message(run, kind, predicate=lambda event: True):
@@ -241,7 +253,7 @@ def train_from_other_model(run):
 
 @expect_code("wrong-server-step")
 def change_parameter(run):
-    find_round(run)[1].model.parameters[0] += 1e-3
+    edit_newest_tensor(run, "state", "parameters")
 
 
 @expect_code("target-not-met")
@@ -253,7 +265,10 @@ def claim_target(run):
 def contribute_twice(run):
     _, commit = find_round(run)
     model = commit.model
-    doubled = {"contributions": model.contributions.repeat(2), "update_sum": 2 * model.update_sum}
+    doubled = {
+        "contributions": model.contributions.repeat(2),
+        "update_checksum": 2 * model.update_checksum % 2**64,
+    }
     run.edit_record(commit, model=replace(model, **doubled))
 
 
@@ -264,7 +279,24 @@ def remove_training(run):
 
 @expect_code("update-sum-mismatch")
 def change_update_sum(run):
-    find_round(run)[1].model.update_sum[5] += 1
+    edit_newest_tensor(run, "update", "exact")
+
+
+@expect_code("update-sum-mismatch")
+def change_earlier_update_checksum(run):
+    _, commit = find_round(run)
+    run.edit_record(commit, model=replace(commit.model, update_checksum=1))
+
+
+@expect_code("tensor-file-lost")
+def remove_first_model(run):
+    del run.tensor_files[find_round(run)[1].model.files.model]
+
+
+@expect_code("tensor-file-lost")
+def damage_newest_state(run):
+    name = max(name for name in run.tensor_files if "-state-" in name)
+    run.tensor_files[name] = run.tensor_files[name][:-1]
 
 
 @expect_code("tile-trained-twice")

@@ -42,13 +42,16 @@ def summarize_epochs(overrides):
     job = build_custom_job(overrides)
     recalls = np.full(job.initial_counts.shape[1], 0.5)
     cluster = InProcessCluster(job, evaluate=lambda parameters: recalls)
-    initial_parameters = cluster.leader.committed.parameters
+    initial_parameters = job.trainer.initialize(job.scenario.seed)
     directions = np.cos(np.outer([1, 2, 3, 4], np.arange(len(initial_parameters)) ** 2))
     for epoch in range(1, EPOCH_COUNT + 1):
         cluster.run_until_epoch(epoch)
         *_, plan, commit = cluster.read_records()
         assert (type(plan), type(commit), commit.epoch) == (Plan, Commit, epoch)
-        hops, change = plan.schedule.hops, cluster.leader.committed.parameters - initial_parameters
+        hops, change = (
+            plan.schedule.hops,
+            cluster.leader.server.state["parameters"] - initial_parameters,
+        )
         yield {
             "schedule": {
                 "time_s": commit.time_s,

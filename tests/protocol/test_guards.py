@@ -13,6 +13,7 @@ from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Debited, Sent, Trained
 from orbital_rebalancer.records.log import Finish
+from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
@@ -68,10 +69,10 @@ def test_partial_sums_that_share_a_satellite_do_not_merge(cluster):
     cluster.run_until_epoch(2)
     first, second, third, *_ = reports.values()
     total = PartialSum()
-    total.merge([first, second], np.array([1, 2]))
-    total.merge([second, third], np.array([10, 20]))
+    total.merge([first, second], PackedUpdate(2, np.array([1, 2]), 0, 0, np.empty(0, np.uint8)))
+    total.merge([second, third], PackedUpdate(2, np.array([10, 20]), 0, 0, np.empty(0, np.uint8)))
     assert list(total.reports.values()) == [first, second]
-    assert total.update_sum.tolist() == [1, 2]
+    assert total.update_sum.exact.tolist() == [1, 2]
 
 
 def test_satellite_refuses_a_plan_whose_outbound_link_is_closed(cluster):

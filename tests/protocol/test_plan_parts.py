@@ -34,7 +34,7 @@ def deliver_parts(parts, parameters, broadcast_hops, position):
         outbound = [
             hop for hop in hops if (hop.kind, hop.source) == (HopKind.BROADCAST, send.target)
         ]
-        yield from deliver_parts(message.parts, message.parameters, outbound, 1)
+        yield from deliver_parts(message.parts, message.broadcast, outbound, 1)
 
 
 def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
@@ -48,14 +48,14 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
         children = [child for child, hop in broadcast_hops.items() if hop.source == root]
         return [root, *(node for child in children for node in list_subtree(child))]
 
-    messages = list(deliver_parts(prepared.parts, committed.parameters, uplinks, 0))
+    messages = list(deliver_parts(prepared.parts, np.zeros(8, np.uint8), uplinks, 0))
     assert sorted(satellite for satellite, _ in messages) == sorted(broadcast_hops)
     owners = committed.ownership.owners.repeat(np.diff(committed.ownership.bounds))
     senders = schedule.transfers["source"][plan.shipments["transfer"]]
     for satellite, message in messages:
         part = slice_parts(message.parts, 0, 1)
         assert sorted(message.parts.nodes["satellite"]) == sorted(list_subtree(satellite))
-        assert (message.parameters is not None) == broadcast_hops[satellite].has_model
+        assert (message.broadcast is not None) == broadcast_hops[satellite].has_model
         assert list_hops(part.hops) == [h for h in hops if satellite in (h.source, h.target)]
         assert part.shipments.tolist() == plan.shipments[senders == satellite].tolist()
         assert part.sample_counts[0].tolist() == schedule.sample_counts[satellite].tolist()

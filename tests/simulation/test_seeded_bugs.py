@@ -1,5 +1,6 @@
 """Each function patches one bug into the production code. The checker itself must report it."""
 
+from orbital_rebalancer.protocol import model_server
 import dataclasses
 from collections import Counter
 from unittest import mock
@@ -98,7 +99,7 @@ def add_contribution_twice_after_relay_failure(patch):
             self.reports.pop(report.satellite, None)
         original(self, reports, update_sum)
 
-    patch.setattr(epoch, "compute_update_checksum", lambda update: mock.ANY)  # the leader's guard
+    patch.setattr(model_server, "verify_sum", mock.Mock())  # the leader's guard
 
 
 def train_from_stale_index(patch):

@@ -3,6 +3,7 @@
 import gc
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from orbital_rebalancer.base.arrays import RecordArray
@@ -47,6 +48,7 @@ def check_history(
     world: WorldRecord,
     contacts: RecordArray,
     stores: Mapping[int, Mapping[str, bytes]],
+    tensor_files: Mapping[str, bytes],
 ) -> CheckResult:
     """Check a run that is held in memory.
 
@@ -54,7 +56,8 @@ def check_history(
     its files by name.
     """
     findings = Findings()
-    if (log := replay_log(entries, terms, scenario.training, findings)) is None:
+    log = replay_log(entries, terms, scenario.training, tensor_files.get, findings)
+    if log is None:
         findings.add_violation("log-malformed", "the log has no Genesis entry")
         return findings.build_result(0)
     ownership = Ownership(log, findings)
@@ -89,7 +92,8 @@ def check_run(run_directory: Path | str) -> CheckResult:
         )
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
         with run_files.open_log(directory) as (entries, terms):
-            log = replay_log(entries, terms, scenario.training, findings)
+            read_file = partial(run_files.read_tensor_file, directory)
+            log = replay_log(entries, terms, scenario.training, read_file, findings)
         if log is None:
             findings.add_violation("log-malformed", "the log has no Genesis entry")
             return findings.build_result(0)

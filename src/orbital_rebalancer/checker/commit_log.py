@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.models import FileReader, ModelCheck
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import (
     Commit,
@@ -21,9 +21,10 @@ from orbital_rebalancer.records.log import (
     LogRecord,
     ModelVersion,
     Plan,
+    RoundSpec,
     decode_log_record,
+    upgrade_plan,
 )
-from orbital_rebalancer.records.tiles import compute_splitmix64
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
@@ -32,7 +33,6 @@ Entry = tuple[int, int, bytes]
 Term = tuple[int, str, int]
 """(term, leader_id, length of the log when the term was acquired)"""
 
-FIXED_POINT_SCALE = 2.0**24
 TARGET_VERSION_COUNT = 3
 TIME_TOLERANCE_S = 1e-6
 
@@ -51,10 +51,17 @@ class Epoch:
 
     number: int
     base_version: int
-    base_model_hash: int
+    spec: RoundSpec | None
     plans: list[Plan] = field(default_factory=list)
     commit: Commit | None = None
     round: Round | None = None
+
+    def count_update_bytes(self) -> int:
+        """Return the real size of one satellite's update."""
+        if self.spec is None:
+            return 0
+        width = self.plans[0].schedule.get_recipe().update_bits
+        return 8 * self.spec.exact_count + self.spec.value_count * width // 8
 
 
 class LoggedPlan(NamedTuple):
@@ -68,7 +75,13 @@ class LoggedPlan(NamedTuple):
 class LogReplay:
     """The entries of a log, up to the first that is malformed or out of order."""
 
-    def __init__(self, genesis: Genesis, settings: TrainingSettings, findings: Findings) -> None:
+    def __init__(
+        self,
+        genesis: Genesis,
+        settings: TrainingSettings,
+        read_tensor_file: FileReader,
+        findings: Findings,
+    ) -> None:
         self.genesis = genesis
         self.satellite_count = len(genesis.initial_counts)
         self.class_offsets: list[int] = [0, *genesis.initial_counts.sum(axis=0).cumsum().tolist()]
@@ -86,10 +99,8 @@ class LogReplay:
         """The last commit's time, or the deadline of the last plan after it."""
         self._settings = settings
         self._findings = findings
-        self._parameters = genesis.parameters
-        self._momentum = np.zeros_like(genesis.parameters)
-        indices = np.arange(len(genesis.parameters), dtype=np.uint64)
-        self._checksum_keys = compute_splitmix64(indices) | np.uint64(1)
+        self._files = genesis.files
+        self.models = ModelCheck(genesis.files, read_tensor_file, findings)
 
     def is_next(self, record: LogRecord) -> bool:
         """Whether record may follow the entries so far."""
@@ -142,7 +153,7 @@ class LogReplay:
         self.entry_terms.append(term)
 
     def _add_plan(self, plan: Plan) -> None:
-        schedule = plan.schedule
+        schedule = upgrade_plan(plan, self._settings).schedule
         if not self.time_s - TIME_TOLERANCE_S <= schedule.start_s < schedule.deadline_s:
             self._findings.add_violation(
                 "time-not-increasing",
@@ -151,13 +162,24 @@ class LogReplay:
             )
         self.time_s = schedule.deadline_s
         if plan.attempt == 0:
-            model_hash = xxh3_64_intdigest(self._parameters.data)
-            self.epochs.append(Epoch(plan.epoch, len(self.rounds), model_hash))
+            spec = plan.round if plan.format_version > 1 else self._describe_version_1_round()
+            self.epochs.append(Epoch(plan.epoch, len(self.rounds), spec))
         schedule = msgspec.structs.replace(schedule, planner_state=b"")
         plan = msgspec.structs.replace(plan, schedule=schedule)
         self.epochs[-1].plans.append(plan)
         logged = LoggedPlan(plan, len(self.plans), len(self.entry_terms))
         self.plans[plan.epoch, plan.attempt] = logged
+
+    def _describe_version_1_round(self) -> RoundSpec | None:
+        if self._files.inline_state is None:
+            return None
+        parameters = self._files.inline_state["parameters"]
+        return RoundSpec(
+            broadcast_hash=xxh3_64_intdigest(parameters.data),
+            broadcast_byte_count=parameters.nbytes,
+            exact_count=len(parameters),
+            value_count=0,
+        )
 
     def _add_commit(self, commit: Commit) -> None:
         if not (commit.outage_s >= 0 and commit.time_s == self.time_s + commit.outage_s):
@@ -171,35 +193,19 @@ class LogReplay:
         self.commits.append(epoch.commit)
         if model is not None:
             self._check_model(commit.epoch, model)
-            self._parameters, self._momentum = model.parameters, model.momentum
+            self._files = model.files
             epoch.round = Round(model.contributions, model.accuracy, float(model.recalls.min()))
             self.rounds.append(epoch.round)
             if self._has_met_target() and commit.time_s <= self._settings.horizon_s:
                 self.target_epoch = self.target_epoch or commit.epoch
 
     def _check_model(self, epoch: int, model: ModelVersion) -> None:
-        report, rows = self._findings.add_violation, model.contributions
         if model.version != len(self.rounds) + 1:
-            report(
+            self._findings.add_violation(
                 "version-not-consecutive",
                 f"epoch {epoch} commits version {model.version} after {len(self.rounds)}",
             )
-        if (model.update_sum.view(np.uint64) * self._checksum_keys).sum() != rows["checksum"].sum():
-            report(
-                "update-sum-mismatch",
-                f"epoch {epoch}: update_sum is not the sum of its {len(rows)} contributions",
-            )
-        weight = max(int(rows["sample_count"].sum()), 1)
-        mean = (model.update_sum / (FIXED_POINT_SCALE * weight)).astype(np.float32)
-        momentum = self._momentum * np.float32(self._settings.server_momentum) + mean
-        if not (
-            np.array_equal(model.momentum, momentum)
-            and np.array_equal(model.parameters, self._parameters + momentum)
-        ):
-            report(
-                "wrong-server-step",
-                f"epoch {epoch}: version {model.version} does not follow from update_sum",
-            )
+        self.models.add_version(epoch, model, self.epochs[-1].plans[0].schedule.get_recipe())
 
     def _has_met_target(self) -> bool:
         return len(self.rounds) >= TARGET_VERSION_COUNT and all(
@@ -228,7 +234,11 @@ class LogReplay:
 
 
 def replay_log(
-    entries: Iterable[Entry], terms: Sequence[Term], settings: TrainingSettings, findings: Findings
+    entries: Iterable[Entry],
+    terms: Sequence[Term],
+    settings: TrainingSettings,
+    read_tensor_file: FileReader,
+    findings: Findings,
 ) -> LogReplay | None:
     """Stream entries. Return None if they do not start with a Genesis."""
     log, head_hash = None, b""
@@ -244,7 +254,7 @@ def replay_log(
             break
         if log is None and isinstance(record, Genesis):
             require_known_version(record.format_version, "commit log")
-            log = LogReplay(record, settings, findings)
+            log = LogReplay(record, settings, read_tensor_file, findings)
         if log is None or index != expected_index or not log.is_next(record):
             findings.add_violation(
                 "entry-out-of-order",
@@ -266,4 +276,6 @@ def replay_log(
         head_hash = hashlib.sha256(payload).digest()
         log.add_entry(record, term)
         findings.counts["log_entry_count"] += 1
+    for name in log.models.list_lost_files() if log else ():
+        findings.add_violation("tensor-file-lost", f"tensors/{name} is missing or damaged")
     return log

@@ -48,7 +48,9 @@ def check_contributions(
 
 def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Findings) -> None:
     epoch_indices = trainings["epoch"] - 1
-    hashes = np.array([epoch.base_model_hash for epoch in log.epochs], np.uint64)
+    hashes = np.array(
+        [epoch.spec.broadcast_hash if epoch.spec else 0 for epoch in log.epochs], np.uint64
+    )
     versions = np.array([epoch.base_version for epoch in log.epochs], np.int64)
     is_wrong = trainings["model_hash"] != hashes[epoch_indices]
     for row in trainings[is_wrong | (trainings["model_version"] != versions[epoch_indices])]:
@@ -57,7 +59,7 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
             "wrong-base-model",
             f"epoch {epoch.number}: satellite {row['satellite']} trained from version "
             f"{row['model_version']} with hash {row['model_hash']}, not from the committed version "
-            f"{epoch.base_version} with hash {epoch.base_model_hash}",
+            f"{epoch.base_version} with hash {hashes[epoch.number - 1]}",
         )
 
 

@@ -13,7 +13,7 @@ _CODES = {
     "unexplained-loss-report final-store-incomplete checksum-sum-mismatch",
     "P2": "log-malformed broken-hash-chain entry-out-of-order stale-term-entry election-mismatch "
     "appended-entry-lost version-not-consecutive time-not-increasing published-before-durable "
-    "wrong-base-model wrong-server-step target-not-met",
+    "wrong-base-model wrong-server-step tensor-file-lost target-not-met",
     "P3": "duplicate-contributor contribution-not-trained update-sum-mismatch tile-trained-twice "
     "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
     "contribution-not-sent",

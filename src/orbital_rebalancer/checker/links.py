@@ -83,7 +83,7 @@ def _check_sizes(scenario: Scenario, log: LogReplay, traffic: Traffic, findings:
     report_rows(findings, "wrong-nominal-size", sent, is_wrong, "has the wrong size for its kind")
 
     # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.
-    model_byte_counts = log.genesis.parameters.nbytes * (
+    model_byte_counts = traffic.broadcast_byte_counts[traffic.hop_indices] * (
         has_model & (sent["kind"] == HopKind.BROADCAST)
     )
     minimums = np.where(is_tiles, tile_counts * log.genesis.record_byte_count, model_byte_counts)

@@ -56,7 +56,7 @@ class RouteCheck:
         """Each committed contribution reached the ground in messages that can hold a sum."""
         traffic, hops = self._traffic, self._hops
         is_carried = np.zeros(len(hops), bool)
-        is_large = traffic.sent["byte_count"] > 8 * len(self._log.genesis.parameters)
+        is_large = traffic.sent["byte_count"] > traffic.update_byte_counts[traffic.hop_indices]
         is_carried[traffic.hop_indices[is_large]] = True
         is_delivered = self._find_delivered(is_carried)
         is_possible = None

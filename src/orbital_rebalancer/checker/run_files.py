@@ -19,6 +19,7 @@ from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
@@ -69,6 +70,13 @@ def read_summary(directory: RunDirectory) -> dict[str, Any] | None:
         return None
     with translate_errors(directory.summary):
         return msgspec.json.decode(directory.summary.read_bytes(), type=dict[str, Any])
+
+
+def read_tensor_file(directory: RunDirectory, name: str) -> bytes | None:
+    """Return None if the file is absent."""
+    path = directory.tensors / name
+    with translate_errors(path):
+        return path.read_bytes() if FILE_NAME_PATTERN.fullmatch(name) and path.exists() else None
 
 
 def hash_model(directory: RunDirectory) -> str:

@@ -35,6 +35,12 @@ class Traffic:
         self.hop_plans = np.repeat(np.arange(len(plans)), np.array(hop_counts, np.int64))
         self.transfer_offsets = np.cumsum([0, *(len(plan.schedule.transfers) for plan in plans)])
         """Per plan, the index of its first transfer among those of all plans."""
+        specs = [log.epochs[plan.epoch - 1].spec for plan in plans]
+        sizes = [spec.broadcast_byte_count if spec else 0 for spec in specs]
+        self.broadcast_byte_counts = np.array(sizes, np.int64)[self.hop_plans]
+        sizes = [log.epochs[plan.epoch - 1].count_update_bytes() for plan in plans]
+        self.update_byte_counts = np.array(sizes, np.int64)[self.hop_plans]
+        """Per hop, the real size of its round's broadcast, and of one satellite's update."""
         sent_hops = self._find_hops(sent)
         is_planned = sent_hops >= 0
         report_rows(findings, "unplanned-traffic", sent, ~is_planned, "is in no logged plan")

@@ -3,17 +3,18 @@
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.protocol.leader import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.model_server import ModelConfig
 from orbital_rebalancer.protocol.ownership import compute_initial_ranges
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
@@ -21,9 +22,11 @@ from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.run_directory import WorldRecord
+from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.export import encode_model
 from orbital_rebalancer.training.trainer import Trainer
 
 _TIME_TOLERANCE_S = 1e-6
@@ -93,7 +96,7 @@ class Job:
             class_offsets=self.class_offsets,
             tile_bits=8 * self.scenario.data.tile_bytes,
             energy=self.get_energy_model(satellite),
-            trainer=self.trainer,
+            model=self.trainer.model,
             is_link_open=is_link_open,
         )
 
@@ -102,6 +105,11 @@ class Job:
         from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 
         return RestorationPlanner(self.scenario, self.world)
+
+    def export_model(self, parameters: Float32Array) -> bytes:
+        """Return the model file of parameters."""
+        tensors = self.trainer.export_tensors(parameters)
+        return encode_model(tensors, self.scenario.training.model, self.dataset.spec)
 
     def build_leader_config(self, slot: int) -> LeaderConfig:
         """Return the configuration of the coordinator in slot."""
@@ -112,13 +120,19 @@ class Job:
             class_names=self.dataset.spec.class_names,
             initial_counts=self.initial_counts,
             record_byte_count=self.dataset.spec.record_byte_count,
-            parameters=self.trainer.initialize(self.scenario.seed),
+            parameter_count=self.trainer.parameter_count,
+            files=TensorFiles(),
             levels_wh=self.world.energy.initial_wh,
         )
         validation = self.dataset.validation
         return LeaderConfig(
             scenario=self.scenario,
             genesis=genesis,
+            model=ModelConfig(
+                self.trainer.model.layout,
+                partial(self.trainer.initialize, self.scenario.seed),
+                self.export_model,
+            ),
             slot=slot,
             energy=self.world.energy,
             planner=self.planner,

@@ -2,6 +2,7 @@
 
 from typing import Any, Protocol
 
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.messages import (
     Conflict,
@@ -14,7 +15,9 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent
+from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
 from orbital_rebalancer.storage.tile_store import TileStore
+from orbital_rebalancer.training.round import ClientResult
 
 
 class Environment(Protocol):
@@ -108,6 +111,8 @@ class SatelliteExecutor:
                 return store.read_tiles(effect.ranges)
             case effects.GetHeldRanges():
                 return store.held
+            case effects.Train():
+                return self._compute_update(effect)
             case effects.SaveAccount():
                 return store.save_account(effect.account)
             case effects.ReconcileStore():
@@ -121,3 +126,13 @@ class SatelliteExecutor:
             case _:
                 raise TypeError(f"a satellite cannot execute {type(effect).__name__}")
         return None
+
+    def _compute_update(self, effect: effects.Train) -> ClientResult | None:
+        disk = self._store.disk
+        try:
+            result = effect.compute_update(load_client_state(disk, effect.model_version))
+        except DivergenceError:
+            return None
+        if result.client_state:
+            save_client_state(disk, effect.model_version, result.client_state)
+        return result

@@ -4,10 +4,11 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, Float32Array, FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.records.log import Commit, Genesis, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.tensor_files import TensorFiles
 
 
 @dataclass(frozen=True, eq=False)
@@ -20,8 +21,8 @@ class CommittedState:
     levels_wh: FloatArray
     silent: BoolArray
     failed_links: tuple[tuple[int, int, float], ...]
-    parameters: Float32Array
-    momentum: Float32Array
+    files: TensorFiles
+    """Of the newest model version."""
     accuracies: tuple[float, ...] = ()
     min_recalls: tuple[float, ...] = ()
     moved_tile_count: int = 0
@@ -38,8 +39,7 @@ class CommittedState:
             levels_wh=genesis.levels_wh,
             silent=np.zeros(len(genesis.levels_wh), bool),
             failed_links=(),
-            parameters=genesis.parameters,
-            momentum=np.zeros_like(genesis.parameters),
+            files=genesis.files,
         )
 
     @property
@@ -68,8 +68,7 @@ class CommittedState:
             return committed
         return replace(
             committed,
-            parameters=commit.model.parameters,
-            momentum=commit.model.momentum,
+            files=commit.model.files,
             accuracies=(*self.accuracies, commit.model.accuracy),
             min_recalls=(*self.min_recalls, float(commit.model.recalls.min())),
         )

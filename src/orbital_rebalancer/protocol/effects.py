@@ -5,7 +5,7 @@ effects take place in order and an executor can fail between any two. time_s is 
 that the node has reached when the effect completes.
 """
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from typing import Any, TypeAlias, TypeVar
 
 import msgspec
@@ -16,6 +16,8 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.store import Account
+from orbital_rebalancer.records.tensor_files import NamedTensors
+from orbital_rebalancer.training.round import ClientResult
 
 
 class Effect(msgspec.Struct, frozen=True, gc=False):
@@ -86,6 +88,32 @@ class SyncTiles(Effect, frozen=True):
     """Make staged tiles durable. GetHeldRanges tells which of them are."""
 
     time_s: float
+
+
+class Train(Effect, frozen=True):
+    """Run compute_update with the client state from before model_version, and store the next.
+
+    Result: a ClientResult, or None if training diverged.
+    """
+
+    compute_update: Callable[[NamedTensors], ClientResult]
+    model_version: int
+
+
+class StoreTensors(Effect, frozen=True):
+    """Make files durable on a majority of the hosts, and delete older files outside retained."""
+
+    files: dict[str, bytes]
+    retained: list[str]
+    """list_retained_files of the last commit."""
+    is_final: bool = False
+    """Whether the job ends next, so that host 0 needs every file."""
+
+
+class LoadTensors(Effect, frozen=True):
+    """Result: the content of the tensor file name, or None if no host has an intact copy."""
+
+    name: str
 
 
 class AppendEntry(Effect, frozen=True):

@@ -1,12 +1,11 @@
 """Everything that the leader collects during an epoch, and the commit that follows from it."""
 
-from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, Float32Array, FloatArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
 from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.attempt import Attempt
@@ -16,7 +15,6 @@ from orbital_rebalancer.protocol.streams import group_shipments
 from orbital_rebalancer.records.arrays import CONTRIBUTION, LOAD, OWNED_RANGE, SHIPMENT, HopKind
 from orbital_rebalancer.records.log import Admission, Commit, ModelVersion, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
-from orbital_rebalancer.training.aggregation import apply_update, compute_update_checksum
 
 LINK_AVOIDANCE_S = 120.0
 """Mission time for which plans avoid a link that failed."""
@@ -144,34 +142,14 @@ class EpochOutcome:
             sum(map(_sum_energy_wh, transfer_loads)),
         )
 
-    def build_model(
-        self, server_momentum: float, evaluate: Callable[[Float32Array], FloatArray]
-    ) -> ModelVersion:
-        """Apply the sum of the contributions."""
-        committed, update_sum = self._committed, self.total.update_sum
-        assert update_sum is not None, "a quorum has at least one contributor"
+    def list_contributions(self) -> RecordArray:
+        """Return the CONTRIBUTION rows of the updates in total."""
         rows = [
             (satellite, sum(report.sample_counts), report.checksum)
             for satellite, report in sorted(self.total.reports.items())
             if report.sample_counts
         ]
-        contributions = np.array(rows, CONTRIBUTION)
-        if compute_update_checksum(update_sum) != int(contributions["checksum"].sum()):
-            raise AssertionError("the update is not the sum of the reported contributions")
-        weight_sum = int(contributions["sample_count"].sum())
-        parameters, momentum = apply_update(
-            committed.parameters, committed.momentum, update_sum, weight_sum, server_momentum
-        )
-        recalls = evaluate(parameters)
-        return ModelVersion(
-            version=committed.model_version + 1,
-            parameters=parameters,
-            momentum=momentum,
-            update_sum=update_sum,
-            contributions=contributions,
-            recalls=recalls,
-            accuracy=float(recalls.mean()),
-        )
+        return np.array(rows, CONTRIBUTION)
 
     def _list_handoffs(self) -> RecordArray:
         """Return the planned shipments, cut down to what their target's receipts cover."""

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray
-from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.attempt import Attempt
 from orbital_rebalancer.protocol.committed_state import CommittedState
@@ -35,6 +35,7 @@ from orbital_rebalancer.protocol.messages import (
     ReportMessage,
     Tag,
 )
+from orbital_rebalancer.protocol.model_server import ModelConfig, ModelServer
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops
 from orbital_rebalancer.protocol.stopping import Stop, StoppingRule
 from orbital_rebalancer.protocol.streams import group_shipments, send_chunk, split_transfer
@@ -49,6 +50,7 @@ from orbital_rebalancer.records.log import (
     LogRecord,
     Plan,
     decode_log_record,
+    upgrade_plan,
 )
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -65,6 +67,8 @@ class LeaderConfig:
 
     scenario: Scenario
     genesis: Genesis
+    """Without its files."""
+    model: ModelConfig
     slot: int
     energy: EnergyModel
     planner: EpochPlanner
@@ -85,6 +89,7 @@ class Leader:
         self._term = term
         self.committed = CommittedState.from_genesis(config.genesis)
         self._stopping = StoppingRule(config.scenario, self.committed)
+        self.server = ModelServer(config.model, config.evaluate)
         self._entry_count = 0
         self._head_hash = b""
         self._base_hashes = [b""]
@@ -101,10 +106,15 @@ class Leader:
             self._apply_entry(decode_log_record(payload), payload)
         yield Record(Elected(self._term, self._entry_count))
         if self._entry_count == 0:
-            yield from self._append(self._config.genesis, 0.0)
+            files = yield from self.server.store_initial_state()
+            yield from self._append(msgspec.structs.replace(self._config.genesis, files=files), 0.0)
+        elif self._finish is None:
+            yield from self.server.recover_state()
         while self._finish is None:
             try:
                 yield from self._run_epoch()
+            except DivergenceError as error:
+                yield from self._append_finish(("diverged", str(error)))
             except InfeasibleError as error:
                 yield from self._append_finish(self._stopping.build_stop("infeasible", str(error)))
         return self._finish
@@ -114,11 +124,13 @@ class Leader:
             if record.job_id != self._config.genesis.job_id:
                 raise InputError("the commit log belongs to another scenario or data set")
             self.committed = CommittedState.from_genesis(record)
+            self.server.add_initial_version(record.files)
         elif record.previous_hash != self._head_hash:
             raise ConflictError(f"log entry {self._entry_count} breaks the hash chain")
         self._head_hash = hashlib.sha256(payload).digest()
         self._entry_count += 1
         if isinstance(record, Plan):
+            record = upgrade_plan(record, self._config.scenario.training)
             self._open_plans.append((record, self._head_hash[:HASH_PREFIX_BYTES]))
         elif isinstance(record, Finish):
             self._finish = record
@@ -130,6 +142,10 @@ class Leader:
             if isinstance(record, Commit):
                 self.committed = self.committed.apply_commit(self._open_plans[0][0], record)
                 self._stopping.add_commit(self._open_plans[0][0], record, self.committed)
+                if record.model is not None:
+                    self.server.add_version(
+                        record.model, self._open_plans[0][0].schedule.get_recipe()
+                    )
                 self._open_plans = []
 
     def _append(self, record: LogRecord, time_s: float) -> Effects[None]:
@@ -140,6 +156,7 @@ class Leader:
 
     def _append_finish(self, stop: Stop) -> Effects[None]:
         status, reason = stop
+        yield from self.server.complete_storage()
         finish = Finish(previous_hash=self._head_hash, status=status, reason=reason)
         yield from self._append(finish, self.committed.time_s)
 
@@ -158,7 +175,8 @@ class Leader:
             if stop := self._stopping.find_deadline_stop(prepared.plan.schedule.deadline_s):
                 yield from self._append_finish(stop)
                 return
-            plan = msgspec.structs.replace(prepared.plan, previous_hash=self._head_hash)
+            spec = self.server.describe_round(prepared.plan.schedule, config.scenario)
+            plan = msgspec.structs.replace(prepared.plan, previous_hash=self._head_hash, round=spec)
             yield from self._append(plan, committed.time_s)
             parts = prepared.parts
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
@@ -168,13 +186,25 @@ class Leader:
             has_min_participation = outcome.has_min_participation(settings.min_contributor_share)
             if not has_min_participation and len(outcome.plans) == len(self._open_plans):
                 yield from self._amend_if_useful(outcome, attempt)
-        model = None
-        if has_min_participation:
-            model = outcome.build_model(settings.server_momentum, config.evaluate)
+        model, update_sum = None, outcome.total.update_sum
+        diverged_count = sum(report.has_diverged for report in outcome.total.reports.values())
+        if has_min_participation and not diverged_count:
+            assert update_sum is not None, "min_participation needs at least one contributor"
+            recipe, contributions = (
+                outcome.plans[0].schedule.get_recipe(),
+                outcome.list_contributions(),
+            )
+            model = yield from self.server.apply_round(recipe, update_sum, contributions)
         commit = outcome.build_commit(self._head_hash, model)
         previous_s, self._commit_clock_s = self._commit_clock_s, config.read_clock_s()
         commit = msgspec.structs.replace(commit, wall_s=self._commit_clock_s - previous_s)
         yield from self._append(commit, commit.time_s)
+        if diverged_count:
+            reason = (
+                f"local training diverged on {diverged_count} satellites; lower "
+                "training.learning_rate or training.gradient_clip"
+            )
+            yield from self._append_finish(("diverged", reason))
 
     def _amend_if_useful(self, outcome: EpochOutcome, attempt: Attempt) -> Effects[None]:
         """Log an amendment if updates that a failed relay cut off can complete the quorum."""
@@ -224,6 +254,7 @@ class Leader:
             schedule.deadline_s,
             committed.model_version,
             config.slot,
+            schedule.get_recipe(),
         )
         yield from self._send_uplinks(tag, plan, header, parts)
         attempt = Attempt(tag, schedule.hops, len(committed.silent))
@@ -256,7 +287,10 @@ class Leader:
         config, hops = self._config, plan.schedule.hops
         uplinks = list_hops(hops[hops["source"] >= len(self.committed.silent)])
         broadcast_hops = (hop for hop in uplinks if hop.kind == HopKind.BROADCAST)
-        yield from forward_plan(tag, header, parts, self.committed.parameters, broadcast_hops, 0)
+        broadcast = (
+            self.server.build_broadcast(plan.schedule) if len(plan.schedule.training) else None
+        )
+        yield from forward_plan(tag, header, parts, broadcast, broadcast_hops, 0)
         tile_hops = [hop for hop in uplinks if hop.kind == HopKind.TILES]
         shipments = group_shipments(plan.shipments.tolist()) if tile_hops else {}
         tile_bits = 8 * config.scenario.data.tile_bytes

@@ -1,20 +1,24 @@
-"""A satellite's training step: sample owned tiles, run local SGD, encode the update."""
+"""A satellite's training step: sample owned tiles, and compute an update from them."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import Float32Array, IntArray, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import (
     clip_ranges,
     count_tiles,
     select_window,
     subtract_ranges,
 )
-from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles
+from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles, Train
+from orbital_rebalancer.protocol.messages import PlanHeader
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
-from orbital_rebalancer.training.aggregation import compute_update_checksum, encode_update
-from orbital_rebalancer.training.trainer import Trainer
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.model import Model
+from orbital_rebalancer.training.round import ClientResult, compute_update
 
 
 class Contribution(NamedTuple):
@@ -22,7 +26,7 @@ class Contribution(NamedTuple):
 
     ranges: Ranges
     sample_counts: list[int]
-    update: IntArray
+    update: PackedUpdate
     checksum: int
 
 
@@ -42,15 +46,19 @@ def sample_tiles(
 
 
 def train_round(
-    trainer: Trainer,
-    parameters: Float32Array,
+    model: Model,
+    header: PlanHeader,
+    broadcast: ByteArray,
     owned: Ranges,
     class_offsets: list[int],
     quotas: list[int],
     rng: np.random.Generator,
     end_s: float,
 ) -> Effects[Contribution | None]:
-    """Train on intact owned tiles, at most quotas[c] of class c. None if there are none."""
+    """Train on intact owned tiles, at most quotas[c] of class c. None if there are none.
+
+    Raises DivergenceError if the update cannot be aggregated.
+    """
     positions = rng.random(len(quotas)).tolist()
     records = None
     while records is None:  # each failed read removes the corrupt tiles from the store
@@ -61,6 +69,9 @@ def train_round(
             return None
         records = yield ReadTiles(ranges, end_s)
     labels = np.repeat(np.arange(len(quotas)), sample_counts)
-    delta = trainer.train(parameters, records[:, :-CHECKSUM_BYTES], labels, rng)
-    update = encode_update(delta, len(labels))
-    return Contribution(ranges, sample_counts, update, compute_update_checksum(update))
+    tiles = records[:, :-CHECKSUM_BYTES]
+    compute = partial(compute_update, model, header.recipe, broadcast, tiles, labels, rng)
+    result: ClientResult | None = yield Train(compute, header.model_version)
+    if result is None:
+        raise DivergenceError
+    return Contribution(ranges, sample_counts, result.update, result.checksum)

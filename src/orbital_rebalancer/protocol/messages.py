@@ -4,9 +4,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges, RecordArray
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.updates import PackedUpdate
 
 HASH_PREFIX_BYTES = 8
 
@@ -36,6 +38,7 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deadline_s: float
     model_version: int
     coordinator_slot: int
+    recipe: Recipe = Recipe()
 
 
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,7 +61,7 @@ class PlanMessage(LinkMessage, frozen=True):
 
     header: PlanHeader
     parts: PlanParts
-    parameters: Float32Array | None
+    broadcast: ByteArray | None
 
 
 class TileChunk(LinkMessage, frozen=True):
@@ -89,13 +92,14 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     receipts: list[tuple[int, int, int]]
     """(transfer, first, stop) of durably stored tiles."""
     lost: Ranges
+    has_diverged: bool = False
 
 
 class ReportMessage(LinkMessage, frozen=True):
     """The merged reports of a subtree, and the sum of their updates."""
 
     reports: list[NodeReport]
-    update_sum: IntArray | None
+    update_sum: PackedUpdate | None
 
 
 Message = PlanMessage | TileChunk | ReportMessage

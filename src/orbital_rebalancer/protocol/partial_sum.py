@@ -1,7 +1,8 @@
 """Merging reports and updates up the forest (P3)."""
 
-from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.protocol.messages import NodeReport
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.packing import add_updates
 
 
 class PartialSum:
@@ -9,15 +10,14 @@ class PartialSum:
 
     def __init__(self) -> None:
         self.reports: dict[int, NodeReport] = {}
-        self.update_sum: IntArray | None = None
+        self.update_sum: PackedUpdate | None = None
 
-    def merge(self, reports: list[NodeReport], update_sum: IntArray | None) -> None:
+    def merge(self, reports: list[NodeReport], update_sum: PackedUpdate | None) -> None:
         """Add another partial sum, unless the two share a satellite."""
         incoming = {report.satellite: report for report in reports}
         if not self.reports.keys().isdisjoint(incoming):
             return
         self.reports.update(incoming)
         if update_sum is not None:
-            self.update_sum = (
-                update_sum if self.update_sum is None else self.update_sum + update_sum
-            )
+            terms = [update_sum] if self.update_sum is None else [self.update_sum, update_sum]
+            self.update_sum = add_updates(terms)

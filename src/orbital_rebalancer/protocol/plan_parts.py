@@ -6,7 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import Float32Array, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import (
+    ByteArray,
+    FloatArray,
+    IntArray,
+    RecordArray,
+)
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import PlanHeader, PlanMessage, PlanParts, Tag
@@ -116,7 +121,7 @@ def forward_plan(
     tag: Tag,
     header: PlanHeader,
     parts: PlanParts,
-    parameters: Float32Array | None,
+    broadcast: ByteArray | None,
     broadcast_hops: Iterable[Hop],
     position: int,
 ) -> Iterator[Send]:
@@ -126,7 +131,7 @@ def forward_plan(
         child, subtree_size, *_ = parts.nodes[position].item()
         hop = hop_to[child]
         subtree = slice_parts(parts, position, position + subtree_size)
-        model = parameters if hop.has_model else None
+        model = broadcast if hop.has_model else None
         message = PlanMessage(tag, hop.source, hop.end_s, header, subtree, model)
         yield Send(child, message, HopKind.BROADCAST, hop.start_s, hop.bits)
         position += subtree_size

@@ -7,6 +7,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import admit_actions
@@ -46,7 +47,7 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account
-from orbital_rebalancer.training.trainer import Trainer
+from orbital_rebalancer.training.model import Model
 
 
 @dataclass(frozen=True)
@@ -59,7 +60,7 @@ class SatelliteConfig:
     tile_bits: float
     energy: EnergyModel
     """The model of this satellite alone."""
-    trainer: Trainer
+    model: Model
     is_link_open: Callable[[Hop], bool]
 
 
@@ -69,6 +70,7 @@ class EpochResult:
 
     epoch: int
     contribution: Contribution | None = None
+    has_diverged: bool = False
     received: list[tuple[int, int, int]] = field(default_factory=list)
     refusals: dict[int, Admission] = field(default_factory=dict)
 
@@ -133,22 +135,26 @@ class SatelliteMachine:
         if execution is None or execution.training is None:
             return
         plan, (start_s, end_s), execution.training = execution.plan, execution.training, None
-        assert plan.parameters is not None, "a training satellite's BROADCAST hop carries the model"
+        assert plan.broadcast is not None, "a training satellite's BROADCAST hop carries the model"
         version = plan.header.model_version
         rng = np.random.default_rng([config.seed, config.satellite, version])
         quotas = plan.parts.sample_counts[0].tolist()
-        contribution = yield from train_round(
-            config.trainer,
-            plan.parameters,
-            execution.owned,
-            config.class_offsets,
-            quotas,
-            rng,
-            end_s,
-        )
+        try:
+            contribution = yield from train_round(
+                config.model,
+                plan.header,
+                plan.broadcast,
+                execution.owned,
+                config.class_offsets,
+                quotas,
+                rng,
+                end_s,
+            )
+        except DivergenceError:
+            contribution, self._result.has_diverged = None, True
         self._result.contribution = contribution
         if contribution is not None:
-            model_hash = xxh3_64_intdigest(plan.parameters.data)
+            model_hash = xxh3_64_intdigest(plan.broadcast.data)
             yield Record(
                 Trained(
                     satellite=config.satellite,
@@ -229,7 +235,7 @@ class SatelliteMachine:
             self._result.refusals[tag.attempt] = admission
 
         broadcast_hops = (hop for hop in outbound if hop.kind == HopKind.BROADCAST)
-        yield from forward_plan(tag, plan.header, plan.parts, plan.parameters, broadcast_hops, 1)
+        yield from forward_plan(tag, plan.header, plan.parts, plan.broadcast, broadcast_hops, 1)
         owned = merge_ranges(map(tuple, part.owned.tolist()))
         yield ReconcileStore(owned, tag.epoch - 1)
         tile_hops = {hop.transfer: hop for hop in outbound if hop.kind == HopKind.TILES}
@@ -350,4 +356,5 @@ class SatelliteMachine:
             checksum=contribution.checksum if contribution else 0,
             receipts=receipts,
             lost=subtract_ranges(execution.owned, held),
+            has_diverged=result.has_diverged,
         )

@@ -13,14 +13,15 @@ import msgspec
 
 from orbital_rebalancer.base.arrays import (
     BoolArray,
-    Float32Array,
     FloatArray,
     IntArray,
     RecordArray,
 )
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.schedule import Schedule
-from orbital_rebalancer.records.upgrade import upgrade_log_fields
+from orbital_rebalancer.records.tensor_files import TensorFiles
+from orbital_rebalancer.records.upgrade import build_version_1_recipe, upgrade_log_fields
+from orbital_rebalancer.scenario.schema import TrainingSettings
 
 
 class Admission(IntEnum):
@@ -45,8 +46,25 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
     class_names: tuple[str, ...]
     initial_counts: IntArray
     record_byte_count: int
-    parameters: Float32Array
+    parameter_count: int
+    files: TensorFiles
+    """Of model version 0."""
     levels_wh: FloatArray
+
+
+class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):
+    """The real sizes and operation counts of a round, from which its charges follow."""
+
+    broadcast_hash: int
+    """XXH3-64 of the bytes that every trainer starts from."""
+    broadcast_byte_count: int
+    exact_count: int
+    value_count: int
+    """The lengths of both parts of a PackedUpdate."""
+    sample_cost: float = 1.0
+    fixed_sample_cost: float = 0.0
+    """A satellite's operations per sample and per round, in samples of plain SGD."""
+    server_flops: float = 0.0
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
@@ -62,21 +80,27 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     targets: BoolArray
     """Satellites whose own report is collected. The others only relay."""
     planning_wall_s: float
+    round: RoundSpec | None = None
+    """Set in the first plan of an epoch that trains."""
 
 
 class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
     """The result of a round."""
 
     version: int
-    parameters: Float32Array
-    momentum: Float32Array
-    update_sum: IntArray
+    files: TensorFiles
+    update_checksum: int
+    """Of the sum that was applied."""
     contributions: RecordArray
     """CONTRIBUTION rows."""
     recalls: FloatArray
     """Validation recall per class."""
     accuracy: float
     """Class-balanced validation accuracy."""
+    loss: float | None = None
+    """Mean training loss of the round's samples."""
+    is_recovery: bool = False
+    """Whether the server reacted to a divergence or a stall."""
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
@@ -147,3 +171,11 @@ def decode_log_record(payload: bytes) -> LogRecord:
         payload = encode(upgrade_log_fields(_FIELD_DECODER.decode(payload)))
     record: LogRecord = _DECODER.decode(payload)
     return record
+
+
+def upgrade_plan(plan: Plan, training: TrainingSettings) -> Plan:
+    """Give a plan of format version 1 the recipe that its scenario implied."""
+    if plan.format_version > 1:
+        return plan
+    schedule = msgspec.structs.replace(plan.schedule, recipe=build_version_1_recipe(training))
+    return msgspec.structs.replace(plan, schedule=schedule)

@@ -88,6 +88,11 @@ class RunDirectory:
         return self.root / "models"
 
     @property
+    def tensors(self) -> Path:
+        """The files that log entries name (records/tensor_files.py)."""
+        return self.root / "tensors"
+
+    @property
     def satellites(self) -> Path:
         return self.root / "satellites"
 

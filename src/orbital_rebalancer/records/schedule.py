@@ -87,3 +87,7 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     planner_state: bytes = b""
     move_reason: MoveReason | None = None
     """Why the transfers were requested, if the policy says."""
+
+    def get_recipe(self) -> Recipe:
+        """Return recipe, or without a round the default, which encodes to nothing."""
+        return self.recipe or Recipe()

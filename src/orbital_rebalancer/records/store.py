@@ -14,6 +14,7 @@ from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.records.log import Admission
 
 JOURNAL_NAME = "journal-v1"
+CLIENT_STATE_PREFIX = "client-state-"
 FRAME_HEADER = struct.Struct("<II")
 
 

@@ -5,8 +5,14 @@ A log entry is never rewritten, since the next entry and the satellites' journal
 
 from typing import Any
 
+import numpy as np
+
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.tensor_files import convert_update_to_tensors
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.scenario.schema import TrainingSettings
 
 
 def require_known_version(format_version: int, source: object) -> None:
@@ -23,4 +29,21 @@ def upgrade_log_fields(fields: dict[str, Any]) -> dict[str, Any]:
 
     format_version stays 1: it selects the charges under which the entry is checked.
     """
+    if "parameters" in fields:
+        parameters = fields.pop("parameters")
+        files = {"inline_state": {"parameters": parameters}}
+        fields |= {"parameter_count": len(parameters), "files": files}
+    elif model := fields.get("model"):
+        rows, empty = model["contributions"], np.empty(0, np.uint8)
+        update = PackedUpdate(len(rows), model.pop("update_sum"), 0, 0, empty)
+        state = {"parameters": model.pop("parameters"), "fedavgm/momentum": model.pop("momentum")}
+        model["files"] = {"inline_state": state, "inline_update": convert_update_to_tensors(update)}
+        model["update_checksum"] = int(rows["checksum"].sum())
     return fields | {"format_version": 1}
+
+
+def build_version_1_recipe(training: TrainingSettings) -> Recipe:
+    """Return the recipe of every version 1 plan. Its stored scenario sets all of these keys."""
+    names = ("batch_size", "learning_rate", "gradient_clip", "server_momentum")
+    settings = {name: getattr(training, name) for name in names}
+    return Recipe(**settings, logit_adjustment=float(bool(training.logit_adjustment)))

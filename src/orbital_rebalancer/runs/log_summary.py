@@ -46,6 +46,8 @@ class RoundRow(NamedTuple):
     moved_tile_count: int
     energy_wh: float
     epoch_wall_s: float
+    algorithm: str
+    training_loss: float | None
 
 
 class TransferRow(NamedTuple):
@@ -154,6 +156,8 @@ class LogSummary:
                 moved_tile_count=self.committed.moved_tile_count,
                 energy_wh=totals["energy_wh"],
                 epoch_wall_s=commit.wall_s,
+                algorithm=schedule.get_recipe().algorithm,
+                training_loss=model.loss,
             )
         )
 

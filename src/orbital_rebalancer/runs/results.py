@@ -1,26 +1,51 @@
 """Writes the tables and models of a finished or stopped run."""
 
 import hashlib
+import shutil
 from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.tensor_files import TensorFiles, decode_tensors, is_intact
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, TransferRow
 from orbital_rebalancer.scenario.tables import write_table
-from orbital_rebalancer.training.export import encode_model
+from orbital_rebalancer.storage.tensor_store import TensorStore
+from orbital_rebalancer.training.server_state import get_published_parameters
 
 
-def _write_model(job: Job, path: Path, parameters: Float32Array) -> bytes:
-    """Write a safetensors file and return its content."""
-    tensors = job.trainer.export_tensors(parameters)
-    content = encode_model(tensors, job.scenario.training.model, job.dataset.spec)
-    path.write_bytes(content)
-    return content
+def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
+    """Return the model file of a version. A lost one is rewritten from its state."""
+    if files.inline_state is not None:
+        return job.export_model(get_published_parameters(files.inline_state))
+    if content := store.read_file(files.model):
+        return content
+    if state := store.read_file(files.state):
+        content = job.export_model(get_published_parameters(decode_tensors(state)))
+        if is_intact(files.model, content):
+            store.write_files({files.model: content})
+            return content
+    raise InputError(
+        f"{store.get_path(files.model)}, the resulting model, is missing or damaged. Copy it from "
+        "another host or a backup, and resume the run."
+    )
+
+
+def _link_model(job: Job, store: TensorStore, files: TensorFiles, path: Path) -> None:
+    """Give a version's model file the name path. `check` reports one that is lost."""
+    path.unlink(missing_ok=True)
+    if files.inline_state is not None:
+        path.write_bytes(_read_model(job, store, files))
+    elif (source := store.get_path(files.model)).exists():
+        try:
+            path.hardlink_to(source)
+        except OSError:  # a file system without hard links
+            shutil.copyfile(source, path)
 
 
 def _complete_contacts(job: Job, directory: RunDirectory, summary: LogSummary) -> None:
@@ -34,18 +59,20 @@ def _complete_contacts(job: Job, directory: RunDirectory, summary: LogSummary) -
 def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     """Write rounds.csv, transfers.csv and the models, and return the summary."""
     reader = LogReader(directory)
-    summary = LogSummary(reader)
+    summary, store = LogSummary(reader), TensorStore(directory.tensors)
     directory.models.mkdir(exist_ok=True)
     for epoch in reader.read_epochs():
         summary.add_epoch(epoch)
         if epoch.is_in_results and (model := epoch.commit.model) is not None:
             path = directory.models / f"version-{model.version:05d}.safetensors"
-            _write_model(job, path, model.parameters)
+            _link_model(job, store, model.files, path)
     _complete_contacts(job, directory, summary)
     write_table(directory.root / "rounds.csv", RoundRow._fields, summary.rounds)
     write_table(directory.root / "transfers.csv", TransferRow._fields, summary.transfers)
-    parameters, test = summary.select_model_state().parameters, job.dataset.test
-    model_file = _write_model(job, directory.root / "model.safetensors", parameters)
+    model_file = _read_model(job, store, summary.select_model_state().files)
+    (directory.root / "model.safetensors").write_bytes(model_file)
+    job.trainer.model.import_tensors(decode_tensors(model_file))
+    parameters, test = job.trainer.model.parameters, job.dataset.test
     recalls = job.trainer.evaluate(parameters, test.tiles, test.labels)
     return summary.build_summary() | {
         "test_accuracy": float(recalls.mean()),

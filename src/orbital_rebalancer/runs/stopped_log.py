@@ -1,5 +1,7 @@
 """Access to the commit log of a run whose cluster is not running."""
 
+from orbital_rebalancer.storage.tensor_store import TensorStore
+from orbital_rebalancer.runtime.tensor_replication import collect_handover
 import contextlib
 import hashlib
 import secrets
@@ -42,8 +44,12 @@ class StoppedLog:
     """Those of this host."""
 
     def copy_from_etcd(self) -> None:
+        def copy_run(log: CommitLog) -> None:
+            copy_log(log, self.directory.commit_log)
+            collect_handover(self.deployment, self.scenario, TensorStore(self.directory.tensors))
+
         if self.scenario.cluster.etcd_endpoints:
-            self._use_log(lambda log: copy_log(log, self.directory.commit_log))
+            self._use_log(copy_run)
 
     def delete_from_etcd(self) -> None:
         if self.scenario.cluster.etcd_endpoints:

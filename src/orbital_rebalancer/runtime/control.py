@@ -1,7 +1,7 @@
 """Messages between launchers, coordinators and their local satellites.
 
-They belong to the simulation harness: they detect failures, inject faults and gather the history.
-They carry no tiles and no models.
+They belong to the simulation harness: they detect failures, inject faults, gather the history and
+replicate the ground segment's files. They carry nothing to a satellite that a link would.
 """
 
 from typing import Literal
@@ -130,8 +130,34 @@ class HistoryChunks(msgspec.Struct, frozen=True, tag=True):
     is_complete: bool
 
 
+class ReadTensorChunk(msgspec.Struct, frozen=True, tag=True):
+    """To a launcher. The reply is the raw bytes of a tensor file from offset on, or none."""
+
+    name: str
+    offset: int
+
+
+class FetchTensors(msgspec.Struct, frozen=True, tag=True):
+    """Leader to launcher: copy the files that the host lacks from the hosts in sources."""
+
+    required: list[str]
+    retained: list[str]
+    """The files of the committed versions. Some may be lost on every host."""
+    sources: list[int]
+    must_verify: bool
+    """Whether to read the retained files, and replace the damaged ones."""
+
+
 LAUNCHER_DECODER = build_decoder(
-    BeginEpoch | Subscribe | Timeout | StopRun | FetchHistory | Heartbeat | HostWarnings
+    BeginEpoch
+    | Subscribe
+    | Timeout
+    | StopRun
+    | FetchHistory
+    | ReadTensorChunk
+    | FetchTensors
+    | Heartbeat
+    | HostWarnings
 )
 HOST_DECODER = build_decoder(EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict)
 CHILD_DECODER = build_decoder(DeliveryFailure | Conflict | FaultFired | StopRun | LogFailure)

@@ -33,6 +33,7 @@ from orbital_rebalancer.runtime.fault_gate import get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.storage.commit_log import (
     FencedError,
@@ -62,6 +63,7 @@ class CoordinatorProcess:
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
         self._hosts = HostLinks(host, self._queue_event, self._history.write)
+        self._tensors = TensorReplicator(host, lambda: list(self._hosts.get_statuses()))
         loop = asyncio.get_running_loop()
         self._links = OutboundLinks(
             loop, topology.routes, self._handle_link_failure, host.get_exclusion_count
@@ -150,6 +152,13 @@ class CoordinatorProcess:
             case effects.AppendEntry():
                 self._history.flush()
                 self._log.append(self._tag.term, effect.index, effect.payload)
+            case effects.StoreTensors():
+                await self._tensors.store_files(effect)
+            case effects.LoadTensors():
+                data = await self._tensors.load_file(effect.name)
+                if data is None and self._log.get_leadership().term != self._tag.term:
+                    raise ConflictError(f"a later leader has deleted {effect.name}")
+                return data
             case effects.BeginAttempt():
                 return await self._begin_attempt(effect)
             case effects.ReceiveEvent():

@@ -21,11 +21,13 @@ from orbital_rebalancer.runtime.control import (
     EpochReady,
     FaultFired,
     FetchHistory,
+    FetchTensors,
     Heartbeat,
     HostStatus,
     HostWarnings,
     LogFailure,
     Progress,
+    ReadTensorChunk,
     StopRun,
     Subscribe,
 )
@@ -35,6 +37,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_histor
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
+from orbital_rebalancer.runtime.tensor_transfer import TensorService
 from orbital_rebalancer.runtime.watchdog import Watchdog
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 
@@ -67,6 +70,7 @@ class Launcher:
         if host.job.has_faults:
             self._injector = Injector(host, self._supervisor, self._history)
         self._subscribers: set[Connection] = set()
+        self._tensors = TensorService(host)
         self._term = 0
         self._stalled_s = 0.0
         self._progress = Progress(0, 0.0, 0, None, 0, 0)
@@ -100,6 +104,7 @@ class Launcher:
             if (stop := await self._stop) is not None and stop.status == "finished":
                 await self._watchdog.verify_stores()
         finally:
+            self._tensors.close()
             self._supervisor.kill_children()
             self._history.write(HostStopped())
             self._history.close()
@@ -225,6 +230,8 @@ class Launcher:
         elif isinstance(message, HostWarnings):
             self._warnings = message.warnings
             self._report_progress()
+        elif isinstance(message, ReadTensorChunk | FetchTensors):
+            self._tensors.handle_request(connection, message)
         elif isinstance(message, Subscribe):
             self._subscribers.add(connection)
             self._send_status()

@@ -19,6 +19,7 @@ from orbital_rebalancer.records.log import LogRecord, decode_log_record
 from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.simulation.jobs import render_initial_segments
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
 from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.tile_store import TileStore
 
@@ -30,7 +31,7 @@ class InProcessCluster:
     """
 
     def __init__(self, job: Job, **leader_overrides: Any) -> None:
-        self.job, self.log = job, MemoryLog()
+        self.job, self.log, self.tensors = job, MemoryLog(), MemoryTensors()
         self._leader_config = replace(job.build_leader_config(0), **leader_overrides)
         segments, checksum_sums = render_initial_segments(job)
         self.events: list[HistoryEvent] = [
@@ -90,6 +91,7 @@ class InProcessCluster:
             job.build_world_record(),
             job.world.contacts.rows,
             {satellite: disk.copy_files() for satellite, disk in enumerate(self.disks)},
+            self.tensors.archive,
         )
 
     def _execute_leader_effect(self, effect: effects.Effect) -> Any:
@@ -100,6 +102,10 @@ class InProcessCluster:
                 self.record_event(effect.event)
             case effects.AppendEntry():
                 self.log.append(self._term, effect.index, effect.payload)
+            case effects.StoreTensors():
+                self.tensors.store_files(effect)
+            case effects.LoadTensors():
+                return self.tensors.files.get(effect.name)
             case effects.BeginAttempt():
                 self.record_event(EpochStarted(effect.tag.term, effect.tag.epoch))
                 return effects.AttemptConditions(frozenset(), 0.0)

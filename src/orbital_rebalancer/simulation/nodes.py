@@ -149,7 +149,8 @@ class SimulatedCoordinator(SimulatedNode):
         self.post_call("step", partial(self._execute_effect, effect))
 
     def _execute_effect(self, effect: effects.Effect) -> None:
-        simulation, result = self.simulation, None
+        simulation = self.simulation
+        result: Any = None
         if simulation.draw_fault("leader_crash"):
             raise SimulatedCrashError
         match effect:
@@ -162,6 +163,12 @@ class SimulatedCoordinator(SimulatedNode):
                 self.send_notification(expiry)
             case effects.AppendEntry():
                 self.append_entry(effect)
+            case effects.StoreTensors():
+                simulation.tensors.store_files(effect)
+            case effects.LoadTensors():
+                result = simulation.tensors.files.get(effect.name)
+                if result is None and simulation.log.get_leadership().term != self.tag.term:
+                    raise SimulatedCrashError
             case effects.BeginAttempt():
                 self.tag, self._used_links = effect.tag, set()
                 self._events.clear()

@@ -44,8 +44,9 @@ def run_seed(seed: int) -> SeedResult:
     entries = list(log.read_entries())
     stores = {node.endpoint: node.disk.copy_files() for node in simulation.satellites}
     world, contacts = job.build_world_record(), job.world.contacts.rows
+    tensors = simulation.tensors.archive
     check = check_history(
-        job.scenario, entries, log.read_terms(), [events], world, contacts, stores
+        job.scenario, entries, log.read_terms(), [events], world, contacts, stores, tensors
     )
     coverage = _count_coverage(simulation)
     coverage["examined_events"] = check.event_count

@@ -25,6 +25,7 @@ from orbital_rebalancer.simulation.jobs import (
     build_small_job,
     render_initial_segments,
 )
+from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
 from orbital_rebalancer.simulation.network import Network
 from orbital_rebalancer.simulation.nodes import (
     SimulatedCoordinator,
@@ -76,6 +77,7 @@ class Simulation:
         self.job = build_small_job(seed % JOB_COUNT)
         self.network = Network(self.rng)
         self.log = MemoryLog()
+        self.tensors = MemoryTensors()
         self.fault_counts: Counter[str] = Counter()
         self._rates = {
             kind: rate * self.rng.choice([0, 0.3, 1, 3]) for kind, rate in FAULT_RATES.items()

@@ -17,6 +17,7 @@ from orbital_rebalancer.base.ranges import (
 from orbital_rebalancer.base.scratch import allocate_transient
 from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEvent, Recovered, Stored
 from orbital_rebalancer.records.store import (
+    CLIENT_STATE_PREFIX,
     JOURNAL_NAME,
     Account,
     SegmentAdded,
@@ -56,7 +57,7 @@ class TileStore:
         record_event: Callable[[HistoryEvent], None],
         reports_damage: bool = False,
     ) -> None:
-        self._disk = disk
+        self.disk = disk
         self._journal = Journal(disk)
         self._satellite = satellite
         self._record_byte_count = record_byte_count
@@ -83,8 +84,8 @@ class TileStore:
         self._is_open = True
 
     def _rebuild_index(self, must_verify: bool) -> None:
-        self._disk.open_directory()
-        self._journal = Journal(self._disk)
+        self.disk.open_directory()
+        self._journal = Journal(self.disk)
         self._add_segment(SegmentAdded(0, 0, self._initial_ranges))
         for record in self._journal.recover():
             if isinstance(record, Account):
@@ -96,7 +97,7 @@ class TileStore:
         self._remove_unused_files()
         indexed = self.held
         if must_verify:
-            names = set(self._disk.list_files())
+            names = set(self.disk.list_files())
             absent = [
                 item[:2] for item in self._extents if get_segment_name(item.segment) not in names
             ]
@@ -114,7 +115,7 @@ class TileStore:
     def verify_disk(self) -> bool:
         """Return whether a restart would find what was synced. If not, recover again."""
         if self._is_open:
-            if not self._disk.is_replaced():
+            if not self.disk.is_replaced():
                 return True
             self._record_event(DiskDamaged(self._satellite, "replaced"))
         with contextlib.suppress(OSError):
@@ -124,9 +125,9 @@ class TileStore:
     def test_disk(self) -> None:
         """Write, sync and delete a file, so that the caller can time the disk."""
         with contextlib.suppress(OSError):
-            self._disk.append(_TEST_FILE_NAME, b"\0")
-            self._disk.sync_file(_TEST_FILE_NAME)
-            self._disk.remove(_TEST_FILE_NAME)
+            self.disk.append(_TEST_FILE_NAME, b"\0")
+            self.disk.sync_file(_TEST_FILE_NAME)
+            self.disk.remove(_TEST_FILE_NAME)
 
     def save_account(self, account: Account) -> bool:
         """Durably store account, and return whether the disk accepted it."""
@@ -175,7 +176,7 @@ class TileStore:
         try:
             for first, stop in self._find_new_ranges(incoming, self._staged):
                 data = records[first - first_id : stop - first_id].reshape(-1).data
-                self._disk.append(get_segment_name(self._staged.segment), data)
+                self.disk.append(get_segment_name(self._staged.segment), data)
                 self._staged.ranges.append((first, stop))
         except OSError:
             self._discard_staged()
@@ -194,8 +195,8 @@ class TileStore:
             self.verify_disk()  # a receipt may follow for tiles that were synced earlier
             return
         try:
-            self._disk.sync_file(get_segment_name(staged.segment))
-            self._disk.sync_directory()
+            self.disk.sync_file(get_segment_name(staged.segment))
+            self.disk.sync_directory()
             self._journal.append(staged, must_sync=True)
         except OSError:
             if self.verify_disk():
@@ -252,8 +253,9 @@ class TileStore:
             segments.add(self._staged.segment)
         used_names = {JOURNAL_NAME, *map(get_segment_name, segments)}
         with contextlib.suppress(OSError):
-            for name in sorted(set(self._disk.list_files()) - used_names):
-                self._disk.remove(name)
+            for name in sorted(set(self.disk.list_files()) - used_names):
+                if not name.startswith(CLIENT_STATE_PREFIX):
+                    self.disk.remove(name)
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""
@@ -271,7 +273,7 @@ class TileStore:
                     position = (extent.position + low - extent.first) * size
                     try:
                         name = get_segment_name(extent.segment)
-                        byte_count = self._disk.read_into(name, position, target)
+                        byte_count = self.disk.read_into(name, position, target)
                     except OSError:
                         byte_count = 0
                     is_read[start : start + byte_count // size] = True

@@ -10,16 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.base.errors import DivergenceError as DivergenceError
 from orbital_rebalancer.records.tiles import compute_splitmix64
 
 FIXED_POINT_SCALE = 2**24
 MAX_ABSOLUTE_DELTA = 2**10
 MAX_WEIGHT_SUM = 2**29 - 1
 """With these bounds no sum of updates overflows: 2^24 * 2^10 * (2^29 - 1) < 2^63."""
-
-
-class DivergenceError(ValueError):
-    """Local training produced a delta that cannot be aggregated."""
 
 
 def encode_update(delta: Float32Array, weight: int) -> IntArray:

@@ -1,0 +1,68 @@
+"""The safetensors files that log entries refer to.
+
+A file is named VERSION-KIND-SHA256.safetensors, after its model version and its content.
+"""
+
+import hashlib
+import re
+from typing import Any, Literal, TypeAlias
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from orbital_rebalancer.records.updates import PackedUpdate
+
+NamedTensors: TypeAlias = dict[str, NDArray[Any]]
+
+FILE_NAME_PATTERN = re.compile(r"(\d+)-(model|state|update)-([0-9a-f]{64})\.safetensors")
+
+
+class TensorFiles(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The file names of one model version."""
+
+    model: str = ""
+    """The exported model. It is never deleted."""
+    state: str = ""
+    """The server's state. Those of the two newest versions are kept."""
+    update: str = ""
+    """The sum of the updates that produced the version. That of the newest version is kept."""
+    inline_state: NamedTensors | None = None
+    inline_update: NamedTensors | None = None
+    """An entry of format version 1 has no files, and holds their tensors itself."""
+
+
+def build_file_name(version: int, kind: Literal["model", "state", "update"], data: bytes) -> str:
+    return f"{version:05d}-{kind}-{hashlib.sha256(data).hexdigest()}.safetensors"
+
+
+def is_intact(name: str, data: bytes) -> bool:
+    """Whether data has the hash in name."""
+    return name.endswith(f"-{hashlib.sha256(data).hexdigest()}.safetensors")
+
+
+def list_retained_files(versions: list[TensorFiles]) -> list[str]:
+    """Return the files that must exist once versions are committed, newest first."""
+    names = [files.update for files in versions[-1:]] + [files.state for files in versions[:-3:-1]]
+    return [name for name in names + [files.model for files in reversed(versions)] if name]
+
+
+def encode_tensors(tensors: NamedTensors) -> bytes:
+    """Equal tensors give equal bytes."""
+    contiguous = {name: np.ascontiguousarray(tensor) for name, tensor in tensors.items()}
+    return safetensors.numpy.save(contiguous)
+
+
+def decode_tensors(data: bytes) -> NamedTensors:
+    return safetensors.numpy.load(data)
+
+
+def convert_update_to_tensors(update: PackedUpdate) -> NamedTensors:
+    header = np.array([update.term_count, update.value_count, update.value_bits], np.int64)
+    return {"header": header, "exact": update.exact, "packed": update.packed}
+
+
+def convert_tensors_to_update(tensors: NamedTensors) -> PackedUpdate:
+    term_count, value_count, value_bits = tensors["header"].tolist()
+    return PackedUpdate(term_count, tensors["exact"], value_count, value_bits, tensors["packed"])

@@ -1,0 +1,139 @@
+"""Executes a leader's StoreTensors and LoadTensors effects (journal/tensor-store.md)."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING, cast
+
+import msgspec
+
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.protocol.effects import StoreTensors
+from orbital_rebalancer.records.tensor_files import is_intact
+from orbital_rebalancer.runtime.activity import TICK_S
+from orbital_rebalancer.runtime.control import FetchTensors
+from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.tensor_transfer import CONFIRMATION, LauncherClient, fetch_file
+from orbital_rebalancer.runtime.topology import Deployment
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.storage.commit_log import MAX_PAYLOAD_BYTES
+from orbital_rebalancer.storage.tensor_store import TensorStore
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+MAX_HANDOVER_BYTES = 2**29
+"""The most that is left in etcd for a host 0 that is absent at the end of the job."""
+
+
+class TensorReplicator:
+    """Any half of the hosts, which a leader needs, includes one of a file's majority."""
+
+    def __init__(self, host: Host, list_reachable_hosts: Callable[[], list[int]]) -> None:
+        self._host = host
+        self._store = TensorStore(host.directory.tensors)
+        self._list_reachable_hosts = list_reachable_hosts
+        self._host_index, self._host_count = host.topology.host_index, host.topology.host_count
+        self._timeout_s = host.job.scenario.cluster.stall_timeout_s
+        self._max_tick_count = round(self._timeout_s / TICK_S) + 1
+        self._requests: dict[int, asyncio.Task[bool]] = {}
+
+    async def load_file(self, name: str) -> bytes | None:
+        """Return an intact copy of name, or None once all hosts have answered or timed out."""
+        data = self._store.read_file(name)
+        for _ in range(self._max_tick_count if data is None else 0):
+            sources = [index for index in self._list_reachable_hosts() if index != self._host_index]
+            data = await fetch_file(self._host, name, sources)
+            if data is not None or len(sources) + 1 == self._host_count:
+                break
+            await asyncio.sleep(TICK_S)
+        return data
+
+    async def store_files(self, effect: StoreTensors) -> None:
+        """Return once effect.files are durable on a majority of the hosts."""
+        try:
+            self._store.remove_obsolete_files(effect.retained)
+            self._store.write_files(effect.files)
+        except OSError as error:
+            raise InfeasibleError(f"cannot write to {self._store.directory}: {error}") from error
+        if self._host_count > 1:
+            holders = await self._replicate_files(effect)
+            if effect.is_final and 0 not in holders:
+                await asyncio.to_thread(self._write_handover, effect.retained)
+
+    async def _replicate_files(self, effect: StoreTensors) -> set[int]:
+        """Return the hosts that confirmed. The requests to slower hosts stay in progress."""
+        for task in self._requests.values():
+            task.cancel()
+        holders, self._requests = {self._host_index}, {}
+        for _ in range(self._max_tick_count):
+            reachable = self._list_reachable_hosts()
+            sources = [self._host_index, *(set(reachable) - {self._host_index})]
+            request = FetchTensors(list(effect.files), effect.retained, sources, effect.is_final)
+            for index in reachable:
+                task_or_none = self._requests.get(index)
+                if task_or_none is None or (task_or_none.done() and index not in holders):
+                    self._requests[index] = asyncio.create_task(self._request_fetch(index, request))
+            if await self._collect_replies(holders, reachable if effect.is_final else []):
+                return holders
+        if 2 * len(holders) > self._host_count:
+            return holders
+        raise InfeasibleError(
+            f"a model version needs more than half of the {self._host_count} hosts, but hosts "
+            f"{sorted(set(range(self._host_count)) - holders)} did not store it within "
+            f"cluster.stall_timeout_s = {self._timeout_s:g}"
+        )
+
+    async def _collect_replies(self, holders: set[int], awaited: list[int]) -> bool:
+        """Add to holders for one tick. Return whether they are a majority and awaited replied."""
+        tick = asyncio.create_task(asyncio.sleep(TICK_S, False))
+        while not tick.done():
+            pending = [task for task in self._requests.values() if not task.done()]
+            await asyncio.wait([tick, *pending], return_when=asyncio.FIRST_COMPLETED)
+            replied = {index for index, task in self._requests.items() if task.done()}
+            holders.update(index for index in replied if self._requests[index].result())
+            if 2 * len(holders) > self._host_count and replied.issuperset(awaited):
+                return True
+        return False
+
+    async def _request_fetch(self, host_index: int, request: FetchTensors) -> bool:
+        route = self._host.topology.launcher_routes[host_index]
+        with (
+            contextlib.suppress(ConnectionError),
+            contextlib.closing(LauncherClient(route)) as client,
+        ):
+            return await client.send_request(request, None) == CONFIRMATION
+        return False
+
+    def _write_handover(self, names: list[str]) -> None:
+        """The other hosts exit with the job, so host 0 finds the newest files in etcd."""
+        host, byte_count = self._host, 0
+        with contextlib.closing(open_handover_log(host.deployment, host.job.scenario)) as log:
+            term = log.get_leadership().term + 1
+            log.acquire_term(term - 1, str(self._host_index))
+            for name in names:
+                if data := self._store.read_file(name):
+                    byte_count += len(payload := msgspec.msgpack.encode((name, data)))
+                    if byte_count <= MAX_HANDOVER_BYTES and len(payload) <= MAX_PAYLOAD_BYTES:
+                        log.append(term, log.get_length(), payload)
+                    else:
+                        byte_count -= len(payload)
+
+
+def open_handover_log(deployment: Deployment, scenario: Scenario) -> "EtcdLog":
+    """Open the log whose entries are (name, content) of tensor files for host 0."""
+    handover = replace(deployment, run_name=f"{deployment.run_name}/tensors")
+    return cast("EtcdLog", handover.open_log(scenario, Path()))
+
+
+def collect_handover(deployment: Deployment, scenario: Scenario, store: TensorStore) -> None:
+    """Move the files that the last leader left in etcd into store."""
+    with contextlib.closing(open_handover_log(deployment, scenario)) as log:
+        for entry in log.read_entries():
+            name, data = msgspec.msgpack.decode(entry.payload, type=tuple[str, bytes])
+            if is_intact(name, data):
+                store.write_files({name: data})
+        if log.get_length():
+            log.delete_log()

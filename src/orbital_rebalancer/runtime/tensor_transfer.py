@@ -1,0 +1,141 @@
+"""Copies tensor files between hosts. Every launcher serves its files, and fetches on request."""
+
+import asyncio
+import contextlib
+import os
+import socket
+from collections.abc import Sequence
+from functools import partial
+
+import msgspec
+
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.tensor_files import is_intact
+from orbital_rebalancer.runtime.children import Child, fork_child
+from orbital_rebalancer.runtime.control import FetchTensors, ReadTensorChunk
+from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.storage.tensor_store import TensorStore
+from orbital_rebalancer.transport.connection import Connection, Route
+
+CHUNK_BYTES = 2**22
+CONFIRMATION = msgspec.msgpack.encode(True)
+"""The reply to FetchTensors once all of its required files are durable."""
+
+
+class LauncherClient:
+    """A connection to a launcher that carries one request at a time."""
+
+    def __init__(self, route: Route) -> None:
+        self._replies: asyncio.Queue[bytearray | None] = asyncio.Queue()
+        self._connection = Connection(
+            asyncio.get_running_loop(),
+            *route,
+            lambda _, frame: self._replies.put_nowait(frame),
+            lambda _: self._replies.put_nowait(None),
+        )
+        self.close = self._connection.close
+
+    async def send_request(self, request: object, timeout_s: float | None) -> bytearray:
+        """Return the reply, or raise ConnectionError or TimeoutError."""
+        self._connection.send_frame(encode(request))
+        if (reply := await asyncio.wait_for(self._replies.get(), timeout_s)) is None:
+            raise ConnectionError
+        return reply
+
+
+async def fetch_file(host: Host, name: str, sources: list[int]) -> bytes | None:
+    """Return an intact copy of name from the first of the hosts in sources that has one.
+
+    A host that does not answer is removed from sources.
+    """
+    for source in list(sources):
+        route, chunks = host.topology.launcher_routes[source], list[bytearray]()
+        try:
+            with contextlib.closing(LauncherClient(route)) as client:
+                while not chunks or len(chunks[-1]) == CHUNK_BYTES:
+                    request = ReadTensorChunk(name, len(chunks) * CHUNK_BYTES)
+                    chunks.append(await client.send_request(request, route.security.link_timeout_s))
+        except (ConnectionError, TimeoutError):
+            sources.remove(source)
+        else:
+            if is_intact(name, data := b"".join(chunks)):
+                return data
+    return None
+
+
+async def _copy_files(host: Host, names: Sequence[str], sources: list[int]) -> bool:
+    """Store each of names that sources have, and return whether that was all of them."""
+    store, is_complete = TensorStore(host.directory.tensors), True
+    for name in names:
+        if (data := await fetch_file(host, name, sources)) is None:
+            is_complete = False
+        else:
+            store.write_files({name: data})
+    return is_complete
+
+
+def _serve_fetch(host: Host, request: FetchTensors, control: socket.socket) -> None:
+    """A host that has missed versions catches up before it confirms the new one."""
+    store = TensorStore(host.directory.tensors)
+    sources = [index for index in request.sources if index != host.topology.host_index]
+    store.remove_obsolete_files(request.retained)
+    required = [name for name in request.required if store.read_file(name) is None]
+    is_complete = asyncio.run(_copy_files(host, required, sources))
+    present = set(store.list_files())
+    absent = [
+        name
+        for name in request.retained
+        if name not in present or (request.must_verify and store.read_file(name) is None)
+    ]
+    asyncio.run(_copy_files(host, absent, sources))
+    store.write_files({})  # syncs names that an interrupted writer left
+    if is_complete:
+        control.send(CONFIRMATION)
+
+
+class TensorService:
+    """A launcher's side. A child process writes and syncs, so that heartbeats go on."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._store = TensorStore(host.directory.tensors)
+        self._loop = asyncio.get_running_loop()
+        self._worker: Child | None = None
+        self._pending: tuple[Connection, FetchTensors] | None = None
+
+    def handle_request(
+        self, connection: Connection, request: ReadTensorChunk | FetchTensors
+    ) -> None:
+        """Answer request. A FetchTensors supersedes one that has not started."""
+        if isinstance(request, ReadTensorChunk):
+            connection.send_frame(self._read_chunk(request))
+            return
+        if self._pending is not None:
+            self._pending[0].abort()
+        self._pending = connection, request
+        self._start_worker()
+
+    def close(self) -> None:
+        if self._worker is not None:
+            self._loop.remove_reader(self._worker.control)
+            self._worker.kill()
+            self._worker = None
+
+    def _read_chunk(self, request: ReadTensorChunk) -> bytes:
+        try:
+            with self._store.get_path(request.name).open("rb") as file:
+                return os.pread(file.fileno(), CHUNK_BYTES, request.offset)
+        except (OSError, ValueError):
+            return b""
+
+    def _start_worker(self) -> None:
+        if self._worker is None and self._pending is not None:
+            (connection, request), self._pending = self._pending, None
+            self._worker = worker = fork_child(partial(_serve_fetch, self._host, request))
+            self._loop.add_reader(worker.control, self._send_reply, connection, worker)
+
+    def _send_reply(self, connection: Connection, worker: Child) -> None:
+        with contextlib.suppress(ConnectionError):
+            connection.send_frame(worker.control.recv(len(CONFIRMATION)))
+        self.close()
+        self._start_worker()

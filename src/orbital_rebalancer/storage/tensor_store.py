@@ -1,0 +1,60 @@
+"""A host's directory of tensor files (records/tensor_files.py)."""
+
+import os
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
+
+
+def list_obsolete_files(names: Iterable[str], retained: list[str]) -> list[str]:
+    """Return those of names that no commit needs, given list_retained_files of any commit.
+
+    Files of later versions are spared, so a deposed leader cannot delete its successor's.
+    """
+    committed_version = int(retained[0].partition("-")[0]) if retained else -1
+    retained_names = set(retained)
+    return [
+        name
+        for name in set(names) - retained_names
+        if (match := FILE_NAME_PATTERN.match(name))
+        and int(match[1]) <= committed_version
+        and match[0] not in retained_names  # a temporary file that is being written
+    ]
+
+
+class TensorStore:
+    """Several processes may use one directory at once."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    def get_path(self, name: str) -> Path:
+        if not FILE_NAME_PATTERN.fullmatch(name):
+            raise ValueError(f"{name!r} is not the name of a tensor file")
+        return self.directory / name
+
+    def list_files(self) -> list[str]:
+        return os.listdir(self.directory) if self.directory.exists() else []
+
+    def read_file(self, name: str) -> bytes | None:
+        """Return the content of name, or None if the file is absent, unreadable or damaged."""
+        try:
+            data = self.get_path(name).read_bytes()
+        except OSError:
+            return None
+        return data if is_intact(name, data) else None
+
+    def write_files(self, files: Mapping[str, bytes]) -> None:
+        """Durably store files by name."""
+        if not self.directory.exists():
+            self.directory.mkdir(exist_ok=True)
+            sync_path(self.directory.parent)
+        for name, data in files.items():
+            publish_file(self.get_path(name), [data])
+        sync_path(self.directory)
+
+    def remove_obsolete_files(self, retained: list[str]) -> None:
+        for name in list_obsolete_files(self.list_files(), retained):
+            (self.directory / name).unlink(missing_ok=True)

@@ -1,0 +1,48 @@
+from random import Random
+
+import numpy as np
+import pytest
+
+from orbital_rebalancer.records.tensor_files import build_file_name
+from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
+from orbital_rebalancer.storage.tensor_store import TensorStore
+
+
+def test_damaged_file_reads_as_absent(tmp_path):
+    store, name = TensorStore(tmp_path / "tensors"), build_file_name(1, "state", b"content")
+    assert store.read_file(name) is None
+    store.write_files({name: b"content"})
+    assert store.read_file(name) == b"content"
+    store.write_files({name: b"damaged"})
+    assert store.read_file(name) is None
+
+
+def test_name_cannot_leave_the_directory(tmp_path):
+    with pytest.raises(ValueError, match="not the name of a tensor file"):
+        TensorStore(tmp_path).get_path("../run.json")
+
+
+def test_uncommitted_files_are_removed_but_not_those_of_later_versions(tmp_path):
+    store = TensorStore(tmp_path)
+    committed, uncommitted = (build_file_name(2, "state", data) for data in (b"a", b"b"))
+    later = build_file_name(3, "state", b"c")
+    store.write_files({committed: b"a", uncommitted: b"b", later: b"c"})
+    store.remove_obsolete_files([committed])
+    assert sorted(store.list_files()) == [committed, later]
+
+
+def read_variate(disk, model_version):
+    return {name: value.item() for name, value in load_client_state(disk, model_version).items()}
+
+
+def test_client_state_survives_a_power_loss_and_ignores_a_repeated_round():
+    disk = MemoryDisk(Random(0))
+    for model_version, value in [(0, 1.0), (9, 2.0), (10, 3.0), (10, 4.0)]:
+        save_client_state(disk, model_version, {"variate": np.array([value])})
+        disk.lose_power()
+    assert len(disk.list_files()) == 2
+    assert read_variate(disk, 10) == {"variate": 2.0}
+    assert read_variate(disk, 11) == {"variate": 4.0}
+    disk.corrupt_files()
+    assert read_variate(disk, 11) == {}
