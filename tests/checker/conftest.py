@@ -8,6 +8,8 @@ SETTINGS = {
     "data.tiles_per_satellite": 400,
     "data.tile_size": 8,
     "planner.policy": "full",
+    "training.algorithm": "fedavgm",
+    "training.update_bits": 64,
     "training.samples_per_round": 128,
     "training.target_accuracy": 0.999,
     "training.horizon_s": 90,

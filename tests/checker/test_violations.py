@@ -344,7 +344,8 @@ def keep_one_contributor(run):
 @expect_code("contribution-not-sent")
 def shrink_partial_sum(run):
     epoch = find_round(run)[1].epoch
-    run.edit_event(find_message(run, HopKind.REDUCE, lambda e: e.epoch == epoch), byte_count=100)
+    sent = find_message(run, HopKind.REDUCE, lambda e: e.epoch == epoch and e.tensor_byte_count)
+    run.edit_event(sent, byte_count=100, tensor_byte_count=0)
 
 
 @expect_code("below-reserve")
@@ -407,7 +408,7 @@ def send_to_other_node(run):
 
 @expect_code("unplanned-traffic")
 def send_after_hop(run):
-    sent = find_message(run, HopKind.REDUCE)
+    sent = find_message(run, HopKind.REDUCE, lambda event: event.tensor_byte_count)
     run.edit_event(sent, end_s=sent.end_s + 0.01)
 
 
@@ -435,6 +436,11 @@ def send_twice(run):
 @expect_code("wrong-nominal-size")
 def charge_half_of_the_model(run):
     run.edit_scenario("training", model_bytes=run.scenario.training.model_bytes * 2)
+
+
+@expect_code("uncharged-ground-time")
+def raise_round_overhead(run):
+    run.edit_scenario("ground", round_overhead_s=60.0)
 
 
 @expect_code("implausible-byte-count")

@@ -75,8 +75,8 @@ def test_saved_plan_is_executed_by_the_table_policy(tmp_path):
 
 
 def test_missed_target_exits_3_with_the_reason(tmp_path):
-    process = run_command("run", "--set", "training.horizon_s=20", exit_status=3, cwd=tmp_path)
-    assert "not reached within training.horizon_s = 20" in process.stderr
+    process = run_command("run", "--set", "training.horizon_s=5", exit_status=3, cwd=tmp_path)
+    assert "not reached within training.horizon_s = 5" in process.stderr
     assert "No round committed" not in process.stderr
     assert "Classes: 0=AnnualCrop" in process.stderr
     assert "\x1b" not in process.stderr + process.stdout

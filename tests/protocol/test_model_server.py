@@ -6,8 +6,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
-
-ALGORITHMS = ["fedavgm"]
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 
 
 def run_cluster(epoch_count, algorithm="fedavgm", **training):

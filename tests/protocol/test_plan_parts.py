@@ -34,7 +34,7 @@ def deliver_parts(parts, parameters, broadcast_hops, position):
         outbound = [
             hop for hop in hops if (hop.kind, hop.source) == (HopKind.BROADCAST, send.target)
         ]
-        yield from deliver_parts(message.parts, message.broadcast, outbound, 1)
+        yield from deliver_parts(message.parts, message.first_piece, outbound, 1)
 
 
 def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
@@ -55,7 +55,7 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
     for satellite, message in messages:
         part = slice_parts(message.parts, 0, 1)
         assert sorted(message.parts.nodes["satellite"]) == sorted(list_subtree(satellite))
-        assert (message.broadcast is not None) == broadcast_hops[satellite].has_model
+        assert (message.first_piece is not None) == broadcast_hops[satellite].has_model
         assert list_hops(part.hops) == [h for h in hops if satellite in (h.source, h.target)]
         assert part.shipments.tolist() == plan.shipments[senders == satellite].tolist()
         assert part.sample_counts[0].tolist() == schedule.sample_counts[satellite].tolist()

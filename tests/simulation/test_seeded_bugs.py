@@ -1,6 +1,5 @@
 """Each function patches one bug into the production code. The checker itself must report it."""
 
-from orbital_rebalancer.protocol import model_server
 import dataclasses
 from collections import Counter
 from unittest import mock
@@ -13,7 +12,7 @@ from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.protocol import admission, effects, epoch, leader, satellite
+from orbital_rebalancer.protocol import admission, effects, leader, model_server, satellite
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Appended

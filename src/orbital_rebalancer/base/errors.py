@@ -20,5 +20,7 @@ def translate_file_errors() -> Iterator[None]:
     except OSError as error:
         subject = "" if error.filename is None else f"{error.filename}: "
         raise InputError(f"{subject}{error.strerror or error}.") from error
+
+
 class DivergenceError(InfeasibleError):
     """Training produced values that cannot be aggregated."""

@@ -35,6 +35,7 @@ class CausalityCheck:
         self._check_plans()
         self._check_reports()
         self._check_tiles()
+        self._check_deliveries(trainings)
         self._check_trainings(trainings, self._check_models(), findings)
 
     def _find_used(self, end: str) -> IntArray:
@@ -58,7 +59,7 @@ class CausalityCheck:
         is_streamed = hops["has_model"][used] & (hops["kind"][used] == HopKind.REDUCE)
         ready_s = np.where(is_streamed, self._first_chunks_s[used], arrivals_s)
         is_late = ready_s > traffic.used_start_s[reports]
-        is_late |= arrivals_s + self._chunk_s[reports] > traffic.used_end_s[reports]
+        is_late |= arrivals_s + self._chunk_s[reports] > hops["end_s"][reports]
         is_late &= (reports >= 0) & traffic.is_used[reports]
         self._routes.report_hops("causality", used[is_late], "arrives too late for the report")
 
@@ -102,9 +103,27 @@ class CausalityCheck:
         used = np.intersect1d(indices, self._find_used("source"), assume_unique=True)
         sources = traffic.hop_plans[used], hops["source"][used]
         is_early = traffic.used_start_s[used] < first_chunks_s[sources]
-        is_early |= traffic.used_end_s[used] < last_chunks_s[sources] + self._chunk_s[used]
+        is_early |= hops["end_s"][used] < last_chunks_s[sources] + self._chunk_s[used]
         self._routes.report_hops("causality", used[is_early], "precedes the sender's model")
         return last_chunks_s
+
+    def _check_deliveries(self, trainings: RecordArray) -> None:
+        """A satellite that trained, or forwarded a whole stream, was sent all that it needed."""
+        traffic, hops = self._traffic, self._hops
+        sources, targets = (
+            traffic.hop_plans * traffic.node_count + hops[end] for end in ("source", "target")
+        )
+        trainers = traffic.find_plans(trainings["epoch"], 0) * traffic.node_count
+        users = [trainers + trainings["satellite"], sources[self._is_model & traffic.is_complete]]
+        is_needed = np.isin(targets, np.concatenate(users))
+        is_needed &= self._is_model | (self._is_stripe & ~np.isin(targets, targets[self._is_model]))
+        stripes = np.flatnonzero(self._is_stripe)
+        outbound, inbound = (
+            nodes[stripes] * CHUNK_COUNT + hops["transfer"][stripes] for nodes in (sources, targets)
+        )
+        is_needed[stripes] |= np.isin(inbound, outbound[traffic.is_complete[stripes]])
+        unsent = np.flatnonzero(is_needed & ~traffic.is_complete)
+        self._routes.report_unsent("causality", unsent, "ended early, but its model was used")
 
     def _check_trainings(
         self, trainings: RecordArray, model_arrivals_s: FloatArray, findings: Findings

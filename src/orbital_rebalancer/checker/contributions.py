@@ -33,7 +33,7 @@ def check_contributions(
 ) -> None:
     """Check the TRAINED rows of logged epochs, and every round's contributors."""
     _check_base_models(log, trainings, findings)
-    _check_speeds(trainings, tiles_per_s, findings)
+    _check_speeds(log, trainings, tiles_per_s, findings)
     order = trainings["epoch"].argsort(kind="stable")
     bounds = np.bincount(trainings["epoch"], minlength=len(log.epochs) + 1).cumsum()
     for epoch, (first, stop) in zip(log.epochs, pairwise(bounds), strict=True):
@@ -52,7 +52,13 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
         [epoch.spec.broadcast_hash if epoch.spec else 0 for epoch in log.epochs], np.uint64
     )
     versions = np.array([epoch.base_version for epoch in log.epochs], np.int64)
+    # A plan of format version 1 that a later release executed did not name that broadcast.
+    has_hash = [
+        epoch.plans[0].format_version > 1 or (epoch.commit and epoch.commit.format_version) == 1
+        for epoch in log.epochs
+    ]
     is_wrong = trainings["model_hash"] != hashes[epoch_indices]
+    is_wrong &= np.array(has_hash, bool)[epoch_indices]
     for row in trainings[is_wrong | (trainings["model_version"] != versions[epoch_indices])]:
         epoch = log.epochs[row["epoch"] - 1]
         findings.add_violation(
@@ -63,10 +69,17 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
         )
 
 
-def _check_speeds(trainings: RecordArray, tiles_per_s: FloatArray, findings: Findings) -> None:
+def _check_speeds(
+    log: LogReplay, trainings: RecordArray, tiles_per_s: FloatArray, findings: Findings
+) -> None:
     durations_s = trainings["end_s"] - trainings["start_s"]
     max_counts = (durations_s + TIME_TOLERANCE_S) * tiles_per_s[trainings["satellite"]]
-    is_too_fast = trainings["sample_count"] > max_counts
+    specs = [epoch.spec for epoch in log.epochs]
+    costs = [(spec.fixed_sample_cost, spec.sample_cost) if spec else (0, 1) for spec in specs]
+    fixed_costs, sample_costs = np.maximum(np.reshape(costs, (-1, 2)), (0, 1))[
+        trainings["epoch"] - 1
+    ].T
+    is_too_fast = fixed_costs + sample_costs * trainings["sample_count"] > max_counts
     for row, duration_s in zip(trainings[is_too_fast], durations_s[is_too_fast], strict=True):
         findings.add_violation(
             "training-too-fast",

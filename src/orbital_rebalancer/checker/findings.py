@@ -19,7 +19,7 @@ _CODES = {
     "contribution-not-sent",
     "P4": "below-reserve energy-refunded action-before-debit uncharged-energy",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
-    "implausible-byte-count causality traffic-across-fault",
+    "implausible-byte-count uncharged-ground-time causality traffic-across-fault",
     "records": "history-malformed history-incomplete unlogged-plan summary-mismatch",
 }
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}

@@ -1,4 +1,4 @@
-"""Checks each message against the contact plan, its size and the injected link faults."""
+"""Checks each message against the contact plan and the injected link faults."""
 
 import numpy as np
 
@@ -7,14 +7,10 @@ from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic, report_rows
-from orbital_rebalancer.records.arrays import CONTACT, CONTROL_BYTES, HopKind
-from orbital_rebalancer.scenario.schema import Scenario
-
-MAX_CHUNK_HEADER_BYTES = 256
+from orbital_rebalancer.records.arrays import CONTACT
 
 
 def check_links(
-    scenario: Scenario,
     log: LogReplay,
     history: History,
     traffic: Traffic,
@@ -24,7 +20,6 @@ def check_links(
     """Check every planned Sent event."""
     _check_contacts(history, traffic, contacts, findings)
     _check_overlaps(traffic, findings)
-    _check_sizes(scenario, log, traffic, findings)
     _check_faults(log, history, traffic, findings)
     findings.counts["message_count"] = len(history.sent)
 
@@ -68,30 +63,6 @@ def _check_overlaps(traffic: Traffic, findings: Findings) -> None:
         & (sent["start_s"][later] < sent["end_s"][earlier] - TIME_TOLERANCE_S)
     )
     report_rows(findings, "link-overlap", sent, is_overlapping, "overlaps the one before it")
-
-
-def _check_sizes(scenario: Scenario, log: LogReplay, traffic: Traffic, findings: Findings) -> None:
-    sent, has_model = traffic.sent, traffic.hops["has_model"][traffic.hop_indices]
-    is_tiles, tile_bits = sent["kind"] == HopKind.TILES, 8 * scenario.data.tile_bytes
-    tile_counts = np.maximum(np.rint(sent["bits"] / tile_bits), 1)
-    message_bits = 8 * np.where(has_model, scenario.training.model_bytes, CONTROL_BYTES)
-    expected_bits = np.where(is_tiles, tile_counts * tile_bits, message_bits)
-    is_wrong = np.abs(sent["bits"] - expected_bits) > 1e-9 * expected_bits
-    is_wrong &= is_tiles | (
-        sent["bits"] < np.where(has_model, expected_bits, 8 * sent["byte_count"])
-    )
-    report_rows(findings, "wrong-nominal-size", sent, is_wrong, "has the wrong size for its kind")
-
-    # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.
-    model_byte_counts = traffic.broadcast_byte_counts[traffic.hop_indices] * (
-        has_model & (sent["kind"] == HopKind.BROADCAST)
-    )
-    minimums = np.where(is_tiles, tile_counts * log.genesis.record_byte_count, model_byte_counts)
-    header_byte_counts = sent["byte_count"] - minimums
-    is_wrong = (header_byte_counts <= 0) | (
-        is_tiles & (header_byte_counts > MAX_CHUNK_HEADER_BYTES)
-    )
-    report_rows(findings, "implausible-byte-count", sent, is_wrong, "does not fit its payload")
 
 
 def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: Findings) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.causality import CausalityCheck
+from orbital_rebalancer.checker.charges import check_charges
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
@@ -63,7 +64,8 @@ class Replay:
             check_leadership(log, terms, history, findings)
             rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, quorum, findings)
-            check_links(self._scenario, log, history, self._traffic, contacts, findings)
+            check_links(log, history, self._traffic, contacts, findings)
+            check_charges(self._scenario, log, self._traffic, contacts, findings)
             self._check_routes(contacts)
             self._energy.check_receivers(findings)
             for batch_findings in results:

@@ -56,8 +56,10 @@ class RouteCheck:
         """Each committed contribution reached the ground in messages that can hold a sum."""
         traffic, hops = self._traffic, self._hops
         is_carried = np.zeros(len(hops), bool)
-        is_large = traffic.sent["byte_count"] > traffic.update_byte_counts[traffic.hop_indices]
-        is_carried[traffic.hop_indices[is_large]] = True
+        streams = traffic.streams
+        sizes = np.array([epoch.count_update_bytes() for epoch in self._log.epochs], np.int64)
+        is_large = streams["byte_count"] > sizes[self._epochs[streams["hop"]] - 1]
+        is_carried[streams["hop"][is_large & streams["is_complete"]]] = True
         is_delivered = self._find_delivered(is_carried)
         is_possible = None
         for epoch in self._log.epochs:
@@ -124,11 +126,6 @@ class RouteCheck:
 
     def _sum_carried_bits(self) -> RecordArray:
         """Return, per hop, the most bits that one execution sent over it."""
-        traffic, bits = self._traffic, np.zeros(len(self._hops))
-        order = np.lexsort((traffic.executions, traffic.hop_indices))
-        hops, executions = traffic.hop_indices[order], traffic.executions[order]
-        is_first = np.ones(len(order), bool)
-        is_first[1:] = (hops[1:] != hops[:-1]) | (executions[1:] != executions[:-1])
-        totals = np.bincount(is_first.cumsum() - 1, traffic.sent["bits"][order])
-        np.maximum.at(bits, hops[is_first], totals)
+        streams, bits = self._traffic.streams, np.zeros(len(self._hops))
+        np.maximum.at(bits, streams["hop"], streams["bits"])
         return bits

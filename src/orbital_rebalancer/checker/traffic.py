@@ -1,5 +1,7 @@
 """Joins the recorded messages with the hops that the log planned."""
 
+from functools import cached_property
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
@@ -7,6 +9,11 @@ from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.arrays import HOP, HopKind
+
+STREAM = np.dtype(
+    [(name, "q") for name in ("hop", "first_row", "message_count")]
+    + [("bits", "d"), ("byte_count", "q"), ("tensor_byte_count", "q"), ("is_complete", "?")]
+)
 
 
 def report_rows(
@@ -35,12 +42,6 @@ class Traffic:
         self.hop_plans = np.repeat(np.arange(len(plans)), np.array(hop_counts, np.int64))
         self.transfer_offsets = np.cumsum([0, *(len(plan.schedule.transfers) for plan in plans)])
         """Per plan, the index of its first transfer among those of all plans."""
-        specs = [log.epochs[plan.epoch - 1].spec for plan in plans]
-        sizes = [spec.broadcast_byte_count if spec else 0 for spec in specs]
-        self.broadcast_byte_counts = np.array(sizes, np.int64)[self.hop_plans]
-        sizes = [log.epochs[plan.epoch - 1].count_update_bytes() for plan in plans]
-        self.update_byte_counts = np.array(sizes, np.int64)[self.hop_plans]
-        """Per hop, the real size of its round's broadcast, and of one satellite's update."""
         sent_hops = self._find_hops(sent)
         is_planned = sent_hops >= 0
         report_rows(findings, "unplanned-traffic", sent, ~is_planned, "is in no logged plan")
@@ -55,10 +56,26 @@ class Traffic:
         np.minimum.at(self.used_start_s, self.hop_indices, self.sent["start_s"])
         np.maximum.at(self.used_end_s, self.hop_indices, self.sent["end_s"])
         self.is_used = np.isfinite(self.used_start_s)
+        self.is_complete = self.used_end_s >= self.hops["end_s"]
         is_outside = (
             self.sent["start_s"] < self.hops["start_s"][self.hop_indices] - TIME_TOLERANCE_S
         ) | (self.sent["end_s"] > self.hops["end_s"][self.hop_indices] + TIME_TOLERANCE_S)
         report_rows(findings, "unplanned-traffic", self.sent, is_outside, "is outside its hop")
+
+    @cached_property
+    def streams(self) -> RecordArray:
+        """STREAM rows: the totals of each execution of each hop."""
+        order = np.lexsort((self.executions, self.hop_indices))
+        hops, executions = self.hop_indices[order], self.executions[order]
+        firsts = np.flatnonzero(np.diff(hops, prepend=-1) | np.diff(executions, prepend=-1))
+        streams = np.zeros(len(firsts), STREAM)
+        streams["hop"], streams["first_row"] = hops[firsts], order[firsts]
+        streams["message_count"] = np.diff(firsts, append=len(order))
+        for name in ("bits", "byte_count", "tensor_byte_count"):
+            streams[name] = np.add.reduceat(self.sent[name][order], firsts)
+        ends_s = np.maximum.reduceat(self.sent["end_s"][order], firsts)
+        streams["is_complete"] = ends_s >= self.hops["end_s"][streams["hop"]]
+        return streams
 
     def find_plans(self, epochs: IntArray, attempts: IntArray | int) -> IntArray:
         """Return the index of each plan, or -1."""
@@ -67,10 +84,9 @@ class Traffic:
         return np.where(is_logged & (np.asarray(attempts) >= 0), indices, -1)
 
     def _compute_keys(self, plans: IntArray, rows: RecordArray) -> IntArray:
-        """Number the forests and transfers of all plans, and add the link."""
-        is_tiles = rows["kind"] == HopKind.TILES
-        streams = np.where(is_tiles, HopKind.TILES + rows["transfer"], rows["kind"])
-        streams = streams + self.transfer_offsets[plans] + HopKind.TILES * plans
+        """Number the streams of all plans, and add the link."""
+        transfer_count = int(self.hops["transfer"].max()) + 2
+        streams = (plans * len(HopKind) + rows["kind"]) * transfer_count + rows["transfer"]
         senders = streams * self.node_count + rows["source"]
         return np.asarray(senders * self.node_count + rows["target"])
 

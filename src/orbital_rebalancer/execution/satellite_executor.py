@@ -8,6 +8,10 @@ from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
     Message,
+    ModelChunk,
+    PlanMessage,
+    ReportMessage,
+    SumChunk,
     Tag,
     TileChunk,
     Timeout,
@@ -36,15 +40,25 @@ class Environment(Protocol):
         """Inject the faults that are due. False means that the link of a Send is cut."""
 
 
+def _count_tensor_bytes(message: Message) -> int:
+    match message:
+        case PlanMessage(first_piece=data) | ModelChunk(data=data):
+            return 0 if data is None else data.nbytes
+        case SumChunk(piece=piece) | ReportMessage(last_piece=piece):
+            return 0 if piece is None else piece.nbytes
+    return 0
+
+
 def execute_send(environment: Environment, endpoint: int, send: effects.Send) -> None:
     """Encode, record and queue a message."""
     message, frame = send.message, encode(send.message)
     if send.bits:
-        transfer = message.transfer if isinstance(message, TileChunk) else -1
+        transfer = message.transfer if isinstance(message, TileChunk | ModelChunk) else -1
         interval = (send.start_s, message.time_s)
+        sizes = (len(frame), _count_tensor_bytes(message))
         link = (message.source, send.target)
         environment.record_event(
-            Sent(*link, *message.tag, send.kind, transfer, *interval, send.bits, len(frame))
+            Sent(*link, *message.tag, send.kind, transfer, *interval, send.bits, *sizes)
         )
     environment.send_frame(endpoint, frame)
 

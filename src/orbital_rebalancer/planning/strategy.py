@@ -27,11 +27,8 @@ from orbital_rebalancer.prediction.predictor import bind_held_counts, build_pred
 from orbital_rebalancer.prediction.progress import estimate_remaining_progress
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.cost import RoundCost, compute_round_cost
-from orbital_rebalancer.training.recipes import build_recipe, list_recipes
-
-EXECUTES_RECIPES = False
-"""Whether the protocol follows Schedule.recipe. Until then, every round is float32 FedAvgM."""
+from orbital_rebalancer.training.cost import compute_round_cost
+from orbital_rebalancer.training.recipes import list_recipes
 
 
 class StrategySelector:
@@ -50,10 +47,6 @@ class StrategySelector:
         self.costs = [
             compute_round_cost(recipe, profile.layout, scenario) for recipe in self.recipes
         ]
-        if not EXECUTES_RECIPES:
-            self.recipes = [build_recipe("fedavgm", scenario.training)]
-            model_bits = 8 * scenario.training.model_bytes
-            self.costs = [RoundCost(model_bits, model_bits, 0.0, 1.0, 0.0, 0.0)]
         self.predictors = [build_predictor(scenario, profile, recipe) for recipe in self.recipes]
         self._demands = [
             RoundDemand(

@@ -71,6 +71,10 @@ class EpochOutcome:
         """Return which satellites' reports have arrived."""
         return self._build_mask(list(self.total.reports))
 
+    def get_collected(self) -> BoolArray:
+        """Return which satellites have reported, and have no update pending."""
+        return self._build_mask(self.total.list_collected())
+
     def has_min_participation(
         self, min_participation: float, assumed: BoolArray | None = None
     ) -> bool:
@@ -94,7 +98,7 @@ class EpochOutcome:
         targets = schedule.sample_counts.sum(axis=1) > 0
         targets[schedule.transfers["target"]] = True
         excluded = self._failed_nodes | (last_attempt.absent if len(self.plans) == 1 else set())
-        return np.asarray(targets & ~self.get_reported() & ~self._build_mask(excluded))
+        return np.asarray(targets & ~self.get_collected() & ~self._build_mask(excluded))
 
     def build_amendment_snapshot(self) -> PlannerInput:
         """Return the state at the last deadline, for planning an amendment."""

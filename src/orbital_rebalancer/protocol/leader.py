@@ -33,9 +33,12 @@ from orbital_rebalancer.protocol.messages import (
     PlanHeader,
     PlanParts,
     ReportMessage,
+    RoundHeader,
+    SumChunk,
     Tag,
 )
 from orbital_rebalancer.protocol.model_server import ModelConfig, ModelServer
+from orbital_rebalancer.protocol.model_stream import WHOLE_MODEL, send_broadcast, slice_piece
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops
 from orbital_rebalancer.protocol.stopping import Stop, StoppingRule
 from orbital_rebalancer.protocol.streams import group_shipments, send_chunk, split_transfer
@@ -240,7 +243,7 @@ class Leader:
         schedule, tag = plan.schedule, Tag(self._term, plan.epoch, plan.attempt)
         if parts is None:
             # A repeated execution may already have some reports that the logged one lacked.
-            pending = msgspec.structs.replace(plan, targets=plan.targets & ~outcome.get_reported())
+            pending = msgspec.structs.replace(plan, targets=plan.targets & ~outcome.get_collected())
             levels_wh = outcome.compute_charge(schedule.start_s).levels_wh
             parts = build_parts(pending, committed.ownership, levels_wh)
         outcome.plans.append(plan)
@@ -254,7 +257,7 @@ class Leader:
             schedule.deadline_s,
             committed.model_version,
             config.slot,
-            schedule.get_recipe(),
+            self.server.build_round_header(outcome.plans[0].schedule, config.scenario),
         )
         yield from self._send_uplinks(tag, plan, header, parts)
         attempt = Attempt(tag, schedule.hops, len(committed.silent))
@@ -266,7 +269,7 @@ class Leader:
             yield from self._plan_ahead(attempt)
         while attempt.awaited_roots:
             event = yield ReceiveEvent()
-            yield from self._handle_event(outcome, attempt, event)
+            yield from self._handle_event(outcome, attempt, header.round, event)
             if isinstance(event, NodeDown) and plan.attempt == 0:
                 yield from self._plan_ahead(attempt)
         outcome.add_failures(attempt)
@@ -287,10 +290,13 @@ class Leader:
         config, hops = self._config, plan.schedule.hops
         uplinks = list_hops(hops[hops["source"] >= len(self.committed.silent)])
         broadcast_hops = (hop for hop in uplinks if hop.kind == HopKind.BROADCAST)
-        broadcast = (
-            self.server.build_broadcast(plan.schedule) if len(plan.schedule.training) else None
-        )
-        yield from forward_plan(tag, header, parts, broadcast, broadcast_hops, 0)
+        first_piece, sends = None, []
+        if len(plan.schedule.training):
+            broadcast = self.server.build_broadcast(plan.schedule)
+            first_piece = slice_piece(header.round, broadcast, WHOLE_MODEL, 0)
+            sends = send_broadcast(tag, header.round, broadcast, uplinks)
+        yield from forward_plan(tag, header, parts, first_piece, broadcast_hops, 0)
+        yield from sends
         tile_hops = [hop for hop in uplinks if hop.kind == HopKind.TILES]
         shipments = group_shipments(plan.shipments.tolist()) if tile_hops else {}
         tile_bits = 8 * config.scenario.data.tile_bytes
@@ -305,7 +311,8 @@ class Leader:
         self,
         outcome: EpochOutcome,
         attempt: Attempt,
-        event: ReportMessage | DeliveryFailure | Conflict | NodeDown,
+        header: RoundHeader,
+        event: ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown,
     ) -> Effects[None]:
         if isinstance(event, NodeDown):
             attempt.lost.update(event.satellites if event.is_host_lost else ())
@@ -316,6 +323,8 @@ class Leader:
             raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
         elif isinstance(event, DeliveryFailure):
             yield from attempt.handle_delivery_failure(event)
+        elif isinstance(event, SumChunk):
+            outcome.total.add_chunk(event)
         elif event.source in attempt.awaited_roots:
             attempt.awaited_roots.remove(event.source)
             for report in event.reports:
@@ -324,4 +333,4 @@ class Leader:
                         f"satellite {report.satellite} has seen another commit than the log's "
                         f"before epoch {report.previous_epoch}"
                     )
-            outcome.total.merge(event.reports, event.update_sum)
+            outcome.total.add_report(event, header.sum_piece_count)

@@ -70,7 +70,7 @@ def train_round(
         records = yield ReadTiles(ranges, end_s)
     labels = np.repeat(np.arange(len(quotas)), sample_counts)
     tiles = records[:, :-CHECKSUM_BYTES]
-    compute = partial(compute_update, model, header.recipe, broadcast, tiles, labels, rng)
+    compute = partial(compute_update, model, header.round.recipe, broadcast, tiles, labels, rng)
     result: ClientResult | None = yield Train(compute, header.model_version)
     if result is None:
         raise DivergenceError

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.records.arrays import CHUNK_COUNT
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.recipe import Recipe
@@ -29,6 +30,18 @@ class LinkMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=Fal
     time_s: float
 
 
+class RoundHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A round's arithmetic, and how its tensors are cut into messages."""
+
+    recipe: Recipe = Recipe()
+    stripe_bounds: tuple[int, ...] = ()
+    chunks_per_piece: int = CHUNK_COUNT
+    """Nominal chunks of the broadcast in one message."""
+    sum_piece_count: int = 1
+    nominal_ratio: float = 0.0
+    """The charged size of a tensor over its real size."""
+
+
 class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The fields that all parts of a plan share."""
 
@@ -38,7 +51,7 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deadline_s: float
     model_version: int
     coordinator_slot: int
-    recipe: Recipe = Recipe()
+    round: RoundHeader = RoundHeader()
 
 
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -61,7 +74,26 @@ class PlanMessage(LinkMessage, frozen=True):
 
     header: PlanHeader
     parts: PlanParts
-    broadcast: ByteArray | None
+    first_piece: ByteArray | None
+    """Of the broadcast, if the hop carries it."""
+
+
+class ModelChunk(LinkMessage, frozen=True):
+    """Piece index of the stripe transfer, or with transfer = -1 of the whole broadcast.
+
+    A chunk without data declines the rest of the stream.
+    """
+
+    transfer: int
+    index: int
+    data: ByteArray | None
+
+
+class SumChunk(LinkMessage, frozen=True):
+    """Part of a partial sum. Chunk 0 has no piece, and marks the start of the stream."""
+
+    index: int
+    piece: PackedUpdate | None
 
 
 class TileChunk(LinkMessage, frozen=True):
@@ -93,16 +125,19 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """(transfer, first, stop) of durably stored tiles."""
     lost: Ranges
     has_diverged: bool = False
+    is_update_pending: bool = False
+    """Whether its update was in a sum that broke off. sample_counts is then empty."""
 
 
 class ReportMessage(LinkMessage, frozen=True):
-    """The merged reports of a subtree, and the sum of their updates."""
+    """The merged reports of a subtree, and the last piece of the sum of their updates."""
 
     reports: list[NodeReport]
-    update_sum: PackedUpdate | None
+    last_piece: PackedUpdate | None
 
 
-Message = PlanMessage | TileChunk | ReportMessage
+StreamMessage = TileChunk | ModelChunk | SumChunk | ReportMessage
+Message = PlanMessage | StreamMessage
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = build_decoder(Message)
 
 

@@ -1,5 +1,6 @@
 """The leader's model and optimizer state, and the files that make them durable (P2)."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -8,6 +9,8 @@ from xxhash import xxh3_64_intdigest
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.protocol.effects import Effects, LoadTensors, StoreTensors
+from orbital_rebalancer.protocol.messages import RoundHeader
+from orbital_rebalancer.records.arrays import CHUNK_COUNT
 from orbital_rebalancer.records.log import ModelVersion, RoundSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import Schedule
@@ -33,6 +36,8 @@ from orbital_rebalancer.training.server_state import (
     initialize_state,
 )
 
+MAX_PIECE_COUNT = 32
+
 
 @dataclass(frozen=True)
 class ModelConfig:
@@ -43,6 +48,8 @@ class ModelConfig:
     """Returns the parameters of version 0."""
     export: Callable[[Float32Array], bytes]
     """Returns the model file of parameters."""
+    piece_byte_count: int = 2**18
+    """The real size of the messages that a larger tensor is cut into, up to MAX_PIECE_COUNT."""
 
 
 def verify_sum(checksum: int, term_count: int, contributions: RecordArray) -> None:
@@ -98,6 +105,19 @@ class ModelServer:
             fixed_sample_cost=cost.fixed_sample_cost,
             server_flops=nominal_flops / compute_nominal_ratio(layout, scenario),
         )
+
+    def build_round_header(self, schedule: Schedule, scenario: Scenario) -> RoundHeader:
+        """Return the header of the epoch that schedule begins."""
+        if len(schedule.training) == 0:
+            return RoundHeader()
+        recipe, ratio = schedule.get_recipe(), compute_nominal_ratio(self._layout, scenario)
+        cost = compute_round_cost(recipe, self._layout, scenario)
+        broadcast_piece_count, sum_piece_count = (
+            min(math.ceil(bits / 8 / ratio / self._config.piece_byte_count), MAX_PIECE_COUNT)
+            for bits in (cost.broadcast_bits, cost.update_bits)
+        )
+        chunks_per_piece = math.ceil(CHUNK_COUNT / broadcast_piece_count)
+        return RoundHeader(recipe, schedule.stripe_bounds, chunks_per_piece, sum_piece_count, ratio)
 
     def store_initial_state(self) -> Effects[TensorFiles]:
         """Make version 0 durable, and return its files."""

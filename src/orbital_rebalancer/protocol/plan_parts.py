@@ -16,7 +16,7 @@ from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import PlanHeader, PlanMessage, PlanParts, Tag
 from orbital_rebalancer.protocol.ownership import Ownership
-from orbital_rebalancer.records.arrays import PLAN_NODE, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, PLAN_NODE, HopKind
 from orbital_rebalancer.records.log import Plan
 
 
@@ -32,6 +32,17 @@ class Hop(NamedTuple):
     start_s: float
     end_s: float
     bits: float
+
+    @property
+    def carries_broadcast(self) -> bool:
+        return self.has_model and self.kind != HopKind.REDUCE
+
+    def slice_interval(self, first_share: float, stop_share: float) -> tuple[float, float, float]:
+        """Return (start_s, end_s, bits) of the part between two shares of the hop."""
+        duration_s = self.end_s - self.start_s
+        end_s = self.start_s + stop_share * duration_s if stop_share < 1 else self.end_s
+        bits = (min(stop_share, 1) - first_share) * self.bits
+        return self.start_s + first_share * duration_s, end_s, bits
 
 
 def list_hops(hops: RecordArray) -> list[Hop]:
@@ -121,7 +132,7 @@ def forward_plan(
     tag: Tag,
     header: PlanHeader,
     parts: PlanParts,
-    broadcast: ByteArray | None,
+    first_piece: ByteArray | None,
     broadcast_hops: Iterable[Hop],
     position: int,
 ) -> Iterator[Send]:
@@ -131,7 +142,9 @@ def forward_plan(
         child, subtree_size, *_ = parts.nodes[position].item()
         hop = hop_to[child]
         subtree = slice_parts(parts, position, position + subtree_size)
-        model = broadcast if hop.has_model else None
-        message = PlanMessage(tag, hop.source, hop.end_s, header, subtree, model)
-        yield Send(child, message, HopKind.BROADCAST, hop.start_s, hop.bits)
+        piece = first_piece if hop.has_model else None
+        share = header.round.chunks_per_piece / CHUNK_COUNT if hop.has_model else 1
+        start_s, end_s, bits = hop.slice_interval(0, share)
+        message = PlanMessage(tag, hop.source, end_s, header, subtree, piece)
+        yield Send(child, message, HopKind.BROADCAST, start_s, bits)
         position += subtree_size

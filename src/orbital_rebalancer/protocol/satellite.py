@@ -19,7 +19,6 @@ from orbital_rebalancer.protocol.effects import (
     ReconcileStore,
     Record,
     SaveAccount,
-    Send,
     StageTiles,
     SyncTiles,
 )
@@ -28,14 +27,16 @@ from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
     Message,
+    ModelChunk,
     NodeReport,
     PlanMessage,
-    ReportMessage,
+    StreamMessage,
+    SumChunk,
     Tag,
     TileChunk,
     Timeout,
 )
-from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.protocol.model_stream import ModelRelay
 from orbital_rebalancer.protocol.plan_parts import Hop, forward_plan, list_hops, slice_parts
 from orbital_rebalancer.protocol.streams import (
     decline_stream,
@@ -43,6 +44,7 @@ from orbital_rebalancer.protocol.streams import (
     send_chunk,
     split_transfer,
 )
+from orbital_rebalancer.protocol.sum_relay import SumRelay
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
@@ -94,9 +96,9 @@ class Execution:
     reduce_hop: Hop
     is_collected: bool
     training: tuple[float, float] | None
-    children: set[int]
     streams: dict[int, InboundStream]
-    partial_sum: PartialSum = field(default_factory=PartialSum)
+    model_relay: ModelRelay
+    sum_relay: SumRelay
 
 
 class SatelliteMachine:
@@ -111,13 +113,16 @@ class SatelliteMachine:
         """The coordinator behind the ground stations under tag."""
         self._execution: Execution | None = None
         self._result = EpochResult(0)
-        self._early_events: list[TileChunk | ReportMessage | Timeout] = []
+        self._early_events: list[StreamMessage | Timeout] = []
         """Events of the one newest tag whose plan has not arrived."""
 
     @property
     def needs_training(self) -> bool:
         """Whether to call train(), once the messages sent so far have left."""
-        return self._execution is not None and self._execution.training is not None
+        execution = self._execution
+        if execution is None or execution.training is None:
+            return False
+        return not execution.model_relay.inbound and execution.model_relay.broadcast is not None
 
     def handle_event(self, event: Message | Timeout) -> Effects[None]:
         """Process a message or an expired deadline."""
@@ -132,10 +137,11 @@ class SatelliteMachine:
     def train(self) -> Effects[None]:
         """Run the pending training step."""
         execution, config = self._execution, self._config
-        if execution is None or execution.training is None:
+        if execution is None or execution.training is None or not self.needs_training:
             return
         plan, (start_s, end_s), execution.training = execution.plan, execution.training, None
-        assert plan.broadcast is not None, "a training satellite's BROADCAST hop carries the model"
+        broadcast, execution.model_relay.broadcast = execution.model_relay.broadcast, None
+        assert broadcast is not None
         version = plan.header.model_version
         rng = np.random.default_rng([config.seed, config.satellite, version])
         quotas = plan.parts.sample_counts[0].tolist()
@@ -143,7 +149,7 @@ class SatelliteMachine:
             contribution = yield from train_round(
                 config.model,
                 plan.header,
-                plan.broadcast,
+                broadcast,
                 execution.owned,
                 config.class_offsets,
                 quotas,
@@ -154,7 +160,7 @@ class SatelliteMachine:
             contribution, self._result.has_diverged = None, True
         self._result.contribution = contribution
         if contribution is not None:
-            model_hash = xxh3_64_intdigest(plan.broadcast.data)
+            model_hash = xxh3_64_intdigest(broadcast.data)
             yield Record(
                 Trained(
                     satellite=config.satellite,
@@ -169,7 +175,7 @@ class SatelliteMachine:
             )
         yield from self._report_if_complete()
 
-    def _buffer_event(self, event: TileChunk | ReportMessage | Timeout) -> Effects[None]:
+    def _buffer_event(self, event: StreamMessage | Timeout) -> Effects[None]:
         if isinstance(event, Timeout) and event.is_parent:
             self.tag, self._execution = event.tag, None
             yield Notify(DeliveryFailure(event.tag, self._config.satellite, None))
@@ -235,7 +241,11 @@ class SatelliteMachine:
             self._result.refusals[tag.attempt] = admission
 
         broadcast_hops = (hop for hop in outbound if hop.kind == HopKind.BROADCAST)
-        yield from forward_plan(tag, plan.header, plan.parts, plan.broadcast, broadcast_hops, 1)
+        yield from forward_plan(tag, plan.header, plan.parts, plan.first_piece, broadcast_hops, 1)
+        training = None if admission == Admission.RELAY_ONLY else training
+        model_relay = ModelRelay(tag, plan.header.round, satellite, hops, training is not None)
+        if plan.first_piece is not None:
+            yield from model_relay.receive_first_piece(plan.first_piece)
         owned = merge_ranges(map(tuple, part.owned.tolist()))
         yield ReconcileStore(owned, tag.epoch - 1)
         tile_hops = {hop.transfer: hop for hop in outbound if hop.kind == HopKind.TILES}
@@ -250,15 +260,18 @@ class SatelliteMachine:
         else:
             for hop in tile_hops.values():
                 yield decline_stream(tag, hop, config.tile_bits, 0)
+        reduce_hop = next(hop for hop in outbound if hop.kind == HopKind.REDUCE)
+        child_hops = [hop for hop in inbound if hop.kind == HopKind.REDUCE]
         return Execution(
             plan=plan,
             previous_account=previous_account,
             owned=owned,
-            reduce_hop=next(hop for hop in outbound if hop.kind == HopKind.REDUCE),
+            reduce_hop=reduce_hop,
             is_collected=is_collected,
-            training=None if admission == Admission.RELAY_ONLY else training,
-            children={hop.source for hop in inbound if hop.kind == HopKind.REDUCE},
+            training=training,
             streams=streams,
+            model_relay=model_relay,
+            sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
         )
 
     def _send_tiles(self, tile_hops: dict[int, Hop], shipments: RecordArray) -> Effects[None]:
@@ -279,19 +292,21 @@ class SatelliteMachine:
             else:
                 yield send_chunk(self.tag, hop, tile_bits, offset, first_id, records, is_last)
 
-    def _apply_event(
-        self, execution: Execution, event: TileChunk | ReportMessage | Timeout
-    ) -> Effects[None]:
+    def _apply_event(self, execution: Execution, event: StreamMessage | Timeout) -> Effects[None]:
         if isinstance(event, TileChunk):
             yield from self._receive_chunk(execution, event)
+        elif isinstance(event, ModelChunk):
+            yield from execution.model_relay.receive_chunk(event)
+        elif isinstance(event, SumChunk):
+            execution.sum_relay.add_chunk(event)
         elif isinstance(event, Timeout):
-            execution.children.discard(event.peer)
+            execution.sum_relay.remove_child(event.peer)
+            yield from execution.model_relay.abort_streams(event.peer)
             for stream in list(execution.streams.values()):
                 if stream.hop.source == event.peer:
                     yield from self._abort_stream(execution, stream)
-        elif event.source in execution.children:
-            execution.children.remove(event.source)
-            execution.partial_sum.merge(event.reports, event.update_sum)
+        else:
+            execution.sum_relay.add_report(event)
 
     def _receive_chunk(self, execution: Execution, chunk: TileChunk) -> Effects[None]:
         stream, records = execution.streams.get(chunk.transfer), chunk.records
@@ -319,18 +334,17 @@ class SatelliteMachine:
 
     def _report_if_complete(self) -> Effects[None]:
         execution = self._execution
-        if execution is None or execution.children or execution.streams or execution.training:
+        if execution is None or execution.streams or execution.model_relay.inbound:
             return
-        self._execution = None
-        hop, total = execution.reduce_hop, execution.partial_sum
-        if execution.is_collected:
-            report = yield from self._build_report(execution)
-            contribution = self._result.contribution
-            total.merge([report], contribution.update if contribution else None)
-        assert hop.has_model or total.update_sum is None, "a partial sum needs a model hop"
-        reports = list(total.reports.values())
-        message = ReportMessage(self.tag, hop.source, hop.end_s, reports, total.update_sum)
-        yield Send(hop.target, message, HopKind.REDUCE, hop.start_s, hop.bits)
+        if self.needs_training:
+            return
+        contribution = self._result.contribution if execution.is_collected else None
+        update = contribution.update if contribution else None
+        yield from execution.sum_relay.send_chunks(update)
+        if not execution.sum_relay.children:
+            self._execution = None
+            report = (yield from self._build_report(execution)) if execution.is_collected else None
+            yield execution.sum_relay.send_report(report, update)
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite

@@ -49,7 +49,7 @@ class Debited(SatelliteEvent, frozen=True):
 
 
 class Sent(HistoryEvent, frozen=True):
-    """A message used a link. A TILES hop is recorded chunk by chunk. source may be a station."""
+    """A message used a link. A hop may carry several. source may be a station."""
 
     source: int
     target: int
@@ -64,6 +64,8 @@ class Sent(HistoryEvent, frozen=True):
     """Nominal size."""
     byte_count: int
     """Real size of the encoded message."""
+    tensor_byte_count: int = 0
+    """The part of byte_count that is the broadcast or a partial sum."""
 
 
 class Trained(SatelliteEvent, frozen=True):
@@ -75,7 +77,7 @@ class Trained(SatelliteEvent, frozen=True):
     ranges: Ranges
     model_version: int
     model_hash: int
-    """XXH3-64 of the parameters that it started from."""
+    """XXH3-64 of the broadcast that it started from."""
     checksum: int
     """Linear checksum of its fixed-point update."""
 

@@ -21,3 +21,7 @@ class PackedUpdate(msgspec.Struct, frozen=True, array_like=True):
     value_count: int
     value_bits: int
     packed: ByteArray
+
+    @property
+    def nbytes(self) -> int:
+        return self.exact.nbytes + self.packed.nbytes

@@ -5,9 +5,8 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.base.arrays import Float32Array
-from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.run_directory import RunDirectory

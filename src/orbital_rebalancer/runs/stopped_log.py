@@ -1,7 +1,5 @@
 """Access to the commit log of a run whose cluster is not running."""
 
-from orbital_rebalancer.storage.tensor_store import TensorStore
-from orbital_rebalancer.runtime.tensor_replication import collect_handover
 import contextlib
 import hashlib
 import secrets
@@ -27,10 +25,12 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_summary import read_summary
 from orbital_rebalancer.runtime.cluster import call_in_child
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.tensor_replication import collect_handover
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.sqlite_log import copy_log
+from orbital_rebalancer.storage.tensor_store import TensorStore
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,7 @@ from orbital_rebalancer.protocol.messages import (
     DeliveryFailure,
     NodeDown,
     ReportMessage,
+    SumChunk,
     Tag,
     Timeout,
 )
@@ -43,7 +44,7 @@ from orbital_rebalancer.storage.commit_log import (
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
 
-LeaderEvent = ReportMessage | DeliveryFailure | Conflict | NodeDown
+LeaderEvent = ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
@@ -198,7 +199,7 @@ class CoordinatorProcess:
             await background
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        if isinstance(message := MESSAGE_DECODER.decode(frame), ReportMessage):
+        if isinstance(message := MESSAGE_DECODER.decode(frame), ReportMessage | SumChunk):
             self._queue_event(message)
 
     def _queue_event(self, event: LeaderEvent) -> None:

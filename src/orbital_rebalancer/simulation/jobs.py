@@ -37,6 +37,7 @@ _COMMON: dict[str, Any] = {
     "data.tiles_per_satellite": 300,
     "data.tile_bytes": 2e6,
     "training.model": "mlp",
+    "training.algorithm": "fedavgm",
     "training.samples_per_round": 64,
     "training.tiles_per_s": 8,
     "training.min_participation": 0.5,

@@ -62,6 +62,8 @@ FAULT_RATES = {
 """Each seed scales each rate by a factor of its own, which may be 0."""
 
 MAX_OUTAGE_S = 30.0
+PIECE_BYTE_COUNTS = (2**18, 2**12)
+"""With the second, a tensor takes several messages on each hop."""
 
 
 @cache
@@ -85,6 +87,7 @@ class Simulation:
         self._cut_links: set[tuple[int, int]] = set()
         self._links: dict[tuple[int, int], None] = {}
         """The established connections, as an ordered set."""
+        self._piece_byte_count = PIECE_BYTE_COUNTS[seed // JOB_COUNT % len(PIECE_BYTE_COUNTS)]
         self._announced_term = 0
         self._outages_s: dict[int, float] = {}
         epochs = range(1, FAULT_EPOCH_COUNT + 1)
@@ -132,7 +135,8 @@ class Simulation:
     def build_leader_config(self, slot: int) -> LeaderConfig:
         """The wall clock stands still, so that a seed gives the same log byte for byte."""
         config = self.job.build_leader_config(slot)
-        return replace(config, planner=self._planner, read_clock_s=lambda: 0.0)
+        model = replace(config.model, piece_byte_count=self._piece_byte_count)
+        return replace(config, model=model, planner=self._planner, read_clock_s=lambda: 0.0)
 
     def _get_node(self, endpoint: int) -> SimulatedSatellite | SimulatedCoordinator:
         count = len(self.satellites)

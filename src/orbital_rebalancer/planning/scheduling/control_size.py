@@ -12,7 +12,7 @@ from orbital_rebalancer.records.arrays import HOP, PLAN_NODE, SHIPMENT, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.training.cost import RoundCost
 
-HEADER_BITS = 8.0 * 1024
+HEADER_BITS = 8.0 * 2048
 """Everything in a message besides its tensor and the satellites' parts or reports."""
 
 SLACK_S = 0.0005

@@ -1,0 +1,103 @@
+"""Checks that links and the ground segment are charged for what they really did."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.traffic import Traffic, report_rows
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, CONTROL_BYTES, HopKind
+from orbital_rebalancer.scenario.schema import Scenario
+
+MAX_CHUNK_HEADER_BYTES = 256
+"""The framing of a chunk of tiles, which their nominal size includes."""
+MAX_PIECE_HEADER_BYTES = 80
+"""The same for each further message of a tensor."""
+RELATIVE_TOLERANCE = 1e-9
+
+
+def check_charges(
+    scenario: Scenario, log: LogReplay, traffic: Traffic, contacts: RecordArray, findings: Findings
+) -> None:
+    """Check the bits of every planned Sent event, and the deadline of every plan."""
+    nominal_ratio = scenario.training.model_bytes / (4 * log.genesis.parameter_count)
+    _check_tile_sizes(8 * scenario.data.tile_bytes, log, traffic, findings)
+    _check_stream_sizes(scenario.training.model_bytes, nominal_ratio, log, traffic, findings)
+    _check_ground_times(scenario, nominal_ratio, log, contacts, findings)
+
+
+def _check_tile_sizes(
+    tile_bits: float, log: LogReplay, traffic: Traffic, findings: Findings
+) -> None:
+    sent = traffic.sent[traffic.sent["kind"] == HopKind.TILES]
+    tile_counts = np.maximum(np.rint(sent["bits"] / tile_bits), 1)
+    is_wrong = ~np.isclose(sent["bits"], tile_counts * tile_bits, RELATIVE_TOLERANCE, 0)
+    report_rows(findings, "wrong-nominal-size", sent, is_wrong, "is not charged whole tiles")
+    header_byte_counts = sent["byte_count"] - tile_counts * log.genesis.record_byte_count
+    is_wrong = (header_byte_counts <= 0) | (header_byte_counts > MAX_CHUNK_HEADER_BYTES)
+    report_rows(findings, "implausible-byte-count", sent, is_wrong, "does not fit its tiles")
+
+
+def _count_broadcast_bytes(log: LogReplay) -> IntArray:
+    """Return, per hop, the real size of the broadcast or stripe that it carries."""
+    counts = [np.empty(0, np.int64)]
+    for plan, _, _ in log.plans.values():
+        hops, spec = plan.schedule.hops, log.epochs[plan.epoch - 1].spec
+        byte_count = spec.broadcast_byte_count if spec else 0
+        bounds = np.array(plan.schedule.stripe_bounds, np.int64) * byte_count // CHUNK_COUNT
+        stripe_counts = np.diff(bounds[1:-1], prepend=0, append=byte_count)
+        sizes = stripe_counts.take(hops["transfer"], mode="clip")
+        counts.append(np.where(hops["transfer"] < 0, byte_count, sizes) * hops["has_model"])
+    return np.concatenate(counts)
+
+
+def _check_stream_sizes(
+    model_bytes: float, nominal_ratio: float, log: LogReplay, traffic: Traffic, findings: Findings
+) -> None:
+    streams = traffic.streams[traffic.hops["kind"][traffic.streams["hop"]] != HopKind.TILES]
+    hops, first_rows = traffic.hops[streams["hop"]], traffic.sent[streams["first_row"]]
+    versions = np.array([logged.plan.format_version for logged in log.plans.values()])
+    is_version_1: BoolArray = versions[traffic.hop_plans[streams["hop"]]] == 1
+    control_byte_counts = streams["byte_count"] - streams["tensor_byte_count"]
+    charged_counts = control_byte_counts - MAX_PIECE_HEADER_BYTES * (streams["message_count"] - 1)
+    required_bits = 8 * np.where(
+        is_version_1,
+        np.where(hops["has_model"], model_bytes, CONTROL_BYTES),
+        nominal_ratio * streams["tensor_byte_count"] + np.maximum(charged_counts, 0),
+    )
+    is_delivered = streams["is_complete"] | ~hops["has_model"]
+    is_wrong = is_delivered & (streams["bits"] < (1 - RELATIVE_TOLERANCE) * required_bits)
+    phrase = "begins a hop that is charged less than its tensor and its plan or report"
+    report_rows(findings, "wrong-nominal-size", first_rows, is_wrong, phrase)
+
+    # A REDUCE hop with has_model carries no sum if its subtree failed; routes.py checks the others.
+    is_wrong = streams["tensor_byte_count"] != _count_broadcast_bytes(log)[streams["hop"]]
+    is_wrong &= is_delivered & ~is_version_1 & (hops["kind"] != HopKind.REDUCE)
+    is_wrong |= control_byte_counts <= 0
+    phrase = "begins a hop whose bytes do not fit its tensor"
+    report_rows(findings, "implausible-byte-count", first_rows, is_wrong, phrase)
+
+
+def _check_ground_times(
+    scenario: Scenario,
+    nominal_ratio: float,
+    log: LogReplay,
+    contacts: RecordArray,
+    findings: Findings,
+) -> None:
+    """After the last sum has arrived, a round's plan leaves time for the step and the commit."""
+    light_s, ground = np.append(contacts["light_s"], 0.0), scenario.ground
+    for plan, _, _ in log.plans.values():
+        hops, spec = plan.schedule.hops, log.epochs[plan.epoch - 1].spec
+        if spec is None or plan.format_version == 1:
+            continue
+        sums = hops[hops["has_model"] & (hops["target"] >= log.satellite_count)]
+        arrivals_s = sums["end_s"] + light_s.take(sums["contact"], mode="clip")
+        available_s = plan.schedule.deadline_s - arrivals_s.max(initial=-np.inf)
+        required_s = ground.round_overhead_s + nominal_ratio * spec.server_flops / ground.flops
+        if available_s < required_s - TIME_TOLERANCE_S:
+            findings.add_violation(
+                "uncharged-ground-time",
+                f"epoch {plan.epoch} attempt {plan.attempt} ends {available_s} s after a sum "
+                f"arrives, but ground.round_overhead_s and the server's step take {required_s} s",
+            )

@@ -1,0 +1,133 @@
+"""A satellite's part of the reduction: it adds and forwards each piece once all terms have it.
+
+A sum that has started cannot lose a term. If a child's stream breaks off after this satellite's
+hop was due to start, no sum arrives from here, and the reports say that their updates are pending.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from orbital_rebalancer.protocol.effects import Send
+from orbital_rebalancer.protocol.messages import (
+    NodeReport,
+    ReportMessage,
+    RoundHeader,
+    SumChunk,
+    Tag,
+)
+from orbital_rebalancer.protocol.partial_sum import InboundSum, withdraw_updates
+from orbital_rebalancer.protocol.plan_parts import Hop
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.update_pieces import slice_update
+
+MESSAGE_HEADER_BYTES = 256
+
+
+def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeReport]:
+    """Shorten the longest lists of ranges until reports encode to at most byte_count.
+
+    Tiles without a receipt are not handed off, and a later report names the other lost tiles.
+    """
+    limit = max((max(len(report.lost), len(report.receipts)) for report in reports), default=0)
+    while limit > 1 and len(encode(reports)) > byte_count:
+        limit //= 2
+        reports = [
+            msgspec.structs.replace(
+                report, lost=report.lost[:limit], receipts=report.receipts[:limit]
+            )
+            for report in reports
+        ]
+    return reports
+
+
+class SumRelay:
+    def __init__(self, tag: Tag, header: RoundHeader, hop: Hop, child_hops: list[Hop]) -> None:
+        self._tag, self._header, self._hop = tag, header, hop
+        self.children = {child_hop.source: child_hop for child_hop in child_hops}
+        """The children whose reports are awaited."""
+        self._streams = {item.source: InboundSum() for item in child_hops if item.has_model}
+        """The children that are, or may become, terms of the sum."""
+        self._reports: list[NodeReport] = []
+        self._chunk_count = self._tensor_byte_count = 0
+        self._is_broken = False
+
+    def add_chunk(self, chunk: SumChunk) -> None:
+        if chunk.source in self.children and chunk.source in self._streams:
+            self._streams[chunk.source].add_chunk(chunk)
+
+    def add_report(self, message: ReportMessage) -> None:
+        if message.source not in self.children:
+            return
+        stream = self._streams.get(message.source)
+        if stream and stream.add_last_piece(message.last_piece, self._header.sum_piece_count):
+            del self.children[message.source]
+            self._reports += message.reports
+        else:
+            self.remove_child(message.source)
+            self._reports += withdraw_updates(message.reports)
+
+    def remove_child(self, child: int) -> None:
+        """Stop waiting for child, and go on without its sum."""
+        if child in self.children:
+            if child in self._streams and self._is_streaming(child):
+                self._is_broken, self._streams = True, {}
+            del self.children[child]
+            self._streams.pop(child, None)
+
+    def send_chunks(self, update: PackedUpdate | None) -> Iterator[Send]:
+        """Send what can be added so far. update is this satellite's own term."""
+        if not (update or self._streams or self._is_broken):
+            return
+        if not all(self._is_streaming(child) for child in self._streams if child in self.children):
+            return
+        # A broken sum has started in mission time, even if the break came first in wall-clock time.
+        stop_index = 1 if self._is_broken else self._header.sum_piece_count
+        while (index := self._chunk_count) < stop_index:
+            if index and not all(stream.pieces for stream in self._streams.values()):
+                return
+            piece = self._add_next_pieces(update) if index else None
+            start_s, end_s, bits = self._hop.slice_interval(
+                *map(self._get_share, (index, index + 1))
+            )
+            self._chunk_count += 1
+            chunk = SumChunk(self._tag, self._hop.source, end_s, index, piece)
+            yield Send(self._hop.target, chunk, HopKind.REDUCE, start_s, bits)
+
+    def send_report(self, report: NodeReport | None, update: PackedUpdate | None) -> Send:
+        """End the stream. Call this after send_chunks, once no child is awaited."""
+        hop, piece = self._hop, None
+        reports = [*self._reports, report] if report else self._reports
+        if self._chunk_count and not self._is_broken:
+            assert hop.has_model, "a partial sum needs a hop with has_model"
+            piece = self._add_next_pieces(update)
+        else:
+            reports = withdraw_updates(reports)
+        byte_count = hop.bits / 8 - self._header.nominal_ratio * self._tensor_byte_count
+        if byte_count > 0:  # a hop of format version 1 reserves nothing beside its tensor
+            reports = truncate_reports(reports, byte_count - MESSAGE_HEADER_BYTES)
+        start_s, end_s, bits = hop.slice_interval(self._get_share(self._chunk_count), 1)
+        message = ReportMessage(self._tag, hop.source, end_s, reports, piece)
+        return Send(hop.target, message, HopKind.REDUCE, start_s, bits)
+
+    def _is_streaming(self, child: int) -> bool:
+        """Whether the sum of child, which is awaited, has started and is forwarded on arrival."""
+        is_overlapping = self.children[child].end_s > self._hop.start_s
+        return is_overlapping and self._streams[child].chunk_count > 0
+
+    def _get_share(self, chunk_count: int) -> float:
+        """Return the share of the hop that the first chunk_count chunks take."""
+        if chunk_count <= 1:
+            return chunk_count / CHUNK_COUNT
+        return (chunk_count - 1) / self._header.sum_piece_count
+
+    def _add_next_pieces(self, update: PackedUpdate | None) -> PackedUpdate:
+        terms = [stream.pieces.popleft() for stream in self._streams.values()]
+        if update is not None:
+            terms.append(slice_update(update, self._chunk_count - 1, self._header.sum_piece_count))
+        piece = add_updates(terms)
+        self._tensor_byte_count += piece.nbytes
+        return piece
