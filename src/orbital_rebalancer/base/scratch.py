@@ -4,6 +4,7 @@ Huge pages make that cheap: 2 MiB come back with one fault (journal/satellite-me
 """
 
 import contextlib
+import ctypes
 import math
 import mmap
 
@@ -32,6 +33,12 @@ def allocate_transient(byte_count: int) -> ByteArray:
     if byte_count < _MIN_MAPPED_BYTES:
         return np.empty(byte_count, np.uint8)
     return _map_huge_pages(byte_count)[1]
+
+
+def trim_heap() -> None:
+    """Return the C heap's free pages to the kernel, which glibc does not do by itself."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
 
 
 class Scratch:

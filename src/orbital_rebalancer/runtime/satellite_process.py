@@ -5,10 +5,12 @@ import signal
 import socket
 import sys
 import time
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
 
+from orbital_rebalancer.base.scratch import trim_heap
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.effects import Effect, Send
 from orbital_rebalancer.protocol.messages import (
@@ -29,6 +31,11 @@ from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, FaultFired, 
 from orbital_rebalancer.runtime.fault_gate import FaultGate, get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.trainer_slots import (
+    LOCK_FILE,
+    count_trainer_slots,
+    hold_trainer_slot,
+)
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.transport.connection import Connection, serve_connections
@@ -37,6 +44,8 @@ from orbital_rebalancer.transport.poller import EpollPoller
 
 CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
+SEND_WAIT_S = 0.5
+"""The same for the pieces of a large model that are still to be forwarded."""
 
 _CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Probe)
 
@@ -68,6 +77,7 @@ class SatelliteProcess:
             host.get_exclusion_count,
         )
         self.send_frame = self._links.queue_frame
+        self._slot_count = count_trainer_slots(job.trainer.parameter_count)
         self._gate = None
         if job.has_faults:
             self._gate = FaultGate(host.armed_faults_path, satellite, topology.satellite_count)
@@ -101,13 +111,25 @@ class SatelliteProcess:
         while True:
             poller.dispatch_events(None)
             if self._executor.machine.needs_training:
-                deadline_s = time.monotonic() + CONNECT_WAIT_S
-                while self._links.is_connecting() and (now_s := time.monotonic()) < deadline_s:
-                    poller.dispatch_events(deadline_s - now_s)
-                os.sched_yield()  # relays go first, and training starts a new time slice
+                self._train()
+
+    def _train(self) -> None:
+        self._dispatch_while(self._links.is_connecting, CONNECT_WAIT_S)
+        if self._slot_count is None:
+            os.sched_yield()  # relays go first, and training starts a new time slice
+            self._executor.train()
+        else:
+            self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
+            with hold_trainer_slot(self._host.directory.root / LOCK_FILE, self._slot_count):
                 self._executor.train()
-                self._host.counters.failures[self._satellite] = 0
-                self._flush()
+                trim_heap()
+        self._host.counters.failures[self._satellite] = 0
+        self._flush()
+
+    def _dispatch_while(self, condition: Callable[[], bool], timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while condition() and (now_s := time.monotonic()) < deadline_s:
+            self._poller.dispatch_events(deadline_s - now_s)
 
     def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
         self._control.send(encode(notification))

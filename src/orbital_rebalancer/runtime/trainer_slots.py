@@ -9,6 +9,7 @@ from pathlib import Path
 
 from orbital_rebalancer.base.parallel import get_core_count
 
+LOCK_FILE = "training.lock"
 TRAINER_BYTES_PER_PARAMETER = 64
 """The model, its gradient, the optimizer's state and the update while it is encoded."""
 TRAINER_MEMORY_BYTES = 6 * 2**30

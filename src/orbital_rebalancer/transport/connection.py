@@ -73,7 +73,7 @@ class Connection:
         self._on_frame = on_frame
         self._on_close = on_close
         self._outgoing: deque[memoryview] = deque()
-        self._outgoing_byte_count = 0
+        self.unsent_byte_count = 0
         self._flushed_count = 0
         """How many of _outgoing may be written."""
         self._is_established = False
@@ -170,7 +170,7 @@ class Connection:
 
     def _queue_bytes(self, data: bytes) -> None:
         self._outgoing.append(memoryview(data))
-        self._outgoing_byte_count += len(data)
+        self.unsent_byte_count += len(data)
 
     def queue_frame(self, frame: bytes) -> None:
         """Queue frame until the next flush."""
@@ -189,14 +189,14 @@ class Connection:
         self._flushed_count = len(self._outgoing)
         if self._is_established:
             self._write_frames()
-        if self._outgoing_byte_count > MAX_QUEUE_BYTES:
+        if self.unsent_byte_count > MAX_QUEUE_BYTES:
             self._abort_later()
 
     def _write_frames(self) -> None:
         try:
             while self._flushed_count:
                 count = self._socket.send(self._outgoing[0])
-                self._outgoing_byte_count -= count
+                self.unsent_byte_count -= count
                 if count < len(self._outgoing[0]):
                     self._outgoing[0] = self._outgoing[0][count:]
                 else:
@@ -224,7 +224,7 @@ class Connection:
     def _stop_io(self) -> None:
         self._remove_callbacks()
         self._outgoing.clear()
-        self._outgoing_byte_count = self._flushed_count = 0
+        self.unsent_byte_count = self._flushed_count = 0
         self.is_connecting = self._is_established = False
 
     def _abort_later(self) -> None:

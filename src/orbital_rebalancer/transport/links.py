@@ -35,6 +35,9 @@ class OutboundLinks:
         """Whether a connection is in its handshake."""
         return any(connection.is_connecting for connection in self._connections.values())
 
+    def has_unsent_bytes(self) -> bool:
+        return any(connection.unsent_byte_count for connection in self._connections.values())
+
     def queue_frame(self, endpoint: int, frame: bytes) -> None:
         """Queue frame for endpoint until the next flush."""
         if (exclusion_count := self._get_exclusion_count(endpoint)) % 2:
