@@ -12,7 +12,9 @@ ROUNDS = np.arange(1, 3001)
 FLAT = np.minimum(0.02 * ROUNDS, 0.7)
 
 
-def find_stop(accuracies, overrides=(), moved_per_round=0, is_silent=False, min_recalls=None):
+def find_stop(
+    accuracies, overrides=(), moved_per_round=0, is_silent=False, min_recalls=None, loss_slope=0
+):
     """Return the status and round at which the rule stops, or None."""
     counts = np.stack([np.full((2, 10), 100), np.zeros((2, 10), int)])
     silent = np.array([is_silent, False])
@@ -23,7 +25,10 @@ def find_stop(accuracies, overrides=(), moved_per_round=0, is_silent=False, min_
         state.accuracies = accuracies[:number]
         state.min_recalls = (accuracies if min_recalls is None else min_recalls)[:number]
         state.time_s, state.moved_tile_count = number, moved_per_round * number
-        commit = SimpleNamespace(epoch=number, model=True, silent=silent, reported=~silent, lost=())
+        model = SimpleNamespace(loss=2.3 + loss_slope * number)
+        commit = SimpleNamespace(
+            epoch=number, model=model, silent=silent, reported=~silent, lost=()
+        )
         rule.add_commit(plan, commit, state)
         if stop := rule.find_stop(lambda: 0.0):
             return stop[0], number
@@ -56,5 +61,6 @@ def test_slow_noisy_improvement_is_not_stopped(noise, seed):
 
 def test_flat_curve_goes_on_while_something_else_can_still_change():
     assert find_stop(FLAT, moved_per_round=1) is None
+    assert find_stop(FLAT, loss_slope=-1e-4) is None
     assert find_stop(FLAT, is_silent=True) is None
     assert find_stop(FLAT, {"training.target_class_recall": 0.9}, min_recalls=ROUNDS / 5e3) is None

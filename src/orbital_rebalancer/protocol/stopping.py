@@ -13,6 +13,7 @@ from orbital_rebalancer.training.convergence import (
     TARGET_STREAK,
     find_target_round,
     is_stationary,
+    is_still_fitting,
 )
 
 Stop = tuple[FinishStatus, str]
@@ -42,7 +43,8 @@ class StoppingRule:
         self._polling_end_s = 0.0
         self._restoration_start_clock_s: float | None = None
         self._moved_tile_counts: list[int] = []
-        """Per round since the last one that lacked part of the data."""
+        self._losses: list[float] = []
+        """Both per round since the last one that lacked part of the data."""
         self._next_test_count = MIN_PLATEAU_ROUND_COUNT
         self._plateau: Stop | None = None
 
@@ -59,7 +61,7 @@ class StoppingRule:
             return
         margins = self._list_margins(TARGET_STREAK)
         if not find_target_round(margin >= 0 for margin in margins):
-            self._add_round(plan)
+            self._add_round(plan, commit.model.loss or 0.0)
         elif committed.time_s <= self._settings.horizon_s:
             self.target_epoch = commit.epoch
             if self._has_failures:
@@ -125,15 +127,17 @@ class StoppingRule:
             )
         ]
 
-    def _add_round(self, plan: Plan) -> None:
+    def _add_round(self, plan: Plan, loss: float) -> None:
         committed = self._committed
         owned_counts = committed.ownership.counts.sum(axis=(0, 1))
         available_counts = committed.ownership.counts[0][~committed.silent].sum(axis=0)
         available_counts *= plan.schedule.sample_counts.any(axis=0)
         if (available_counts < (1 - MAX_UNAVAILABLE_SHARE) * owned_counts).any():
-            self._moved_tile_counts, self._next_test_count = [], MIN_PLATEAU_ROUND_COUNT
+            self._moved_tile_counts, self._losses = [], []
+            self._next_test_count = MIN_PLATEAU_ROUND_COUNT
             return
         self._moved_tile_counts.append(committed.moved_tile_count)
+        self._losses.append(loss)
         if self._settings.stop_on_plateau and len(self._moved_tile_counts) == self._next_test_count:
             self._plateau = self._find_plateau(self._next_test_count)
             self._next_test_count = round(PLATEAU_TEST_GROWTH * self._next_test_count)
@@ -142,16 +146,17 @@ class StoppingRule:
         committed, half_count = self._committed, round_count // 2
         recent_move_count = committed.moved_tile_count - self._moved_tile_counts[half_count]
         is_near_target = max(self._list_margins(half_count)) > -NEAR_TARGET_MARGIN
+        accuracy = float(np.mean(committed.accuracies[-half_count:]))
         series = [committed.accuracies]
         if self._settings.target_class_recall:
             series.append(committed.min_recalls)
         if (
             recent_move_count > MAX_RECENT_MOVE_SHARE * committed.moved_tile_count
             or (is_near_target and round_count < NEAR_TARGET_ROUND_COUNT)
+            or is_still_fitting(self._losses, accuracy)
             or not all(is_stationary(values[-round_count:]) for values in series)
         ):
             return None
-        accuracy = float(np.mean(committed.accuracies[-half_count:]))
         evidence = f"the validation accuracy has stayed at {accuracy:.3f} for {half_count} rounds"
         if accuracy * committed.ownership.counts.shape[2] < CHANCE_ACCURACY_FACTOR:
             return "diverged", f"training has diverged or does not learn: {evidence}"

@@ -13,6 +13,7 @@ TARGET_STREAK = 3
 MIN_PLATEAU_ROUND_COUNT = 200
 MAX_PLATEAU_GAIN = 0.005
 """The most that a plateau gains when its number of rounds doubles."""
+MAX_PLATEAU_LOSS_DECREASE = 0.001
 STANDARD_ERROR_COUNT = 2
 BLOCK_COUNT = 5
 """Blocks per window. The spread of their means estimates the error of correlated rounds."""
@@ -41,3 +42,13 @@ def is_stationary(values: Sequence[float]) -> bool:
     gain = later.mean() - earlier.mean()
     gain += STANDARD_ERROR_COUNT * math.sqrt(variance / BLOCK_COUNT)
     return bool(max(gain, later.max() - max(values[: count // 2])) <= MAX_PLATEAU_GAIN)
+
+
+def is_still_fitting(losses: Sequence[float], accuracy: float) -> bool:
+    """Whether the training loss falls, and is too high for that to be overfitting.
+
+    With a small learning rate the accuracy can be flat for hundreds of rounds before it rises.
+    """
+    count = len(losses)
+    earlier, later = np.mean(losses[count // 4 : count // 2]), np.mean(losses[count // 2 :])
+    return bool(earlier - later > MAX_PLATEAU_LOSS_DECREASE and np.exp(-later) < accuracy)
