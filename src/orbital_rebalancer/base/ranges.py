@@ -27,12 +27,16 @@ def clip_ranges(ranges: Ranges, first: int, stop: int) -> Ranges:
 
 def subtract_ranges(ranges: Ranges, removed: Ranges) -> Ranges:
     """Return the parts of ranges outside removed."""
-    remainder = []
+    if ranges == removed:
+        return []
+    remainder, removed_count = [], len(removed)
     for first, stop in ranges:
-        for low, high in clip_ranges(removed, first, stop):
+        index = max(bisect_left(removed, (first,)) - 1, 0)
+        while index < removed_count and removed[index][0] < stop:
+            low, high = removed[index]
             if first < low:
                 remainder.append((first, low))
-            first = high
+            first, index = high if high > first else first, index + 1
         if first < stop:
             remainder.append((first, stop))
     return remainder
