@@ -35,6 +35,8 @@ class Recipe(
     """Weight of the log of the satellite's sampled class mix, which is added to the logits."""
     max_class_weight: float = 0.0
     """Bound on the loss weights that balance the round's classes. 0 turns them off."""
+    freezes_statistics: bool = False
+    """Whether BatchNorm trains with its running statistics, and leaves them unchanged."""
 
     server_learning_rate: float = 1.0
     server_momentum: float = 0.7

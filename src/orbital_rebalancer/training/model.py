@@ -31,10 +31,16 @@ class Model(Protocol):
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         """Return a new flat vector of initial values."""
 
-    def start_training(self, rng: np.random.Generator, batch_size: int | None = None) -> None:
+    def start_training(
+        self,
+        rng: np.random.Generator,
+        batch_size: int | None = None,
+        freezes_statistics: bool = False,
+    ) -> None:
         """Prepare for compute_gradient calls, most of them with batch_size tiles.
 
         rng seeds their randomness, such as dropout. This may move parameters to another array.
+        With freezes_statistics, BatchNorm uses its running statistics and does not update them.
         """
 
     def release_buffers(self) -> None:

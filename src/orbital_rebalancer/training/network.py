@@ -110,7 +110,12 @@ class Network:
             weight[:] = rng.normal(0, np.sqrt(2 / len(weight)), weight.shape)
         return parameters
 
-    def start_training(self, rng: np.random.Generator, batch_size: int | None = None) -> None:
+    def start_training(
+        self,
+        rng: np.random.Generator,
+        batch_size: int | None = None,
+        freezes_statistics: bool = False,
+    ) -> None:
         self._resize_buffers(batch_size or self._batch_size)
 
     def release_buffers(self) -> None:

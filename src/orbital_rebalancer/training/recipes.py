@@ -12,6 +12,7 @@ from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import load_algorithm
 from orbital_rebalancer.training.cost import compute_round_cost
+from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
 from orbital_rebalancer.training.layout import ParameterLayout
 
 DEFAULT_BITS = 8
@@ -46,8 +47,15 @@ def list_recipes(scenario: Scenario, layout: ParameterLayout) -> list[Recipe]:
     """Return the candidates of algorithm = "auto", or the one recipe that the scenario names."""
     training = scenario.training
     if training.algorithm != "auto":
-        return [build_recipe(training.algorithm, training)]
-    return [build_recipe(name, training, {"has_recovery": True}) for name in AUTO_ALGORITHMS]
+        settings = DEEP_SETTINGS.get(training.algorithm, {}) if is_deep(layout) else {}
+        return [build_recipe(training.algorithm, training, settings)]
+    candidates: dict[str, dict[str, Any]] = {name: {} for name in AUTO_ALGORITHMS}
+    if is_deep(layout):
+        candidates = list_deep_settings(scenario, layout)
+    return [
+        build_recipe(name, training, settings | {"has_recovery": True})
+        for name, settings in candidates.items()
+    ]
 
 
 def choose_recipe(scenario: Scenario, layout: ParameterLayout, held_counts: IntArray) -> Recipe:

@@ -150,7 +150,9 @@ def compute_update(
         logit_offsets=logit_offsets,
         class_weights=class_weights,
     )
-    model.start_training(rng, components.client.get_batch_size(len(labels)))
+    model.start_training(
+        rng, components.client.get_batch_size(len(labels)), recipe.freezes_statistics
+    )
     model.parameters[:] = received.parameters
     with np.errstate(all="ignore"):
         change = components.client.train(task)

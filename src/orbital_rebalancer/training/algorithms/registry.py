@@ -9,6 +9,7 @@ from orbital_rebalancer.training.algorithms.gradient import OneGradient
 from orbital_rebalancer.training.algorithms.interface import Algorithm
 from orbital_rebalancer.training.algorithms.kfac import KfacClient, KfacServer
 from orbital_rebalancer.training.algorithms.local_kfac import LocalKfac
+from orbital_rebalancer.training.algorithms.local_muon import LocalMuon
 from orbital_rebalancer.training.algorithms.scaffold import ScaffoldClient, ScaffoldServer
 from orbital_rebalancer.training.algorithms.soap import ServerSoap
 
@@ -97,6 +98,26 @@ ALGORITHMS = {
             "output_damping": 0.0,
             "last_layer_ratio": 0.5,
             "max_factor_size": 320,
+        },
+    ),
+    "local_muon": Algorithm(
+        LocalMuon,
+        ServerMomentum,
+        {
+            "learning_rate": 0.08,
+            "local_momentum": 0.7,
+            "logit_adjustment": 0.6,
+            "max_class_weight": 10.0,
+            "server_momentum": 0.8,
+            "lookahead": 0.8,
+            "rate_decay": 0.03,
+            "average_decay": 0.3,
+            "vector_ratio": 0.1,
+            "max_factor_size": 320,
+            "refresh_samples": 512,
+            "input_damping": 0.01,
+            "output_damping": 0.0,
+            "pooled_weight": 0.0,
         },
     ),
 }

@@ -31,8 +31,17 @@ class ServerSoap(ServerOptimizer):
             if isinstance(part, Matrix):
                 ratio = get_layer_ratio(self.layout, self.recipe, part)
             direction = self._compute_direction(task, part, part.read(mean))
-            part.write(step, task.learning_rate * ratio * direction)
+            rate = task.learning_rate * ratio
+            if self.layout.is_pretrained and part in self.layout.matrices[:-1]:
+                rate *= self._compute_fine_tuning_ratio(part.read(task.parameters), direction)
+            part.write(step, rate * direction)
         return step
+
+    def _compute_fine_tuning_ratio(self, weights: Float32Array, direction: Float32Array) -> float:
+        """Bound the step relative to pretrained weights, whose scale depends on their training."""
+        max_norm = self.recipe.max_relative_step * max(float(np.linalg.norm(weights)), 1.0)
+        norm = self.recipe.server_learning_rate * float(np.linalg.norm(direction))
+        return max_norm / max(norm, max_norm)
 
     def _list_rotated_axes(self, part: Matrix | Segment) -> list[int]:
         if isinstance(part, Segment):

@@ -73,11 +73,17 @@ class TorchModel:
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         return _flatten_tensors(self._select_tensors(self._build_module(_draw_seed(rng))))
 
-    def start_training(self, rng: np.random.Generator, batch_size: int | None = None) -> None:
+    def start_training(
+        self,
+        rng: np.random.Generator,
+        batch_size: int | None = None,
+        freezes_statistics: bool = False,
+    ) -> None:
         _limit_threads()
         self._module.train()
         self._statistics.clamp_variances()
         self._step_index = 0
+        self._statistics.is_frozen = freezes_statistics
         torch.default_generator.manual_seed(_draw_seed(rng))
 
     def release_buffers(self) -> None:

@@ -3,13 +3,14 @@
 from collections.abc import Collection
 
 import torch
-from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
 
 class RunningStatistics:
     """The normalization layers of a module whose forward pass updates running statistics."""
 
     def __init__(self, module: torch.nn.Module, mutable_buffer_names: Collection[str]) -> None:
+        self.is_frozen = False
         self._momenta = {
             layer: layer.momentum or 0.0
             for name, layer in module.named_modules()
@@ -27,7 +28,8 @@ class RunningStatistics:
         """
         for layer, momentum in self._momenta.items():
             layer.momentum = max(momentum, 2 / (step_index + 2))
-            layer.training = tile_count > 1
+            if isinstance(layer, _BatchNorm):
+                layer.training = tile_count > 1 and not self.is_frozen
 
     def clamp_variances(self) -> None:
         """Raise the variances that quantization made negative to zero."""

@@ -1,0 +1,75 @@
+"""The candidates of algorithm = "auto" for deep models (journal/deep-model-recipes.md)."""
+
+from typing import Any
+
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.layout import ParameterLayout
+
+MAX_SHALLOW_MATRIX_COUNT = 4
+MAX_SHALLOW_WIDTH = 128
+
+SOAP_SETTINGS = {
+    "batch_size": 64,
+    "server_learning_rate": 0.04,
+    "server_momentum": 0.75,
+    "second_moment_decay": 0.85,
+    "weight_decay": 0.1,
+    "warmup_rounds": 3,
+    "rate_decay": 0.011,
+    "average_decay": 0.9,
+    "first_layer_ratio": 1.0,
+    "last_layer_ratio": 1.0,
+    "output_damping": 0.001,
+}
+KFAC_SETTINGS = {
+    "batch_size": 64,
+    "update_bits": 12,
+    "server_learning_rate": 0.06,
+    "server_momentum": 0.7,
+    "second_moment_decay": 0.6,
+    "weight_decay": 0.3,
+    "rate_decay": 0.02,
+    "average_decay": 0.9,
+    "first_layer_ratio": 1.0,
+    "last_layer_ratio": 1.0,
+    "vector_ratio": 0.1,
+    "max_factor_size": 320,
+    "statistics_share": 0.06,
+    "input_damping": 0.0008,
+    "output_damping": 0.07,
+    "max_relative_step": 0.15,
+}
+DEEP_SETTINGS = {"soap": SOAP_SETTINGS, "kfac": KFAC_SETTINGS}
+FINE_TUNING_SETTINGS = SOAP_SETTINGS | {"server_learning_rate": 0.01, "max_relative_step": 0.04}
+
+
+def is_deep(layout: ParameterLayout) -> bool:
+    """Return whether the model is more than a few narrow layers without normalization."""
+    matrices = layout.matrices
+    return bool(
+        len(matrices) > MAX_SHALLOW_MATRIX_COUNT
+        or layout.vectors
+        or layout.buffers
+        or any(not matrix.rows_per_tile for matrix in matrices)
+        or any(matrix.input_count > MAX_SHALLOW_WIDTH for matrix in matrices[1:])
+    )
+
+
+def list_deep_settings(scenario: Scenario, layout: ParameterLayout) -> dict[str, dict[str, Any]]:
+    """Return each candidate algorithm, with the settings that replace its defaults."""
+    candidates: dict[str, dict[str, Any]] = {"soap": SOAP_SETTINGS}
+    ground = scenario.ground
+    # K-FAC saves a third of the rounds, and its factors make an update five times as large.
+    is_uplink_slower = (ground.uplink_rate_bps or ground.rate_bps) < ground.rate_bps
+    if is_uplink_slower and all(matrix.rows_per_tile for matrix in layout.matrices):
+        candidates["kfac"] = KFAC_SETTINGS
+    candidates["local_muon"] = {}
+    if layout.is_pretrained:
+        candidates = {"soap": FINE_TUNING_SETTINGS}
+    # The statistics of a batch with few classes differ from the fleet's, and training stalls.
+    is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
+    stays_skewed = is_skewed and scenario.planner.policy == "none"
+    is_frozen = layout.has_batch_statistics and (layout.is_pretrained or stays_skewed)
+    return {
+        name: {**values, "freezes_statistics": is_frozen} for name, values in candidates.items()
+    }
