@@ -12,7 +12,7 @@ import time
 from functools import cache, partial
 
 import numpy as np
-from sgd_workload import load_workload, parse_arguments
+from sgd_workload import load_workload, parse_arguments, run_local_sgd
 
 
 @cache
@@ -26,7 +26,9 @@ def load_inputs(directory, sample_count):
 
 def train_once(directory, sample_count, seed):
     parameters, tiles, labels = load_inputs(directory, sample_count)
-    load_workload(directory).trainer.train(parameters, tiles, labels, np.random.default_rng(seed))
+    run_local_sgd(
+        load_workload(directory).trainer, parameters, tiles, labels, np.random.default_rng(seed)
+    )
     return len(labels)
 
 

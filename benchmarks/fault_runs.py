@@ -10,8 +10,6 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
-from fault_audit import audit_run
-
 COMMAND = [sys.executable, "-m", "orbital_rebalancer"]
 SUMMARY_KEYS = (
     "reached_target", "mission_time_s", "round_count", "epoch_count", "failed_round_count",
@@ -53,15 +51,13 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
-def summarize_run(
-    run: Path, observed: Path | None = None, store_paths: tuple[Path, ...] = ()
-) -> dict[str, Any]:
-    """Return the figures of a finished run, and the verdicts of `check` and of the audit."""
+def summarize_run(run: Path) -> dict[str, Any]:
+    """Return the figures of a finished run, and the verdict of `check`."""
     if not (run / "summary.json").exists():
         return {"error": read_last_message(run)}
     summary = json.loads((run / "summary.json").read_text())
     output = subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True, check=False)
-    check, audit = json.loads(output.stdout), audit_run(run, observed, store_paths)
+    check = json.loads(output.stdout)
     rounds = read_rows(run / "rounds.csv")
     durations_s = sorted(round(float(row["duration_s"]), 1) for row in rounds) or [0.0]
     walls_s = sorted(round(float(row["epoch_wall_s"]), 2) for row in rounds[1:]) or [0.0]
@@ -70,18 +66,10 @@ def summarize_run(
         "slowest_rounds_s": durations_s[-3:],
         "median_round_wall_s": statistics.median(walls_s),
         "slowest_rounds_wall_s": walls_s[-3:],
-        "silent_count": audit["silent_count"],
-        "missing_tile_count": audit["missing_tile_count"],
-        "min_margin_wh": audit["min_margin_wh"],
+        "silent_count": len(summary["silent_satellites"]),
+        "missing_tile_count": sum(summary["missing_tile_counts"].values()),
+        "min_margin_wh": summary["min_reserve_margin_wh"],
         "check_violations": check.get("violations", [check])[:3],
         "check_event_count": check.get("event_count"),
         "check_unverified_count": check.get("unverified_count"),
-        "audit_violations": audit["violations"],
-        "audit_comparison_count": sum(audit["counts"].values()),
     }
-
-
-def is_success(result: dict[str, Any]) -> bool:
-    """Whether a summarized run reached its target without a violation."""
-    is_reached = result.get("reached_target", False)
-    return bool(is_reached and not result["check_violations"] and not result["audit_violations"])

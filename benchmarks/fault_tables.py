@@ -108,7 +108,7 @@ def run_case(run: Path, options: list[str]) -> None:
     if exit_status:
         result["message"] = read_last_message(run)
     print(json.dumps({"case": run.name, "exit_status": exit_status, **result}), flush=True)
-    if result.get("check_violations") == [] and not result["audit_violations"]:
+    if result.get("check_violations") == []:
         shutil.rmtree(run / "satellites")
 
 

@@ -27,7 +27,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from sgd_workload import load_workload, parse_arguments
+from sgd_workload import load_workload, parse_arguments, run_local_sgd
 
 REQUIRED_ENVIRONMENT = {
     "FLWR_TELEMETRY_ENABLED": "0",
@@ -71,7 +71,7 @@ def build_client_app(directory, sample_count):
             tiles, labels = workload.draw_samples(satellite, sample_count, rng)
             (parameters,) = arrays.to_numpy_ndarrays()
             if weight := len(labels):
-                delta = workload.trainer.train(parameters, tiles, labels, rng)
+                delta = run_local_sgd(workload.trainer, parameters, tiles, labels, rng)
                 arrays = ArrayRecord([parameters + delta])
         content = RecordDict({"arrays": arrays, "metrics": MetricRecord({"num-examples": weight})})
         return Message(content, reply_to=message)

@@ -16,11 +16,11 @@ import time
 
 import numpy as np
 import psutil
+from sgd_workload import run_local_sgd
 from threadpoolctl import threadpool_info, threadpool_limits
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.aggregation import compute_update_checksum, encode_update
 from orbital_rebalancer.training.kernels import allocate_aligned
 from orbital_rebalancer.training.trainer import build_trainer
 
@@ -62,7 +62,7 @@ def serve_turns(connection, trainer, parameters, tiles, labels):
     while sample_count := connection.recv():
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         duration_s = time_call(
-            trainer.train, parameters, tiles[:sample_count], labels[:sample_count], rng
+            run_local_sgd, trainer, parameters, tiles[:sample_count], labels[:sample_count], rng
         )
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt - fault_count
         connection.send((duration_s * BATCH_SIZE / sample_count, fault_count))
@@ -128,13 +128,8 @@ def main():
         connection.send(0)
 
     validation = (tiles[:VALIDATION_COUNT], labels[:VALIDATION_COUNT])
-    for function, *function_arguments in [
-        (trainer.evaluate, parameters, *validation),
-        (encode_update, parameters, 2048),
-        (compute_update_checksum, encode_update(parameters, 2048)),
-    ]:
-        durations_s = [time_call(function, *function_arguments) for _ in range(20)]
-        print(f"{function.__name__}: {np.median(durations_s) * 1e6:.0f} us")
+    durations_s = [time_call(trainer.evaluate, parameters, *validation) for _ in range(20)]
+    print(f"evaluate: {np.median(durations_s) * 1e6:.0f} us")
 
 
 if __name__ == "__main__":

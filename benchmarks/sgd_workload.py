@@ -20,8 +20,11 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import format_scenario, load_scenario
+from orbital_rebalancer.training.round import build_broadcast, compute_update, get_components
 from orbital_rebalancer.training.sampler import compute_sample_counts
+from orbital_rebalancer.training.server_state import initialize_state
 from orbital_rebalancer.training.trainer import build_trainer
 
 
@@ -48,6 +51,15 @@ class Workload:
         windows = zip(starts, starts + counts, strict=True)
         tiles = np.concatenate([self._pool[start:stop] for start, stop in windows])
         return tiles, np.repeat(np.arange(len(counts)), counts)
+
+
+def run_local_sgd(trainer, parameters, tiles, labels, rng):
+    """Return the change of parameters in one satellite's round of unquantized FedAvgM."""
+    layout, recipe = trainer.model.layout, Recipe()
+    sample_counts = np.bincount(labels, minlength=layout.class_count)[None]
+    broadcast = build_broadcast(layout, initialize_state(parameters), recipe, sample_counts)
+    update = compute_update(trainer.model, recipe, broadcast, tiles, labels, rng).update
+    return get_components(layout, recipe).update_codec.decode(update)[0].change
 
 
 @cache

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 from PIL import Image
+from training.local_sgd import run_local_sgd
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
@@ -17,7 +18,7 @@ TILES, LABELS = np.tile(COLORS, (200, 64)), np.tile([0, 1], 200)
 def train_model(path, model):
     trainer = build_trainer(load_scenario(None, {"training.model": model}), SPEC)
     parameters = trainer.initialize(0)
-    parameters += trainer.train(parameters, TILES, LABELS, np.random.default_rng(0))
+    parameters += run_local_sgd(trainer, parameters, TILES, LABELS, np.random.default_rng(0))
     export.save_model(path, trainer.export_tensors(parameters), model, SPEC)
     return trainer, parameters
 

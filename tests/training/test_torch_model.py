@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from training.local_sgd import run_local_sgd
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
@@ -65,7 +66,7 @@ class Function(nn.Module):
 
 
 def test_train_matches_a_plain_pytorch_loop(make_trainer):
-    trainer = make_trainer(RandomProjection, batch_size=16, logit_adjustment=False)
+    trainer = make_trainer(RandomProjection)
     parameters = trainer.initialize(1)
     module = RandomProjection(3, 2, 8)
     tensors = trainer.export_tensors(parameters)
@@ -80,7 +81,15 @@ def test_train_matches_a_plain_pytorch_loop(make_trainer):
             if parameter.grad is not None:
                 parameter.data -= 0.25 * parameter.grad
 
-    delta = trainer.train(parameters, TILES, LABELS, np.random.default_rng(0))
+    delta = run_local_sgd(
+        trainer,
+        parameters,
+        TILES,
+        LABELS,
+        np.random.default_rng(0),
+        batch_size=16,
+        logit_adjustment=0,
+    )
     assert np.abs(delta).max() > 0.01
     for name, actual in trainer.export_tensors(parameters + delta).items():
         np.testing.assert_allclose(actual, module.state_dict()[name], atol=1e-6)
@@ -91,7 +100,9 @@ def test_dropout_follows_the_seed_and_is_off_in_evaluation(make_trainer):
         torch.seed()
         trainer = make_trainer(lambda: build_module(nn.Dropout(0.5)), logit_adjustment=False)
         parameters = trainer.initialize(0)
-        delta = trainer.train(parameters, TILES[:1], LABELS[:1], np.random.default_rng(seed))
+        delta = run_local_sgd(
+            trainer, parameters, TILES[:1], LABELS[:1], np.random.default_rng(seed)
+        )
         logits = trainer.predict_logits(parameters, TILES[[0, 0]])
         np.testing.assert_allclose(logits[0], logits[1], atol=1e-6)
         return delta.tobytes()
@@ -169,7 +180,9 @@ def test_the_documented_factory_trains(make_trainer):
     namespace = {}
     exec(page.split("```python")[1].split("```")[0], namespace)
     trainer = make_trainer(namespace["build_model"])
-    assert trainer.train(trainer.initialize(0), TILES, LABELS, np.random.default_rng(0)).any()
+    assert run_local_sgd(
+        trainer, trainer.initialize(0), TILES, LABELS, np.random.default_rng(0)
+    ).any()
 
 
 def test_a_missing_pytorch_installation_is_explained(make_trainer, monkeypatch):
@@ -184,6 +197,7 @@ import numpy as np, torch
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.trainer import build_trainer
+from training.local_sgd import run_local_sgd
 
 torch.set_num_threads(4)
 torch.ones(1_000_000).exp()  # starts the OpenMP threads, as earlier notebook cells would
@@ -193,7 +207,7 @@ parameters = trainer.initialize(0)
 tiles = np.random.default_rng(0).integers(0, 256, (70, 768), np.uint8)
 
 def train_model():
-    return trainer.train(parameters, tiles, np.arange(70) % 2, np.random.default_rng(0))
+    return run_local_sgd(trainer, parameters, tiles, np.arange(70) % 2, np.random.default_rng(0))
 
 with multiprocessing.get_context("fork").Pool(1) as pool:
     assert np.array_equal(pool.apply_async(train_model).get(timeout=120), train_model())
@@ -204,5 +218,6 @@ def test_the_example_trains_identically_in_a_forked_child():
     subprocess.run(
         [sys.executable, "-c", FORK_SCRIPT, EXAMPLES / "custom_model.toml"],
         check=True,
+        cwd=Path(__file__).parents[1],
         env=os.environ | {"PYTHONDONTWRITEBYTECODE": "1"},
     )

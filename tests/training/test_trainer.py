@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
+from training.local_sgd import run_local_sgd
 
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training import patch_cnn
@@ -110,7 +112,17 @@ def test_train_matches_pytorch(
             tensor.data -= 0.1 * len(batch) / min(batch_size, sample_count) * tensor.grad
             tensor.grad = None
 
-    delta = trainer.train(parameters, tiles, labels, np.random.default_rng(5))
+    delta = run_local_sgd(
+        trainer,
+        parameters,
+        tiles,
+        labels,
+        np.random.default_rng(5),
+        batch_size=batch_size,
+        learning_rate=0.1,
+        gradient_clip=gradient_clip,
+        logit_adjustment=float(logit_adjustment),
+    )
     for name, actual in trainer.export_tensors(delta).items():
         expected = tensors[name].detach().numpy() - initial[name]
         assert np.linalg.norm(actual - expected) < 1e-3 * np.linalg.norm(expected), name
@@ -131,14 +143,21 @@ def test_train_is_independent_of_alignment_and_earlier_calls(model):
     tiles, labels = draw_samples(spec, 70)
     trainer = make_trainer(spec, model=model)
     parameters = draw_parameters(trainer)
-    expected = trainer.train(parameters, tiles, labels, np.random.default_rng(0))
+    expected = run_local_sgd(trainer, parameters, tiles, labels, np.random.default_rng(0))
     for offset in range(1, 5):
         trainer = make_trainer(spec, model=model)
-        trainer.train(parameters * np.nan, *draw_samples(spec, 40, 1), np.random.default_rng(1))
+        with pytest.raises(DivergenceError):
+            run_local_sgd(
+                trainer, parameters * np.nan, *draw_samples(spec, 40, 1), np.random.default_rng(1)
+            )
         shifted_parameters = np.frombuffer(bytes(offset) + parameters.tobytes(), "f4", -1, offset)
         shifted_tiles = np.frombuffer(bytes(offset) + tiles.tobytes(), "u1", -1, offset)
-        actual = trainer.train(
-            shifted_parameters, shifted_tiles.reshape(tiles.shape), labels, np.random.default_rng(0)
+        actual = run_local_sgd(
+            trainer,
+            shifted_parameters,
+            shifted_tiles.reshape(tiles.shape),
+            labels,
+            np.random.default_rng(0),
         )
         assert actual.tobytes() == expected.tobytes()
 

@@ -14,13 +14,23 @@ from orbital_rebalancer.planning.deferred import DeferredPlanner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
 from orbital_rebalancer.runs.outputs import find_existing_ancestor, require_empty_directory
+from orbital_rebalancer.runtime.trainer_slots import (
+    TRAINER_BYTES_PER_PARAMETER,
+    count_trainer_slots,
+)
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
+from orbital_rebalancer.training.network import Network
+from orbital_rebalancer.training.recipes import list_recipes
 
 # Fitted to the peak summed PSS of runs with 16, 60 and 600 satellites (journal/grid-runner.md),
 # with room for kernels that interleave the satellites' training (journal/satellite-memory.md).
 BASE_MEMORY_BYTES = 150 * 2**20
 SATELLITE_MEMORY_BYTES = 8 * 2**20
-BYTES_PER_PARAMETER = 48  # weights, gradients, and the int64 update and partial sum
+TORCH_SATELLITE_BYTES = 12 * 2**20  # this and the next two: journal/tensor-streams.md
+TENSOR_COPY_COUNT = 3  # of the broadcast and of an update, per satellite
+SERVER_BYTES_PER_PARAMETER = 80
+OPTIMIZER_DISK_BYTES_PER_PARAMETER = 64  # three states and two sums
 BASE_DISK_BYTES = 50 * 2**20
 SATELLITE_DISK_BYTES = 2**20  # state and history
 STORED_MODEL_COUNT = 200
@@ -34,22 +44,35 @@ class Resources(msgspec.Struct, frozen=True):
     disk_bytes: int
 
 
+def _count_tensor_bytes(inputs: Inputs) -> int:
+    """Return the real size of a broadcast and an update, with the job's largest recipe."""
+    scenario, layout = inputs.scenario, inputs.trainer.model.layout
+    costs = [compute_round_cost(item, layout, scenario) for item in list_recipes(scenario, layout)]
+    bits = max(cost.broadcast_bits + cost.update_bits for cost in costs)
+    return round(bits / 8 / compute_nominal_ratio(layout, scenario))
+
+
 def estimate_resources(inputs: Inputs) -> Resources:
     """Return the summed PSS of the run's processes, and its disk use with the initial tiles."""
     scenario, spec = inputs.scenario, inputs.dataset.spec
     satellite_count = inputs.world.satellite_count
     parameter_count = inputs.trainer.parameter_count
-    satellite_bytes = SATELLITE_MEMORY_BYTES + BYTES_PER_PARAMETER * parameter_count
+    satellite_bytes = SATELLITE_MEMORY_BYTES + TENSOR_COPY_COUNT * _count_tensor_bytes(inputs)
+    if not isinstance(inputs.trainer.model, Network):
+        satellite_bytes += TORCH_SATELLITE_BYTES
+    trainer_count = min(count_trainer_slots(parameter_count) or satellite_count, satellite_count)
     tile_bytes = estimate_provisioning_bytes(spec, inputs.label_counts)
     moved_share = MOVED_SHARES.get(scenario.planner.policy, DEFAULT_MOVED_SHARE)
     return Resources(
         memory_bytes=BASE_MEMORY_BYTES
         + 2 * inputs.dataset.training_images.nbytes
-        + satellite_count * satellite_bytes,
+        + satellite_count * satellite_bytes
+        + (trainer_count * TRAINER_BYTES_PER_PARAMETER + SERVER_BYTES_PER_PARAMETER)
+        * parameter_count,
         disk_bytes=BASE_DISK_BYTES
         + round(tile_bytes * (1 + moved_share))
         + satellite_count * SATELLITE_DISK_BYTES
-        + STORED_MODEL_COUNT * 4 * parameter_count,
+        + (STORED_MODEL_COUNT * 4 + OPTIMIZER_DISK_BYTES_PER_PARAMETER) * parameter_count,
     )
 
 

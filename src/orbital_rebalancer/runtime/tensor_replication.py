@@ -113,7 +113,8 @@ class TensorReplicator:
         with contextlib.closing(open_handover_log(host.deployment, host.job.scenario)) as log:
             term = log.get_leadership().term + 1
             log.acquire_term(term - 1, str(self._host_index))
-            for name in names:
+            newest_models = [name for name in names if "-model-" in name][:1]
+            for name in dict.fromkeys(newest_models + names):
                 if data := self._store.read_file(name):
                     byte_count += len(payload := msgspec.msgpack.encode((name, data)))
                     if byte_count <= MAX_HANDOVER_BYTES and len(payload) <= MAX_PAYLOAD_BYTES:

@@ -9,14 +9,13 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import DivergenceError, InputError
 from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.aggregation import DivergenceError
 from orbital_rebalancer.training.export import load_model, save_model
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import list_recipes

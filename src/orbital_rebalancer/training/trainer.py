@@ -1,6 +1,5 @@
-"""Local SGD and evaluation, for any model."""
+"""The initial parameters, evaluation and export of any model."""
 
-import math
 from dataclasses import replace
 from pathlib import Path
 
@@ -10,13 +9,10 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.training.aggregation import get_checksum_keys
 from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.initial_model import load_initial_model
 from orbital_rebalancer.training.model import Model, Tensors
-
-PRIOR_FLOOR = 1e-4
-"""Added to the sampled class mix before the logarithm, so that absent classes stay finite."""
+from orbital_rebalancer.training.packing import get_leading_keys
 
 
 class Trainer:
@@ -27,7 +23,6 @@ class Trainer:
 
     def __init__(self, model: Model, scenario: Scenario, spec: TileSpec) -> None:
         self.model = model
-        self._settings = scenario.training
         self._class_count = spec.class_count
         self.parameter_count = len(model.parameters)
         self._class_names = spec.class_names
@@ -52,34 +47,6 @@ class Trainer:
         path = Path(self._initial_path)
         return load_initial_model(self.model, path, self._class_names, parameters)
 
-    def train(
-        self, parameters: Float32Array, tiles: ByteArray, labels: IntArray, rng: np.random.Generator
-    ) -> Float32Array:
-        """Run one pass of SGD over the shuffled tiles, and return the change of parameters.
-
-        A last partial batch takes a proportionally shorter step, so all samples weigh the same.
-        """
-        model, settings = self.model, self._settings
-        order = rng.permutation(len(labels))
-        shuffled_labels = labels[order]
-        logit_offsets = self._compute_logit_offsets(labels)
-        batch_size = min(settings.batch_size, len(labels))
-        model.parameters[:] = parameters
-        model.start_training(rng)
-        for start in range(0, len(labels), batch_size):
-            batch = slice(start, start + batch_size)
-            batch_labels = shuffled_labels[batch]
-            gradient = model.compute_gradient(tiles[order[batch]], batch_labels, logit_offsets)
-            step_size = settings.learning_rate * len(batch_labels) / batch_size
-            norm = math.sqrt(np.dot(gradient, gradient))
-            if norm > settings.gradient_clip:
-                step_size *= settings.gradient_clip / norm
-            gradient *= step_size
-            model.parameters -= gradient
-        delta = model.parameters - parameters
-        model.release_buffers()
-        return delta
-
     def predict_logits(self, parameters: Float32Array, tiles: ByteArray) -> Float32Array:
         """Return logits[n, C], without logit adjustment."""
         self.model.parameters[:] = parameters
@@ -96,15 +63,9 @@ class Trainer:
         self.model.parameters[:] = parameters
         return self.model.export_tensors()
 
-    def _compute_logit_offsets(self, labels: IntArray) -> Float32Array:
-        if not self._settings.logit_adjustment:
-            return np.zeros(self._class_count, np.float32)
-        class_mix = np.bincount(labels, minlength=self._class_count) / len(labels)
-        return np.log(class_mix + PRIOR_FLOOR).astype(np.float32)
-
 
 def build_trainer(scenario: Scenario, spec: TileSpec) -> Trainer:
     """Build the trainer. Call this before forking, so that satellites share its constants."""
     model = build_model(scenario.training.model, spec, scenario.training.batch_size)
-    get_checksum_keys(len(model.parameters))
+    get_leading_keys()
     return Trainer(model, scenario, spec)
