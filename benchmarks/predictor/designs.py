@@ -6,12 +6,13 @@ import numpy as np
 
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
-from orbital_rebalancer.prediction.defaults import ONE_GRADIENT_ALGORITHMS
+from orbital_rebalancer.prediction.defaults import NUMPY_MODELS, ONE_GRADIENT_ALGORITHMS
 from orbital_rebalancer.prediction.placements import raise_to_floor
 from orbital_rebalancer.prediction.scope import EUROSAT_CLASS_NAMES
 from orbital_rebalancer.scenario.loader import load_scenario
 
 MAX_ROUND_SAMPLES = 120_000
+MAX_DEEP_ROUND_SAMPLES = 16_000
 SKEWS = (
     {"data.skew": "iid"},
     {"data.skew": "ocean"},
@@ -50,6 +51,10 @@ def draw_design(seed, sources, models, algorithms):
     sample_total = round(draw_log_uniform(max(low, 300 / satellite_count), high))
     floor_count = round(sample_total / 10 * draw_log_uniform(1 / 16, 4)) * (rng.random() < 0.55)
     source, model, skew = (values[rng.integers(len(values))] for values in (sources, models, SKEWS))
+    if model not in NUMPY_MODELS:  # These cost ten times as much a sample.
+        max_count = 60 if is_one_gradient else 24
+        max_samples = MAX_DEEP_ROUND_SAMPLES // (2 if is_one_gradient else 1)
+        satellite_count = max(min(satellite_count, max_count, max_samples // sample_total), 8)
     return Design(seed, source, model, algorithm, skew, satellite_count, sample_total, floor_count)
 
 

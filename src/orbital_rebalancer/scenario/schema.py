@@ -236,7 +236,7 @@ class TrainingSettings(Section, frozen=True):
             'Share of the eligible satellites that a round needs. With "auto" the planner '
             "chooses the participants."
         ),
-    ] = 0.8
+    ] = "auto"
     max_contact_wait_s: Annotated[
         Positive, describe_key("Longest model delivery, each way, for a satellite to be eligible.")
     ] = 300.0

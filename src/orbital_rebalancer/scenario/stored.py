@@ -17,6 +17,7 @@ VERSION_1_VALUES: dict[str, Any] = {
     "training.stop_on_plateau": False,
     "ground.round_overhead_s": 0.0,
     "ground.flops": 1e18,
+    "planner.pilot": False,
 }
 """What format version 1 did, for each later key whose default does something else."""
 
