@@ -16,6 +16,9 @@ from orbital_rebalancer.records.arrays import HopKind
 SLOW_UPLINK_RATIO = 4.0
 """Stripes are tried if the median crosslink is this much faster than the median uplink."""
 
+UPLINK_IMBALANCE = 2.0
+"""The busiest uplink is first assumed to carry this multiple of an equal share of the plans."""
+
 MODEL_HOP_COUNT = 2
 STRIPE_HOP_COUNT = 6
 """Further HOP rows that a striped round's plans reserve, per satellite and per open uplink."""
@@ -35,13 +38,24 @@ class Delivery:
     ) -> None:
         self._kind, self._start_s, self._model_bits = kind, start_s, model_bits
         self._root_times_s = np.where(is_root, start_s, np.inf)
-        _, self.links = search_arrivals(
-            self._root_times_s, links, model_bits, control.bound_hop_bits(links)
-        )
-        self._tree = Tree(self.links.source, self.links.target)
-        self._control_bits = control.compute_hop_bits(self._tree, self.links)
-        all_nodes = np.ones_like(is_root)
-        _, self.arrivals_s = self.build_hops(all_nodes, all_nodes)
+        # The search assumes that any hop may carry all parts, which a slow uplink's contact would
+        # not outlast. Each one first gets a share of them, and the exact times are verified.
+        is_uplink = is_root[links.source]
+        open_count = max(int(np.count_nonzero(is_uplink & (links.start_s <= start_s))), 1)
+        share, all_nodes = UPLINK_IMBALANCE / open_count, np.ones_like(is_root)
+        while True:
+            unused_bits = is_uplink * max(1 - share, 0) * control.satellite_bits.sum()
+            _, self.links = search_arrivals(
+                self._root_times_s, links, model_bits, control.bound_hop_bits(links) - unused_bits
+            )
+            self._tree = Tree(self.links.source, self.links.target)
+            self._control_bits = control.compute_hop_bits(self._tree, self.links)
+            _, arrivals_s = self.build_hops(all_nodes, all_nodes)
+            end_s = arrivals_s[self.links.target] - self.links.light_s
+            if share >= 1 or (end_s <= self.links.end_s).all():
+                break
+            share *= 1.5
+        self.arrivals_s = arrivals_s
         """Per node. No node's message arrives later if fewer nodes take part."""
 
     def build_hops(
