@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
@@ -49,7 +49,6 @@ from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.topology import Deployment, Topology
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
-from orbital_rebalancer.training.aggregation import DivergenceError
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
 __all__ = [

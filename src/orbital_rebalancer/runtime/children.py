@@ -20,12 +20,11 @@ from typing import NoReturn
 
 import psutil
 
-from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
-from orbital_rebalancer.training.aggregation import DivergenceError
 
 Main = Callable[[socket.socket], None]
 

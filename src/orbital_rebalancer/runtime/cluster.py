@@ -8,7 +8,7 @@ import socket
 import time
 from collections.abc import Callable
 
-from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
@@ -25,7 +25,6 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.topology import Deployment, Topology, build_topology
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
-from orbital_rebalancer.training.aggregation import DivergenceError
 
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""

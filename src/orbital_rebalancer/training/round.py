@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
-from orbital_rebalancer.training.aggregation import DivergenceError
 from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors, ensure_factors
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.algorithms.interface import (
