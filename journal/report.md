@@ -65,3 +65,25 @@ and 1.0 to 1.4 s at 6,000.
 - Starting the check before matplotlib is imported. It would hide part of the import time, but
   every worker would then import matplotlib itself.
 - Caching the baseline forecasts in the run directory.
+
+## The first screen, and figures for one column
+
+Tried in a browser as a new user would, the first report did not answer the first questions. It said
+"Target of 80% reached" above "Test accuracy 79.7%", and showed a green badge beside a missed target.
+
+| Question | Options | Choice |
+|---|---|---|
+| Whether moving paid | Run `none` too; compare two point predictions; compare the run with the interval predicted for `none` | The interval. A second run costs more than the report, and point predictions were off by up to 1.7x. Inside the interval, or above it with faults, the page says that one run cannot tell. |
+| A fault's cost | Repeat the run without it; read its rounds' recovery time and missed updates from the log | The log. It omits later rounds that the fault made necessary, and the caption says so. Overlapping faults share a cost equally, so that the column adds up. |
+| Column-width figures | Scale the 10-inch figures (9.5 points become 3.3); render each twice; one panel per figure | One panel of 3.5 inches, for the page and the paper alike. |
+| Long tables | All rows as HTML; JSON and a script | JSON, 1,000 rows at a time as the reader scrolls. The label mix has 100,000 rows at 10,000 satellites. |
+| Flows on the map | All; the largest; those of one satellite | The 200 largest, and one satellite's on a click. A busy epoch at 600 satellites has 1,863. |
+| Equal points in a sweep | Transparency; offsets and unfilled shapes | The latter. Two translucent colours blended into a third setting's. |
+
+## Memory with a large contact table
+
+On 2.5 million contacts and 60 satellites the report peaked at 4,438 MiB (summed PSS). I suspected
+the copies of the contacts that each figure's worker received. The three largest processes had about
+1,300 MiB each: the map and both forecasts each parsed the CSV. Parsing it once before they fork
+gives 1,518 MiB, all of it in the parser. `benchmarks/report_stages.py` was removed with the process
+pool that it timed.

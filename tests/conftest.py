@@ -1,7 +1,9 @@
 import os
 from pathlib import Path
 
+import numpy as np  # noqa: F401  (threadpool_limits sees only loaded libraries)
 import pytest
+from threadpoolctl import threadpool_limits
 
 DATA_DIRECTORY = Path(
     os.environ.get("ORBITAL_REBALANCER_TEST_DATA", Path(__file__).parents[2] / "shared" / "data")
@@ -14,6 +16,13 @@ def shared_data():
     if not DATA_DIRECTORY.is_dir():
         pytest.skip(f"real test data is absent: {DATA_DIRECTORY}")
     return DATA_DIRECTORY
+
+
+@pytest.fixture(scope="session", autouse=True)
+def limit_blas_threads():
+    """Use one thread, as the command does. On busy cores, more make eigh 100 times slower."""
+    with threadpool_limits(1):
+        yield
 
 
 @pytest.fixture(scope="session", autouse=True)

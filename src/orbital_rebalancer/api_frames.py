@@ -3,10 +3,12 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pandas
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, TransferRow
@@ -19,11 +21,11 @@ from orbital_rebalancer.runs.time_series import (
 from orbital_rebalancer.scenario.tables import unescape_text
 
 NODE_COLUMNS = ("satellite", "source", "target")
-TEXT_COLUMNS = (*NODE_COLUMNS, "class_name", "reason")
+TEXT_COLUMNS = (*NODE_COLUMNS, "class_name")
 
 
 def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
-    """Return the table "rounds", "transfers", "satellites" or "links" of the run in path."""
+    """Return the table of the run in path that the RunResult property table_name describes."""
     directory, csv_path = RunDirectory(path), path / f"{table_name}.csv"
     if not directory.commit_log.exists() and csv_path.exists():  # a run of a grid
         # Names such as 007 and NA stay text.
@@ -41,12 +43,27 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
         return _read_series(reader, SatelliteColumns._fields, compute_satellite_columns)
     if table_name == "links":
         return _read_series(reader, LinkColumns._fields, compute_link_columns)
+    if table_name == "move_reasons":
+        return _read_move_reasons(reader)
     tables = LogSummary(reader)
     for epoch in reader.read_epochs():
         tables.add_epoch(epoch)
     if table_name == "rounds":
         return pandas.DataFrame(tables.rounds, columns=RoundRow._fields)
     return pandas.DataFrame(tables.transfers, columns=TransferRow._fields)
+
+
+def _read_move_reasons(reader: LogReader) -> pandas.DataFrame:
+    rows = []
+    values = {"reason": f"The policy {reader.scenario.planner.policy} requested the tiles."}
+    for epoch in reader.read_epochs():
+        schedule = epoch.plans[0].schedule
+        if reason := schedule.move_reason:
+            values = {"reason": reason.format_sentence(), **msgspec.structs.asdict(reason)}
+        has_plan = (schedule.transfers["source"] < len(schedule.eligible)).any()
+        if has_plan or epoch.committed.moved_tile_count > epoch.previous.moved_tile_count:
+            rows.append({"epoch": epoch.commit.epoch, **values})
+    return pandas.DataFrame(rows, columns=["epoch", "reason", *MoveReason.__struct_fields__])
 
 
 def _read_series(

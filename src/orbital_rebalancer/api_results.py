@@ -71,8 +71,13 @@ class RunResult:
 
     @property
     def transfers(self) -> "DataFrame":
-        """One row per transfer, with the planner's reason for it."""
+        """One row per transfer."""
         return _read_frame(self.directory, "transfers")
+
+    @property
+    def move_reasons(self) -> "DataFrame":
+        """One row per epoch that moved tiles, with the gain and cost that the planner predicted."""
+        return _read_frame(self.directory, "move_reasons")
 
     @property
     def satellites(self) -> "DataFrame":

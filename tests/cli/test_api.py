@@ -61,6 +61,12 @@ def test_open_run_gives_time_series_that_agree_with_the_summary(tmp_path):
         actual = satellites.groupby("satellite")[column].sum()
         assert actual[expected.index].tolist() == expected.tolist()
     assert 8 * scenario.data.tile_bytes * links["tile_count"].sum() == summary["moved_bits"] > 0
+    assert (
+        result.transfers.merge(result.move_reasons, on="epoch", how="left")["reason"]
+        .str.contains("policy full", na=False)
+        .all()
+    )
+    assert rounds["training_loss"].min() > 0
     assert links.query("source.str.startswith('gs')")["model_bits"].min() > 0
 
 

@@ -24,3 +24,10 @@ class MoveReason(msgspec.Struct, frozen=True, kw_only=True):
     energy_wh: float
     delivery_s: float
     """Time until the last tile arrives."""
+
+    def format_sentence(self) -> str:
+        return (
+            f"Raising {self.receiver_count:,} satellites to {self.floor_count:,} tiles of every "
+            f"class, to train with {self.algorithm}, was predicted to save {self.gain_s:,.1f} of "
+            f"the remaining {self.unmoved_remaining_s:,.1f} s."
+        )

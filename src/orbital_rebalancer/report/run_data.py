@@ -9,6 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.runs.fault_history import read_injected_faults
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
@@ -68,6 +69,7 @@ class RunData:
     received_counts: IntArray
     epochs: list[EpochData]
     rounds: list[RoundRow]
+    move_reasons: list[MoveReason]
     faults: list[FaultInjected]
 
     @property
@@ -88,7 +90,7 @@ def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
     reader, summary = LogReader(directory), read_summary(directory)
     genesis, tables = reader.genesis, LogSummary(reader)
-    epochs, link_totals = [], NO_LINKS
+    epochs, move_reasons, link_totals = [], [], NO_LINKS
     sent_counts, received_counts = np.zeros((2, len(genesis.initial_counts)), np.int64)
     for epoch in islice(reader.read_epochs(), summary["epoch_count"]):
         tables.add_epoch(epoch)
@@ -96,6 +98,7 @@ def read_run(directory: RunDirectory) -> RunData:
         sent_counts += satellites.sent_tile_count
         received_counts += satellites.received_tile_count
         link_totals = sum_link_columns([link_totals, links])
+        move_reasons.append(epoch.plans[0].schedule.move_reason)
         epochs.append(_summarize_epoch(epoch, links))
     contacts = read_contacts(directory)
     return RunData(
@@ -112,6 +115,7 @@ def read_run(directory: RunDirectory) -> RunData:
         received_counts=received_counts,
         epochs=epochs,
         rounds=tables.rounds,
+        move_reasons=list(dict.fromkeys(filter(None, move_reasons))),
         faults=read_injected_faults(directory) if summary["fault_count"] else [],
     )
 

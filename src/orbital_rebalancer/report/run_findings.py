@@ -29,6 +29,10 @@ PROMISE_ANSWERS: dict[str, tuple[str, State]] = {
     "violated": ("Violated.", "failed"),
     "unchecked": ("Not checked.", "warning"),
 }
+UNMOVED_DETAILS = {
+    "free": "The policy free starts from balanced data, at no cost.",
+    "planned": "The planner moves tiles only if it predicts that they save more than they cost.",
+}
 LOW_RECALL = 0.5
 """A class whose test recall is below this share of the test accuracy is named."""
 
@@ -99,9 +103,8 @@ def describe_moves(run: RunData) -> Finding:
     summary = run.summary
     tile_count, energy_wh = summary["moved_tile_count"], summary["transfer_energy_wh"]
     if not tile_count:
-        is_free = summary["policy"] == "free"
-        detail = "The policy free starts from balanced data, at no cost." * is_free
-        return Finding("Moved", "No tiles.", detail)
+        return Finding("Moved", "No tiles.", UNMOVED_DETAILS.get(summary["policy"], ""))
+    reason = f" {run.move_reasons[0].format_sentence()}" if run.move_reasons else ""
     size = format_bytes(tile_count * run.scenario.data.tile_bytes)
     return Finding(
         "Moved",
@@ -109,7 +112,7 @@ def describe_moves(run: RunData) -> Finding:
         f"{format_share(tile_count, summary['tile_count'])} of all tiles. Counting every hop, "
         f"they put {format_bytes(summary['moved_bits'] / 8)} on the links and took "
         f"{format_number(energy_wh)} Wh, {format_share(energy_wh, summary['energy_wh'])} of the "
-        "job's energy.",
+        f"job's energy.{reason}",
     )
 
 

@@ -5,10 +5,12 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+from msgspec.structs import astuple
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report import fleet_figures, run_findings, run_tables, training_figures
 from orbital_rebalancer.report.analyses import Analyses
@@ -114,9 +116,11 @@ def build_run_report(directory: RunDirectory, analyses: Analyses) -> Report:
     summary_table = run_tables.build_value_table("summary", run.summary)
     sections += [check_section, Section("summary", "Summary", "", tables=[summary_table])]
     summary = run.summary
+    algorithms = " then ".join(dict.fromkeys(row.algorithm for row in run.rounds))
     return Report(
         title=f"Run {directory.root.resolve().name}",
         subtitle=f"{', '.join(list_job_properties(run.scenario, summary))}, "
+        f"algorithm {algorithms or run.scenario.training.algorithm}, "
         f"policy {summary['policy']}, seed {summary['seed']}.",
         badge=run_findings.build_badge(run, check),
         metrics=run_findings.list_metrics(summary),
@@ -157,6 +161,8 @@ def _list_drawings(
         },
         "battery": {"battery": partial(fleet_figures.draw_battery, run)},
     }
+    if any(row.training_loss for row in run.rounds):
+        drawings["accuracy"]["loss"] = partial(training_figures.draw_loss, run)
     if run.received_counts.any():
         receivers = {"receivers": partial(fleet_figures.draw_receivers, run)}
         drawings["link-utilization"] = {**receivers, **drawings["link-utilization"]}
@@ -174,7 +180,12 @@ def _build_tables(
             run_tables.build_phase_table(run),
             build_table("rounds", RoundRow._fields, run.rounds),
         ],
-        "label-mix": [run_tables.build_label_table(run)],
+        "label-mix": [
+            run_tables.build_label_table(run),
+            build_table(
+                "move-reasons", MoveReason.__struct_fields__, map(astuple, run.move_reasons)
+            ),
+        ],
         "link-utilization": [
             run_tables.build_receiver_table(run),
             run_tables.build_link_table(run, usage),

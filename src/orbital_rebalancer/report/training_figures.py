@@ -38,6 +38,14 @@ def draw_accuracy(run: RunData, figure: Figure) -> None:
     style.add_legend(figure, column_count=3)
 
 
+def draw_loss(run: RunData, figure: Figure) -> None:
+    axes = figure.subplots()
+    points = [(row.mission_time_s, row.training_loss) for row in run.rounds if row.training_loss]
+    axes.plot(*np.array(points).T, color=style.BLUE, marker=_get_marker(run))
+    axes.set(xlabel=style.TIME_LABEL, ylabel="Training loss (nats per tile)")
+    axes.set(xlim=(0, run.end_s * 1.02), ylim=(0, None))
+
+
 def draw_time_to_target(times: Sequence[TimeToTarget], figure: Figure) -> None:
     """Draw the measured time, which is times[0], beside the predicted ones."""
     axes = figure.subplots()
