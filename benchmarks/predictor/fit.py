@@ -3,19 +3,23 @@
 import argparse
 import json
 from collections import defaultdict
+from functools import cache
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from designs import Design, build_held_counts
 
+from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.prediction import defaults, formula
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
 from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
+from orbital_rebalancer.prediction.scope import EUROSAT_CLASS_NAMES
 from orbital_rebalancer.prediction.trials import count_rounds_to_target
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 from orbital_rebalancer.training.sampler import compute_expected_samples
+from orbital_rebalancer.training.trainer import build_trainer
 
 TARGET_GAPS = (0.25, 0.16, 0.11, 0.08, 0.06, 0.05)
 """Each trial is observed at these distances below its model's ceiling."""
@@ -81,6 +85,12 @@ def build_prior_table(algorithm):
     }
 
 
+@cache
+def build_layout(model):
+    spec = TileSpec(EUROSAT_CLASS_NAMES, defaults.MEASURED_TILE_SIZE, 3, (0.0,) * 3, (1.0,) * 3)
+    return build_trainer(Scenario(training=TrainingSettings(model=model)), spec).model.layout
+
+
 def list_observations(design, accuracies):
     """Yield an Observation and its covariates for each target."""
     held_counts, recipe = (
@@ -88,21 +98,21 @@ def list_observations(design, accuracies):
         Recipe(algorithm=design.algorithm),
     )
     samples = compute_expected_samples(held_counts, design.sample_total, "quota")
-    data, has_batch_statistics = DataSettings(source=design.source), design.model.endswith("_bn")
+    data, layout = DataSettings(source=design.source), build_layout(design.model)
     profile = defaults.get_profile(
         Scenario(data=data, training=TrainingSettings(model=design.model))
     )
     for gap in TARGET_GAPS:
         training = TrainingSettings(model=design.model, target_accuracy=profile.ceiling - gap)
         scenario = Scenario(data=data, training=training)
-        predictor = build_builtin_predictor(scenario, 10, recipe, has_batch_statistics, None)
+        predictor = build_builtin_predictor(scenario, 10, recipe, layout, None)
         summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
         round_count = count_rounds_to_target(accuracies, training.target_accuracy)
         yield (
             Observation(
                 summary, predictor.constants, round_count or len(accuracies), not round_count, 0.3
             ),
-            defaults.compute_covariates(scenario, recipe, has_batch_statistics),
+            defaults.compute_covariates(scenario, recipe, layout),
         )
 
 

@@ -54,12 +54,12 @@ def calibrate(
             raise InputError(f"{path} exists, and is never overwritten")
     inputs = load_inputs(scenario)
     trainer = inputs.trainer
-    has_batch_statistics = trainer.model.layout.has_batch_statistics
+    layout = trainer.model.layout
     pool = render_tile_pool(scenario, inputs.dataset, inputs.world)
     held_counts = select_satellites(inputs.label_counts, max_satellite_count)
     specs = [
         spec
-        for recipe in list_recipes(scenario, trainer.model.layout)
+        for recipe in list_recipes(scenario, layout)
         for spec in _list_trials(scenario, recipe, held_counts, seed_count, max_step_count)
     ]
     results = map_in_workers(
@@ -74,13 +74,13 @@ def calibrate(
             f"{scenario.training.target_accuracy:g} (best accuracy {best_accuracy:.3f}), and the "
             f"fit needs {MIN_REACHED_COUNT}; lower the target or raise the step limit"
         )
-    calibration = fit_calibration(scenario, has_batch_statistics, results)
+    calibration = fit_calibration(scenario, layout, results)
     with prepare_output_file(path):
         write_json(path, calibration)
 
     def predict_rounds(spec: TrialSpec, correction: Calibration | None) -> float:
         predictor = build_builtin_predictor(
-            scenario, held_counts.shape[1], spec.recipe, has_batch_statistics, correction
+            scenario, held_counts.shape[1], spec.recipe, layout, correction
         )
         counts = raise_to_floor(held_counts, spec.floor_count)
         return predict_held_rounds(predictor, counts, spec.sample_total, scenario.training.sampler)

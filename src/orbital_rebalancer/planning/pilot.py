@@ -50,7 +50,7 @@ def train_pilot(
         len(accuracies) * int(spec.held_counts.sum(1).clip(max=spec.sample_total).sum())
         for spec, accuracies, _ in results
     )
-    return fit_calibration(scenario, layout.has_batch_statistics, results), len(specs), sample_count
+    return fit_calibration(scenario, layout, results), len(specs), sample_count
 
 
 def _list_trials(scenario: Scenario, world: World, planner: Planner) -> list[TrialSpec]:

@@ -14,6 +14,7 @@ from orbital_rebalancer.prediction.defaults import (
 )
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.layout import ParameterLayout
 
 
 class BuiltinPredictor(msgspec.Struct, frozen=True):
@@ -44,13 +45,13 @@ def build_builtin_predictor(
     scenario: Scenario,
     class_count: int,
     recipe: Recipe,
-    has_batch_statistics: bool,
+    layout: ParameterLayout,
     calibration: Calibration | None,
 ) -> BuiltinPredictor:
     """Use the defaults for the recipe and the scenario, corrected by calibration."""
     constants = {
         name: np.asarray(value + (calibration.get_offset(recipe, name) if calibration else 0))
-        for name, value in compute_default_constants(scenario, recipe, has_batch_statistics).items()
+        for name, value in compute_default_constants(scenario, recipe, layout).items()
     }
     error_model = (
         calibration.error_model

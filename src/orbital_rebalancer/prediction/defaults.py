@@ -15,6 +15,8 @@ import numpy as np
 
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.deep_recipes import is_deep
+from orbital_rebalancer.training.layout import ParameterLayout
 
 COEFFICIENTS_PATH = Path(__file__).with_name("defaults.json")
 
@@ -96,7 +98,7 @@ def get_min_sample_count(recipe: Recipe) -> int:
 
 
 def compute_covariates(
-    scenario: Scenario, recipe: Recipe, has_batch_statistics: bool
+    scenario: Scenario, recipe: Recipe, layout: ParameterLayout
 ) -> dict[str, float]:
     """Return the covariates. All are 0 for patch_cnn on real images, 0.08 below its ceiling."""
     profile, model = get_profile(scenario), scenario.training.model
@@ -110,8 +112,8 @@ def compute_covariates(
         "extrapolation": GAP_EXPONENT * math.log(np.clip(gap, *GAP_RANGE) / gap),
         "unadjusted": float(not recipe.logit_adjustment),
         "mlp": float(model == "mlp"),
-        "deep": float(model not in NUMPY_MODELS),
-        "batch_norm": float(has_batch_statistics),
+        "deep": float(is_deep(layout)),
+        "batch_norm": float(layout.has_batch_statistics and not recipe.freezes_statistics),
         "synthetic": float(scenario.data.source == "synthetic"),
     }
 
@@ -122,10 +124,10 @@ def evaluate_term(term: str, covariates: Mapping[str, float]) -> float:
 
 
 def compute_default_constants(
-    scenario: Scenario, recipe: Recipe, has_batch_statistics: bool
+    scenario: Scenario, recipe: Recipe, layout: ParameterLayout
 ) -> dict[str, float]:
     """Return the value of every constant of the formula."""
-    covariates = compute_covariates(scenario, recipe, has_batch_statistics)
+    covariates = compute_covariates(scenario, recipe, layout)
     return {
         name: sum(value * evaluate_term(term, covariates) for term, value in terms.items())
         for name, terms in load_coefficients()[get_table_name(recipe)].items()

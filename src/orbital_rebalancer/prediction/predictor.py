@@ -35,7 +35,7 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
     name, class_count = scenario.planner.predictor, profile.layout.class_count
     if name == "builtin":
         return build_builtin_predictor(
-            scenario, class_count, recipe, profile.layout.has_batch_statistics, profile.calibration
+            scenario, class_count, recipe, profile.layout, profile.calibration
         )
     factory = import_object(name, "planner.predictor")
     predictor = factory(scenario, class_count) if _accepts_two_arguments(factory) else None

@@ -17,6 +17,7 @@ from orbital_rebalancer.prediction.placements import raise_to_floor
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH, compute_log_distance
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.sampler import compute_expected_samples
 from orbital_rebalancer.training.trainer import Trainer
 from orbital_rebalancer.training.trial import Trial
@@ -104,11 +105,11 @@ def extrapolate_curve(accuracies: Sequence[float], target_accuracy: float) -> tu
 
 
 def fit_calibration(
-    scenario: Scenario, has_batch_statistics: bool, results: Sequence[TrialResult]
+    scenario: Scenario, layout: ParameterLayout, results: Sequence[TrialResult]
 ) -> Calibration:
     """Fit one scale for the job, and a scale and a shape for each algorithm with a trial."""
     target_accuracy = scenario.training.target_accuracy
-    observations = [_observe_trial(scenario, has_batch_statistics, result) for result in results]
+    observations = [_observe_trial(scenario, layout, result) for result in results]
     algorithms = np.array([result.spec.recipe.algorithm for result in results])
     effects = [("", Effect(SCALE_CONSTANT_NAMES, np.ones(len(results)), JOB_DEVIATION))]
     for algorithm in dict.fromkeys(algorithms.tolist()):
@@ -143,14 +144,10 @@ def fit_calibration(
     )
 
 
-def _observe_trial(
-    scenario: Scenario, has_batch_statistics: bool, result: TrialResult
-) -> Observation:
+def _observe_trial(scenario: Scenario, layout: ParameterLayout, result: TrialResult) -> Observation:
     spec, training = result.spec, scenario.training
     held_counts = raise_to_floor(spec.held_counts, spec.floor_count).astype(np.float64)
-    predictor = build_builtin_predictor(
-        scenario, held_counts.shape[1], spec.recipe, has_batch_statistics, None
-    )
+    predictor = build_builtin_predictor(scenario, held_counts.shape[1], spec.recipe, layout, None)
     samples = compute_expected_samples(held_counts, spec.sample_total, training.sampler)
     summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
     constants = {name: float(value) for name, value in predictor.constants.items()}

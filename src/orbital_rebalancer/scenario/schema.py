@@ -282,7 +282,7 @@ class PlannerSettings(Section, frozen=True):
     pilot: Annotated[
         bool,
         describe_key("Calibrate the predictor by short trials if it was not fitted to such a job."),
-    ] = False
+    ] = True
     calibration: Annotated[
         str | None, describe_file("Predictor constants written by `calibrate`.")
     ] = None

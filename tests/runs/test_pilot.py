@@ -1,0 +1,61 @@
+import pytest
+
+from orbital_rebalancer.planning import pilot
+from orbital_rebalancer.prediction.placements import predict_held_rounds
+from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.trials import TrialSpec, run_trial
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.training import trial
+from orbital_rebalancer.training.recipes import build_recipe
+
+# Neither the tile size nor the learning rate is in the fit, so the default constants are wrong.
+OVERRIDES = {
+    "data.skew": "iid",
+    "data.tile_size": 8,
+    "training.model": "mlp",
+    "training.algorithm": "fedavgm",
+    "training.learning_rate": 0.005,
+    "training.samples_per_round": 128,
+    "training.target_accuracy": 0.45,
+}
+
+
+@pytest.fixture(autouse=True)
+def shrink_tile_pool(monkeypatch):
+    monkeypatch.setattr(trial, "MAX_POOL_TILES_PER_CLASS", 2000)
+
+
+def load_job(overrides):
+    return load_inputs(load_scenario(None, OVERRIDES | overrides))
+
+
+def test_a_pilot_corrects_the_prediction_of_the_run():
+    piloted, unpiloted = load_job({}), load_job({"planner.pilot": False})
+    scenario, counts = piloted.scenario, piloted.label_counts
+    recipe = build_recipe("fedavgm", scenario.training)
+    pool = trial.render_tile_pool(scenario, piloted.dataset, piloted.world)
+    spec = TrialSpec(recipe, counts, 128, 0, 100, scenario.seed)
+    actual = run_trial(scenario, piloted.dataset, pool, piloted.trainer, spec).round_count
+    default, calibrated = (
+        predict_held_rounds(build_predictor(scenario, job.profile, recipe), counts, 128, "quota")
+        for job in (unpiloted, piloted)
+    )
+    assert default < 0.5 * actual
+    assert calibrated == pytest.approx(actual, rel=0.3)
+    assert "2 link-free trials" in piloted.notices[-1]
+
+
+def test_every_policy_reads_the_same_cached_pilot(monkeypatch):
+    expected = load_job({}).pilot
+    monkeypatch.delattr(pilot, "train_pilot")
+    assert load_job({"planner.policy": "full"}).pilot == expected
+
+
+def test_a_pilot_finds_that_a_target_is_not_reachable():
+    job = load_job({"training.target_accuracy": 0.99, "training.learning_rate": 0.25})
+    assert "is not reachable: trials on this job level off" in job.notices[0]
+
+
+def test_a_job_inside_the_fit_needs_no_pilot():
+    assert load_inputs(load_scenario(None)).pilot is None
