@@ -68,10 +68,18 @@ class _MoveSearch:
         self._build_move = cache(self._build_uncached_move)
 
     def find_demand(self) -> Demand | None:
-        """Return the demand of the best move, or None if it saves less than min_move_gain."""
-        model, max_ratio = self._model, 1 - TUNING.min_move_gain
-        unmoved_objective = model.compute_objective(*self._predict_outcome([]))
-        max_objective = unmoved_objective + math.log(max_ratio)
+        """Return the demand of the best move, or None if it saves too little.
+
+        A move must save min_move_gain, and the first one a whole round besides.
+        """
+        model, context = self._model, self._context
+        unmoved_s, unmoved_wh = self._predict_outcome([])
+        max_time_s = (1 - TUNING.min_move_gain) * unmoved_s
+        if (context.held_counts <= context.initial_counts).all():
+            max_time_s -= self._unmoved.round_s  # A run ends at a whole round.
+        if max_time_s <= 0:
+            return None
+        max_objective = model.compute_objective(max_time_s, unmoved_wh)
         no_counts, useful_indices = np.zeros(0, np.int64), set()
         for strategy in model.list_strategies(compute_balanced_counts(self._held_counts)):
             outcome = self._predict_outcome([Move(no_counts, no_counts, 0, 0, 0, strategy)])
@@ -86,7 +94,6 @@ class _MoveSearch:
         move = self._build_move(point)
         if move.tile_count < 1 or self._score_point(point) > max_objective:
             return None
-        unmoved_s = self._predict_outcome([])[0]
         reason = MoveReason(
             time_s=self._context.time_s,
             floor_count=int(move.floor_counts.max()),
