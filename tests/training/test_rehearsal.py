@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.rehearsal import rehearse_training
@@ -97,3 +98,16 @@ def test_a_sound_module_passes_without_training_in_this_process(monkeypatch, fac
 def test_a_module_that_would_fail_later_is_refused(monkeypatch, factory, message):
     with pytest.raises(InputError, match=f"training.model = 'user_models:build': .*{message}"):
         rehearse_factory(monkeypatch, factory)
+
+
+def test_no_forked_process_calls_a_factory_that_loads_weights(monkeypatch):
+    state, parent_pid = Baseline().state_dict(), os.getpid()
+
+    def load_weights():
+        assert os.getpid() == parent_pid
+        module = Baseline()
+        module.load_state_dict(state)
+        return module
+
+    trainer = rehearse_factory(monkeypatch, load_weights)
+    assert np.array_equal(call_in_worker(lambda: trainer.initialize(1)), trainer.initialize(0))

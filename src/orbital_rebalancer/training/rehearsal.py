@@ -16,7 +16,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.export import load_model, save_model
+from orbital_rebalancer.training.export import read_model, save_model
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
@@ -66,8 +66,11 @@ def _run_stages(
     with _explain_failure(name, "a trial export"), tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "model.safetensors"
         save_model(path, trainer.export_tensors(parameters), name, spec)
-        logits = load_model(path, name)[0].compute_logits(tiles)
         expected = trainer.predict_logits(parameters, tiles)
+        # The factory is not called again: a model hub's client can fail in a forked process.
+        trainer.model.parameters.fill(0)
+        trainer.model.import_tensors(read_model(path)[0])
+        logits = trainer.model.compute_logits(tiles)
         if not np.allclose(logits, expected, rtol=1e-3, atol=1e-4, equal_nan=True):
             raise ValueError("the reloaded state_dict does not reproduce the model's logits")
 

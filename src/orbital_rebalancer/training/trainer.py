@@ -35,8 +35,11 @@ class Trainer:
         self._initial_parameters = self._build_initial_parameters(scenario.seed)
 
     def initialize(self, seed: int) -> Float32Array:
-        """Return the parameters of model version 0."""
-        if seed == self._seed:
+        """Return the parameters of model version 0.
+
+        A pretrained model ignores seed, so that a forked process never loads its weights again.
+        """
+        if seed == self._seed or self.model.layout.is_pretrained:
             return self._initial_parameters.copy()
         return self._build_initial_parameters(seed)
 
