@@ -6,9 +6,13 @@ Usage: python benchmarks/routing_hot_spot.py SCENARIO [--seeds 0 1 2] [--set KEY
 import argparse
 
 import numpy as np
-from routing_instances import Instance, apply_transfers
+from routing_instances import CLASS_NAMES, Instance, apply_transfers
 from routing_quality import solve_joint_program
 
+from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 MAX_EPOCH_COUNT = 2000
@@ -28,6 +32,19 @@ def deliver_demand(instance):
         held_counts = apply_transfers(held_counts, packed.transfers)
         hops.append(packed.hops)
     raise RuntimeError(f"requests remain after {MAX_EPOCH_COUNT} epochs")
+
+
+def deliver_beside_training(instance):
+    """Return the TILES hops of the real planner, which fits them around its rounds."""
+    scenario, world, hops = instance.scenario, instance.world, []
+    profile = load_inputs(scenario).profile
+    planner = Planner(scenario, world, instance.initial_counts, CLASS_NAMES, profile)
+    snapshot = planner.build_initial_snapshot()
+    while not instance.compute_demand(instance.build_state(snapshot.held_counts, 0.0)).is_empty:
+        schedule = planner.schedule_epoch(snapshot)
+        hops.append(schedule.hops[schedule.hops["kind"] == HopKind.TILES])
+        snapshot = advance_snapshot(snapshot, schedule, world)
+    return np.concatenate(hops)
 
 
 def compute_bound_s(instance, upper_s):
@@ -80,19 +97,23 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
     parser.add_argument("--set", action="append", default=[], dest="overrides")
     parser.add_argument("--epoch-s", type=float, default=10.0)
+    parser.add_argument("--training", action="store_true", help="use the planner's real rounds")
+    parser.add_argument("--policies", nargs="+", default=["floor:100", "nearest-balanced"])
     arguments = parser.parse_args()
     for seed in arguments.seeds:
         bound_s = None
-        for policy in ("floor:100", "nearest-balanced"):
+        for policy in arguments.policies:
             overrides = [
                 "data.skew=hot_spot",
                 f"seed={seed}",
                 f"constellation.start_time=2027-03-20T{seed % 24:02}:00:00Z",
                 f"planner.policy={policy}",
+                "energy.battery_wh=1e6",
+                "energy.initial_wh=1e6",
                 *arguments.overrides,
             ]
             instance = Instance(load_scenario(arguments.scenario, overrides), arguments.epoch_s)
-            hops = deliver_demand(instance)
+            hops = (deliver_beside_training if arguments.training else deliver_demand)(instance)
             bound_s = bound_s or compute_bound_s(instance, hops["end_s"].max())
             summary = describe_delivery(instance, hops, bound_s)
             print(f"seed {seed}, bound {bound_s:.0f} s, {policy}: {summary}", flush=True)

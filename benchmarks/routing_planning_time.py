@@ -14,13 +14,15 @@ from routing_instances import CLASS_NAMES
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 
 def measure_epochs(scenario, max_epoch_count):
-    """Yield each epoch's planning wall-clock time, plan age, transfer count and hop count."""
+    """Yield each epoch's planning wall-clock time, plan ages, tile hops, tiles and duration."""
     world = build_world(scenario)
     label_counts = build_label_counts(scenario, CLASS_NAMES, world)
     planner = Planner(scenario, world, label_counts, CLASS_NAMES, load_inputs(scenario).profile)
@@ -29,10 +31,19 @@ def measure_epochs(scenario, max_epoch_count):
         start_s = time.perf_counter()
         schedule = planner.schedule_epoch(snapshot)
         wall_s = time.perf_counter() - start_s
-        yield wall_s, schedule.plan_age_s, len(schedule.transfers), len(schedule.hops)
-        if len(schedule.training):
-            progress += 1 / planner.predictor.predict_rounds(schedule.sample_counts.astype(float))
+        hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
+        starts_s = hops["start_s"][np.unique(hops["transfer"], return_index=True)[1]]
+        yield (
+            wall_s,
+            schedule.plan_age_s,
+            (starts_s - snapshot.time_s).max(initial=0),
+            len(hops),
+            schedule.transfers["tile_count"].sum(),
+            schedule.deadline_s - snapshot.time_s,
+        )
         snapshot = advance_snapshot(snapshot, schedule, world)
+        if len(schedule.training):
+            progress += 1 / decode_state(snapshot).predicted_rounds
 
 
 def main():
@@ -40,18 +51,23 @@ def main():
     parser.add_argument("scenario")
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
     parser.add_argument("--set", action="append", default=[], dest="overrides")
+    parser.add_argument("--variant", action="append", default=[], dest="variants")
     parser.add_argument("--epochs", type=int, default=200, help="upper bound per run")
     arguments = parser.parse_args()
     rows = []
     for seed in arguments.seeds:
-        scenario = load_scenario(arguments.scenario, [f"seed={seed}", *arguments.overrides])
+        scenario = load_scenario(
+            arguments.scenario, [f"seed={seed}", *arguments.overrides], arguments.variants
+        )
         rows += measure_epochs(scenario, arguments.epochs)
-    wall_s, ages_s, transfer_counts, hop_counts = np.array(rows).T
+    wall_s, solve_ages_s, packing_ages_s, hop_counts, tile_counts, durations_s = np.array(rows).T
     print(
         f"{len(rows)} epochs: median {np.median(wall_s):.3f} s, "
-        f"p99 {np.percentile(wall_s, 99):.2f} s, max {wall_s.max():.2f} s, "
-        f"{wall_s.sum() / len(arguments.seeds):.1f} s a run; max plan age {ages_s.max():.0f} s; "
-        f"at most {transfer_counts.max():.0f} transfers and {hop_counts.max():.0f} hops an epoch"
+        f"p99 {np.percentile(wall_s, 99):.2f} s, max {wall_s.max():.2f} s; "
+        f"transfers start at most {solve_ages_s.max():.0f} s after their solve and "
+        f"{packing_ages_s.max():.0f} s after their revalidation; "
+        f"at most {hop_counts.max():.0f} tile hops an epoch; "
+        f"{tile_counts.sum():.0f} tiles in {durations_s.sum():.1f} s of mission time"
     )
 
 

@@ -45,9 +45,7 @@ def solve_joint_program(network, market):
 def compute_packed_gain(network, market, packed, class_count):
     """Return the net gain of executable transfers, by the joint program's objective."""
     transfers, hops = packed.transfers, packed.hops
-    link_costs_s = dict(
-        zip(network.links.contacts.tolist(), network.costs_s.tolist(), strict=False)
-    )
+    link_costs_s = dict(zip(network.links.contact.tolist(), network.costs_s.tolist(), strict=False))
     hop_costs_s = [link_costs_s[contact] for contact in hops["contact"].tolist()]
     gain_s = -np.dot(hop_costs_s, transfers["tile_count"][hops["transfer"]])
     for segments, column, sign in ((market.requests, "target", 1), (market.offers, "source", -1)):

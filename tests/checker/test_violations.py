@@ -96,7 +96,9 @@ def extend_handoff(run):
 @expect_code("handoff-not-owned")
 def hand_off_twice(run):
     _, commit = find_handoff(run)
-    run.edit_record(commit, handoffs=commit.handoffs.repeat(2))
+    run.edit_record(
+        commit, handoffs=commit.handoffs.repeat(2), handoff_epochs=commit.handoff_epochs.repeat(2)
+    )
 
 
 @expect_code("broken-route")

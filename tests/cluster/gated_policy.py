@@ -6,9 +6,10 @@ import time
 from pathlib import Path
 
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.simulation.jobs import ShuttlePolicy
+from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
 GatedPolicy = ShuttlePolicy
+GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HOP, HopKind
 
 TILE_BYTES = 12.5e6
 """One tile takes 0.1 s at 1 Gbps, and 6 J at each end."""
@@ -72,12 +72,13 @@ def validate_packing(world, state, packed, tile_bytes=TILE_BYTES):
             target,
         )
         assert max(contact["start_s"], state.start_s) <= start_s
-        assert end_s <= min(contact["end_s"], state.end_s)
+        assert end_s <= contact["end_s"]
         assert end_s - start_s >= hop["bits"] / contact["rate_bps"]
         assert frozenset((source, target)) not in failed
         for node, powers_w in (source, world.energy.transmit_w), (target, world.energy.receive_w):
             if node < satellite_count:
-                assert state.window_start_s[node] <= start_s < end_s <= state.window_end_s[node]
+                assert state.window_start_s[node] <= start_s < end_s
+                assert min(end_s, state.end_s) <= state.window_end_s[node]
                 spent_wh[node] += (end_s - start_s) * powers_w[node] / 3600
     assert (spent_wh <= state.energy_budgets_wh).all()
     for hop in (*hops, *state.reserved_hops):
@@ -94,12 +95,14 @@ def validate_packing(world, state, packed, tile_bytes=TILE_BYTES):
         assert (route["source"].tolist(), nodes[-1]) == (nodes[:-1], target)
         assert len(set(nodes)) == len(nodes)
         assert max(nodes[1:]) < satellite_count
-        np.testing.assert_allclose(route["bits"], 8 * tile_bytes * tile_count)
+        size = packed.spans["stop"][index] / FRAGMENT_COUNT
+        assert size == tile_count or 0 < size < tile_count == 1
+        np.testing.assert_allclose(route["bits"], 8 * tile_bytes * size)
         for first, second in pairwise(route):
             rates_bps = world.contacts.rows["rate_bps"][[first["contact"], second["contact"]]]
-            tile_s = 8 * tile_bytes / rates_bps.min()
-            assert second["start_s"] >= first["start_s"] + tile_s
-            assert second["end_s"] >= first["end_s"] + tile_s
+            fragment_s = 8 * tile_bytes / FRAGMENT_COUNT / rates_bps.min()
+            assert second["start_s"] >= first["start_s"] + fragment_s
+            assert second["end_s"] >= first["end_s"] + fragment_s
         if source < satellite_count:
             sent[source, class_index] += tile_count
             received[target, class_index] += tile_count

@@ -1,11 +1,12 @@
 """Asserts every invariant that records/schedule.py states, with plain loops."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, FRAGMENT_COUNT, HopKind
 
 TOLERANCE_S = 1e-9
 
@@ -23,7 +24,7 @@ def validate_schedule(scenario, world, snapshot, schedule, collected=None):
         assert all(hop["has_model"] for hop in get_path(world, up, satellite, "target"))
     loads = world.energy.build_loads(schedule.hops, schedule.training)
     trajectory = world.energy.integrate(
-        snapshot.levels_wh, schedule.start_s, schedule.deadline_s, loads
+        snapshot.levels_wh, schedule.start_s, loads["end_s"].max(initial=schedule.deadline_s), loads
     )
     assert (trajectory.margins_wh[list(down)] > 1e-8).all()
 
@@ -34,9 +35,10 @@ def validate_hops(scenario, world, schedule):
         contact = world.contacts.rows[hop["contact"]]
         assert (contact["source"], contact["target"]) == (hop["source"], hop["target"])
         assert max(contact["start_s"], schedule.start_s) <= hop["start_s"]
-        assert hop["end_s"] <= min(contact["end_s"], schedule.deadline_s)
+        assert hop["end_s"] <= contact["end_s"]
         assert hop["end_s"] - hop["start_s"] >= hop["bits"] / contact["rate_bps"] - TOLERANCE_S
-        assert get_arrival_s(world, hop) <= schedule.deadline_s
+        is_move = hop["kind"] == HopKind.TILES and hop["source"] < world.satellite_count
+        assert is_move or get_arrival_s(world, hop) <= schedule.deadline_s
         assert hop["transfer"] == -1 or hop["kind"] in (HopKind.TILES, HopKind.MODEL)
         intervals[hop["source"], hop["target"]].append((hop["start_s"], hop["end_s"]))
     for pair_intervals in intervals.values():
@@ -94,10 +96,10 @@ def validate_windows(world, schedule, down, up):
         source, target = int(hop["source"]), int(hop["target"])
         if source < world.satellite_count:
             validate_forwarding(world, down[source], hop)
-            assert hop["kind"] != HopKind.TILES or hop["end_s"] <= up[source]["start_s"]
         if target < world.satellite_count and hop["kind"] != HopKind.BROADCAST:
             assert get_arrival_s(world, down[target]) <= hop["start_s"]
-            validate_forwarding(world, hop, up[target])
+            if hop["kind"] != HopKind.TILES:
+                validate_forwarding(world, hop, up[target])
     for satellite, _, end_s in schedule.training.tolist():
         assert end_s <= up[satellite]["start_s"]
 
@@ -144,23 +146,33 @@ def validate_silent_leaves(world, snapshot, schedule):
 def validate_transfers(scenario, world, snapshot, schedule):
     tile_bits = 8 * scenario.data.tile_bytes
     sent, restored = np.zeros_like(snapshot.held_counts), np.zeros_like(snapshot.held_counts)
+    open_transfers = snapshot.open_transfers
+    reserved_counts = dict(open_transfers.rows[["id", "reserved_count"]].tolist())
     received = np.zeros(world.satellite_count)
     is_tiles = schedule.hops["kind"] == HopKind.TILES
     assert set(schedule.hops["transfer"][is_tiles]) == set(range(len(schedule.transfers)))
-    for index, (source, target, class_index, tile_count) in enumerate(schedule.transfers.tolist()):
-        rows = (schedule.hops["transfer"] == index).nonzero()[0]
+    for index, (source, target, _, tile_count) in enumerate(schedule.transfers.tolist()):
+        rows = (is_tiles & (schedule.hops["transfer"] == index)).nonzero()[0]
         route = schedule.hops[rows]
         nodes = [source, *route["target"].tolist()]
-        assert tile_count > 0
+        transfer_id, first, stop, *_ = schedule.spans.item(index)
+        assert first == reserved_counts.get(transfer_id, 0) < stop
+        assert tile_count == (0 if first else math.ceil(stop / FRAGMENT_COUNT))
+        reserved_counts[transfer_id] = stop
         assert (np.diff(rows) == 1).all()
         assert route["source"].tolist() == nodes[:-1]
         assert nodes[-1] == target
         assert len(set(nodes)) == len(nodes)
         assert max(nodes[1:]) < world.satellite_count
-        np.testing.assert_allclose(route["bits"], tile_count * tile_bits)
-        for first, second in pairwise(route):
-            assert first["start_s"] < second["start_s"]
-            assert first["end_s"] < second["end_s"]
+        np.testing.assert_allclose(route["bits"], (stop - first) / FRAGMENT_COUNT * tile_bits)
+        for inbound, outbound in pairwise(route):
+            assert inbound["start_s"] < outbound["start_s"]
+            assert inbound["end_s"] < outbound["end_s"]
+        for hop in route:
+            others = open_transfers.hops[open_transfers.hops["contact"] == hop["contact"]]
+            assert ((others["end_s"] <= hop["start_s"]) | (hop["end_s"] <= others["start_s"])).all()
+    transfers = np.concatenate((schedule.transfers, open_transfers.list_unsettled()))
+    for source, target, class_index, tile_count in transfers.tolist():
         if source < world.satellite_count:
             sent[source, class_index] += tile_count
             received[target] += tile_count

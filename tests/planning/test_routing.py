@@ -19,6 +19,7 @@ from orbital_rebalancer.records.arrays import HOP, HopKind
 
 LINE = connect_pairs([(0, 1), (1, 2)])
 DIAMOND = connect_pairs([(0, 1), (1, 3), (0, 2), (2, 3)])
+SUCCESSIVE = [(0, 1, 0, 20, 1e9), (1, 2, 100, 120, 1e9)]
 
 
 def build_router(satellite_count, contacts):
@@ -41,7 +42,7 @@ def count_moved(packed):
 def test_a_relay_forwards_without_owning():
     packed = route_to_targets(LINE, [[500], [0], [0]], [[400], [0], [100]])
     assert packed.transfers.tolist() == [(0, 2, 0, 100)]
-    np.testing.assert_allclose(packed.hops["end_s"], [10, 10.1])
+    np.testing.assert_allclose(packed.hops["end_s"], [10, 10], atol=1e-5)
 
 
 def test_the_nearest_surplus_supplies():
@@ -110,7 +111,7 @@ def test_a_route_avoids_a_relay_with_expensive_energy():
 
 
 def test_tiles_are_handed_off_where_they_wait_for_a_contact():
-    world, router = build_router(3, [(0, 1, 0, 20, 1e9), (1, 2, 100, 120, 1e9)])
+    world, router = build_router(3, SUCCESSIVE + connect_pairs([(1, 3)]))
     state = build_state([[500], [0], [0]])
     demand = Demand.from_targets(state.held_counts, [[0], [0], [40]])
     first = router.pack(router.solve(demand, state, 0, 150), state)
@@ -120,6 +121,24 @@ def test_tiles_are_handed_off_where_they_wait_for_a_contact():
     validate_packing(world, later, second)
     assert second.transfers.tolist() == [(1, 2, 0, 40)]
     assert second.remaining.is_empty
+
+
+def test_satellites_out_of_ground_reach_reserve_later_contacts():
+    world, router = build_router(3, SUCCESSIVE)
+    state = build_state([[500], [0], [0]])
+    demand = Demand.from_targets(state.held_counts, [[0], [0], [40]])
+    packed = router.pack(router.solve(demand, state, 0, 150), state)
+    validate_packing(world, state, packed)
+    assert packed.transfers.tolist() == [(0, 2, 0, 40)]
+    assert packed.hops["start_s"].tolist() == [0, 100]
+
+
+@pytest.mark.parametrize(("early_count", "expected_target"), [(5, 1), (0, 2)])
+def test_a_transfer_starts_on_an_old_plan_only_if_no_other_can(early_count, expected_target):
+    _, router = build_router(3, [(0, 1, 200, 300, 1e9), (0, 2, 250, 300, 1e9)])
+    state = build_state([[500], [0], [0]], 0.0, 400.0)
+    demand = Demand.from_targets(state.held_counts, [[0], [early_count], [5]])
+    assert route_demand(router, demand, state).transfers["target"].tolist() == [expected_target]
 
 
 def test_a_stale_plan_is_trimmed_to_the_head_state_and_the_open_contacts():

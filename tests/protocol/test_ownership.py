@@ -60,6 +60,10 @@ def test_assignments_match_per_tile_arrays(seed):
 def test_shipments_are_disjoint_tiles_of_the_right_owner_and_class(seed):
     for rng, ownership, tiles in generate_states(seed):
         available, rows, groups = tiles.compute_counts(), [], []
+        first, stop = np.sort(rng.choice(len(tiles.owners) + 1, 2, replace=False))
+        columns = (tiles.is_missing.astype(int), tiles.owners, tiles.classes)
+        np.subtract.at(available, tuple(column[first:stop] for column in columns), 1)
+        locked = np.array([(0, first, stop)], SHIPMENT)
         for _ in range(10):
             group = is_missing, owner, class_index = tuple(rng.integers(available.shape))
             if tile_count := rng.integers(available[group] + 1):
@@ -67,9 +71,10 @@ def test_shipments_are_disjoint_tiles_of_the_right_owner_and_class(seed):
                 ends = (STATION, owner) if is_missing else (owner, (owner + 1) % SATELLITE_COUNT)
                 rows.append((*ends, class_index, tile_count))
                 groups.append(group)
-        shipments = ownership.select_shipments(np.array(rows, TRANSFER)).tolist()
+        shipments = ownership.select_shipments(np.array(rows, TRANSFER), locked).tolist()
         shipped = [(index, tile_id) for index, *item in shipments for tile_id in range(*item)]
         assert len({tile_id for _, tile_id in shipped}) == len(shipped)
+        assert not any(first <= tile_id < stop for _, tile_id in shipped)
         assert [
             (index, (tiles.is_missing[tile_id], tiles.owners[tile_id], tiles.classes[tile_id]))
             for index, tile_id in shipped
@@ -77,9 +82,9 @@ def test_shipments_are_disjoint_tiles_of_the_right_owner_and_class(seed):
 
 
 @pytest.mark.parametrize(
-    "rows", [[(0, 1, 0, 0)], [(0, 1, 0, 3), (0, 2, 0, 3)], [(STATION, 0, 0, 1)]]
+    "rows", [[(0, 1, 0, -1)], [(0, 1, 0, 3), (0, 2, 0, 3)], [(STATION, 0, 0, 1)]]
 )
 def test_transfer_of_unavailable_tiles_is_rejected(rows):
     ownership = Ownership.from_counts(np.full((SATELLITE_COUNT, CLASS_COUNT), 5))
     with pytest.raises(ValueError, match="tile_count"):
-        ownership.select_shipments(np.array(rows, TRANSFER))
+        ownership.select_shipments(np.array(rows, TRANSFER), np.zeros(0, SHIPMENT))

@@ -6,7 +6,7 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.lookahead import prepare_epoch
 from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops, slice_parts
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.simulation.jobs import JOB_OVERRIDES, build_custom_job
 
@@ -57,7 +57,12 @@ def test_each_satellite_receives_exactly_its_subtree_and_its_part(prepared):
         assert sorted(message.parts.nodes["satellite"]) == sorted(list_subtree(satellite))
         assert (message.first_piece is not None) == broadcast_hops[satellite].has_model
         assert list_hops(part.hops) == [h for h in hops if satellite in (h.source, h.target)]
-        assert part.shipments.tolist() == plan.shipments[senders == satellite].tolist()
+        assert [
+            (transfer, first / FRAGMENT_COUNT, stop / FRAGMENT_COUNT)
+            for transfer, _, first, stop in part.dispatches.tolist()
+        ] == plan.shipments[senders == satellite].tolist()
+        inbound_ids = schedule.spans["transfer_id"][schedule.transfers["target"] == satellite]
+        assert part.receipt_requests["transfer_id"].tolist() == inbound_ids.tolist()
         assert part.sample_counts[0].tolist() == schedule.sample_counts[satellite].tolist()
         assert part.nodes["level_wh"][0] == committed.levels_wh[satellite]
         tile_ids = [tile_id for row in part.owned for tile_id in range(*row)]
@@ -70,5 +75,6 @@ def test_cycle_of_down_hops_is_rejected(prepared):
     hops["source"][row] = hops["target"][row]
     schedule = msgspec.structs.replace(prepared.plan.schedule, hops=hops)
     plan = msgspec.structs.replace(prepared.plan, schedule=schedule)
+    committed = prepared.committed
     with pytest.raises(ValueError, match="forest"):
-        build_parts(plan, prepared.committed.ownership, prepared.committed.levels_wh)
+        build_parts(plan, committed.ownership, committed.ledger.add_plan(plan), committed.levels_wh)

@@ -14,7 +14,7 @@ from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol import admission, effects, leader, model_server, satellite
 from orbital_rebalancer.protocol.partial_sum import PartialSum
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import Appended
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.store import TilesRemoved
@@ -39,6 +39,7 @@ def issue_receipt_before_sync(patch):
         store = self._store
         if isinstance(effect, effects.SyncTiles):
             self.receipted = store._staged.ranges if store._staged else []
+            store.transfer_buffer = effect.buffer or store.transfer_buffer
             return None
         if isinstance(effect, effects.GetHeldRanges):
             return merge_ranges(store.held + getattr(self, "receipted", []))
@@ -53,12 +54,12 @@ def omit_segment_sync(patch):
     """The history still claims a sync, so only a power loss reveals this one."""
 
     @wrap_function(patch, TileStore, "sync_tiles")
-    def sync_tiles(original, self):
+    def sync_tiles(original, self, *args):
         sync_file = self._disk.sync_file
         with mock.patch.object(
             self._disk, "sync_file", lambda name: name.endswith(".tiles") or sync_file(name)
         ):
-            original(self)
+            original(self, *args)
 
 
 def delete_before_commit(patch, base_epoch_offset=0):
@@ -66,7 +67,10 @@ def delete_before_commit(patch, base_epoch_offset=0):
     def start_execution(original, self, plan):
         execution = yield from original(self, plan)
         if execution is not None:
-            shipped = merge_ranges(row[1:] for row in plan.parts.shipments.tolist())
+            shipped = merge_ranges(
+                (first // FRAGMENT_COUNT, stop // FRAGMENT_COUNT)
+                for *_, first, stop in plan.parts.dispatches.tolist()
+            )
             kept = subtract_ranges(execution.owned, shipped)
             yield effects.ReconcileStore(kept, plan.tag.epoch + base_epoch_offset)
         return execution

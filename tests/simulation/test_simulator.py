@@ -7,7 +7,7 @@ import pytest
 
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.attempt import Attempt
-from orbital_rebalancer.simulation.jobs import JOB_COUNT
+from orbital_rebalancer.simulation.jobs import FIRST_LONG_TRANSFER_SEED, JOB_COUNT
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.simulator import FAULT_RATES
 
@@ -61,3 +61,15 @@ def test_command_refuses_bad_seed_range(seeds):
     process = subprocess.run([*COMMAND, "--seeds", seeds], capture_output=True, text=True)
     assert process.returncode == 2
     assert "--seeds" in process.stderr
+
+
+def test_seeds_with_long_transfers_pass():
+    results = [run_seed(FIRST_LONG_TRANSFER_SEED + index) for index in range(15)]
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+    coverage = sum((result.coverage for result in results), Counter())
+    assert coverage.keys() >= {
+        "continued_tiles",
+        "hops_after_deadline",
+        "later_handoffs",
+        "rewinds",
+    }

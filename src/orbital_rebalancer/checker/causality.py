@@ -22,11 +22,11 @@ class CausalityCheck:
         has_light = np.array([plan.format_version > 1 for plan in self._plans], bool)
         is_known = (hops["contact"] >= 0) & (hops["contact"] < len(contacts))
         rows = np.where(is_known, hops["contact"], -1)
-        self._light_s = np.append(contacts["light_s"], 0.0)[rows] * has_light[traffic.hop_plans]
-        self._light_s -= TIME_TOLERANCE_S
+        self.light_s = np.append(contacts["light_s"], 0.0)[rows] * has_light[traffic.hop_plans]
+        self.light_s -= TIME_TOLERANCE_S
         self._chunk_s = hops["bits"] / CHUNK_COUNT / np.append(contacts["rate_bps"], np.inf)[rows]
-        self._first_chunks_s = hops["start_s"] + self._chunk_s + self._light_s
-        self._arrivals_s = hops["end_s"] + self._light_s
+        self._first_chunks_s = hops["start_s"] + self._chunk_s + self.light_s
+        self._arrivals_s = hops["end_s"] + self.light_s
         self._is_stripe = (hops["kind"] == HopKind.MODEL) & (hops["transfer"] >= 0)
         self._is_model = hops["has_model"] & (hops["kind"] != HopKind.REDUCE) & ~self._is_stripe
 
@@ -54,8 +54,9 @@ class CausalityCheck:
 
     def _check_reports(self) -> None:
         traffic, hops, used = self._traffic, self._hops, self._find_used("target")
+        used = used[hops["kind"][used] != HopKind.TILES]  # transfers.py checks their receipts
         reports = self._routes.reduce_hops[traffic.hop_plans[used], hops["target"][used]]
-        arrivals_s = traffic.used_end_s[used] + self._light_s[used]
+        arrivals_s = traffic.used_end_s[used] + self.light_s[used]
         is_streamed = hops["has_model"][used] & (hops["kind"][used] == HopKind.REDUCE)
         ready_s = np.where(is_streamed, self._first_chunks_s[used], arrivals_s)
         is_late = ready_s > traffic.used_start_s[reports]
@@ -70,7 +71,7 @@ class CausalityCheck:
         inbound, outbound = indices[:-1], indices[1:]
         is_relayed = self._traffic.is_used[outbound] & (plans[inbound] == plans[outbound])
         is_relayed &= hops["transfer"][inbound] == hops["transfer"][outbound]
-        is_early = hops["start_s"][outbound] < hops["start_s"][inbound] + self._light_s[inbound]
+        is_early = hops["start_s"][outbound] < hops["start_s"][inbound] + self.light_s[inbound]
         is_early |= hops["end_s"][outbound] < self._arrivals_s[inbound]
         self._routes.report_hops("causality", outbound[is_relayed & is_early], "precedes its tiles")
 

@@ -9,10 +9,8 @@ from orbital_rebalancer.checker.traffic import Traffic, report_rows
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, CONTROL_BYTES, HopKind
 from orbital_rebalancer.scenario.schema import Scenario
 
-MAX_CHUNK_HEADER_BYTES = 256
-"""The framing of a chunk of tiles, which their nominal size includes."""
 MAX_PIECE_HEADER_BYTES = 80
-"""The same for each further message of a tensor."""
+"""The framing of each further message of a tensor, which its nominal size includes."""
 RELATIVE_TOLERANCE = 1e-9
 
 
@@ -21,21 +19,8 @@ def check_charges(
 ) -> None:
     """Check the bits of every planned Sent event, and the deadline of every plan."""
     nominal_ratio = scenario.training.model_bytes / (4 * log.genesis.parameter_count)
-    _check_tile_sizes(8 * scenario.data.tile_bytes, log, traffic, findings)
     _check_stream_sizes(scenario.training.model_bytes, nominal_ratio, log, traffic, findings)
     _check_ground_times(scenario, nominal_ratio, log, contacts, findings)
-
-
-def _check_tile_sizes(
-    tile_bits: float, log: LogReplay, traffic: Traffic, findings: Findings
-) -> None:
-    sent = traffic.sent[traffic.sent["kind"] == HopKind.TILES]
-    tile_counts = np.maximum(np.rint(sent["bits"] / tile_bits), 1)
-    is_wrong = ~np.isclose(sent["bits"], tile_counts * tile_bits, RELATIVE_TOLERANCE, 0)
-    report_rows(findings, "wrong-nominal-size", sent, is_wrong, "is not charged whole tiles")
-    header_byte_counts = sent["byte_count"] - tile_counts * log.genesis.record_byte_count
-    is_wrong = (header_byte_counts <= 0) | (header_byte_counts > MAX_CHUNK_HEADER_BYTES)
-    report_rows(findings, "implausible-byte-count", sent, is_wrong, "does not fit its tiles")
 
 
 def _count_broadcast_bytes(log: LogReplay) -> IntArray:

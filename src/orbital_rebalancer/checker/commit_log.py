@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import RecordArray
@@ -122,6 +123,8 @@ class LogReplay:
         columns = []
         if isinstance(record, Plan):
             hops, transfers = record.schedule.hops, record.schedule.transfers
+            if record.schedule.spans is not None and len(record.schedule.spans) != len(transfers):
+                return False
             columns = [
                 (hops["source"], node_count),
                 (hops["target"], node_count),
@@ -131,10 +134,15 @@ class LogReplay:
                 (record.shipments["transfer"], len(transfers)),
             ]
         elif isinstance(record, Commit):
-            columns = [
-                (record.handoffs["transfer"], len(self.epochs[-1].plans[0].schedule.transfers)),
-                (record.lost["satellite"], satellite_count),
-            ]
+            handoffs, epochs = record.handoffs, record.handoff_epochs
+            epochs = np.full(len(handoffs), record.epoch) if epochs is None else epochs
+            if len(epochs) != len(handoffs):
+                return False
+            columns = [(record.lost["satellite"], satellite_count)]
+            for epoch in np.unique(epochs).tolist():
+                logged = self.plans.get((epoch, 0))
+                transfer_count = len(logged.plan.schedule.transfers) if logged else 0
+                columns.append((handoffs["transfer"][epochs == epoch], transfer_count))
             if record.model is not None:
                 columns.append((record.model.contributions["satellite"], satellite_count))
         return all(((column >= 0) & (column < stop)).all() for column, stop in columns)

@@ -10,6 +10,7 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.ownership import Handoff
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited
@@ -72,13 +73,14 @@ class EnergyCheck:
         for debit in map(history.read_event, debits["index"][plans < 0].tolist()):
             findings.add_violation("unlogged-plan", f"the log has no plan for {debit}")
         is_logged = plans >= 0
-        self._admissions = np.full((len(log.plans), log.satellite_count), _NOT_DEBITED)
+        self.admissions = np.full((len(log.plans), log.satellite_count), _NOT_DEBITED)
         cells = (plans[is_logged], debits["satellite"][is_logged])
-        np.minimum.at(self._admissions, cells, debits["admission"][is_logged])
+        np.minimum.at(self.admissions, cells, debits["admission"][is_logged])
         findings.counts["debit_count"] = len(debits)
-        sunlight = world.sunlight[world.sunlight["start_s"] < log.time_s]
+        end_s = traffic.hops["end_s"].max(initial=log.time_s)
+        sunlight = world.sunlight[world.sunlight["start_s"] < end_s]
         gains_w = (world.sunlit_income_w - world.eclipse_income_w)[sunlight["satellite"]]
-        ends_s = np.minimum(sunlight["end_s"], log.time_s)
+        ends_s = np.minimum(sunlight["end_s"], end_s)
         sunlit_rows = np.column_stack((sunlight["start_s"], ends_s, -gains_w))
         self._sunlit = _group_rows(sunlight["satellite"], sunlit_rows, log.satellite_count)
 
@@ -93,7 +95,7 @@ class EnergyCheck:
         sent, received = sent[traffic.is_used[sent]], received[traffic.is_used[received]]
         trainings = trainings.take(select_rows(trainings["satellite"]))
         # A receiver that is down or refused the hop has its radio off.
-        admissions = self._admissions[traffic.hop_plans[received], hops["target"][received]]
+        admissions = self.admissions[traffic.hop_plans[received], hops["target"][received]]
         is_tiles = hops["kind"][received] == HopKind.TILES
         received = received[np.where(is_tiles, admissions == 0, admissions != _NOT_DEBITED)]
         actors = (hops["source"][sent], hops["target"][received], trainings["satellite"])
@@ -105,18 +107,16 @@ class EnergyCheck:
         rows = np.column_stack((starts_s, ends_s, np.concatenate(powers_w)))
         return _group_rows(np.concatenate(actors) - satellites.start, rows, len(satellites))
 
-    def check_receivers(self, findings: Findings) -> None:
+    def check_receivers(self, handoffs: list[Handoff], findings: Findings) -> None:
         """A satellite that forwarded or took over tiles had admitted them."""
         traffic, hops, count = self._traffic, self._traffic.hops, self._log.satellite_count
         senders = np.flatnonzero(traffic.is_used & (hops["kind"] == HopKind.TILES))
         senders = senders[hops["source"][senders] < count]
-        is_active = np.zeros_like(self._admissions, bool)
+        is_active = np.zeros_like(self.admissions, bool)
         is_active[traffic.hop_plans[senders], hops["source"][senders]] = True
-        for commit in self._log.commits:
-            plan, plan_index, _ = self._log.plans[commit.epoch, 0]
-            targets = plan.schedule.transfers["target"][commit.handoffs["transfer"]]
-            is_active[plan_index, targets] = True
-        for plan_index, satellite in np.argwhere(is_active & (self._admissions != 0)).tolist():
+        for epoch, target in {(handoff.plan_epoch, handoff.target) for handoff in handoffs}:
+            is_active[self._log.plans[epoch, 0].plan_index, target] = True
+        for plan_index, satellite in np.argwhere(is_active & (self.admissions != 0)).tolist():
             epoch = int(traffic.plan_epochs[plan_index])
             message = f"epoch {epoch}: satellite {satellite} moved tiles without a debit for them"
             is_in_gap = self._history.has_gap(satellite, epoch)

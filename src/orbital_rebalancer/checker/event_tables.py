@@ -19,7 +19,7 @@ def _list_fields(names: str, element_type: str) -> list[tuple[str, str]]:
 SENT = np.dtype(
     _list_fields("index source target term epoch attempt kind transfer", "q")
     + _list_fields("start_s end_s bits", "d")
-    + _list_fields("byte_count tensor_byte_count", "q")
+    + _list_fields("byte_count tensor_byte_count plan_age", "q")
 )
 DEBITED = np.dtype(_list_fields("index satellite epoch attempt admission", "q"))
 TRAINED = np.dtype(

@@ -167,7 +167,9 @@ class History:
 
         sent, trainings = self.sent, self.trainings
         executions, is_undebited = match_debits(sent, "source", sent["attempt"])
+        # A hop that an earlier plan reserved was debited then; see EnergyCheck.check_receivers.
         is_satellite = sent["source"] < self._satellite_count
+        is_satellite &= ~is_undebited | (sent["plan_age"] == 0)
         undebited = sent["index"][is_undebited & is_satellite].tolist()
         undebited += trainings["index"][match_debits(trainings, "satellite", 0)[1]].tolist()
         for event in map(self.read_event, sorted(undebited)):

@@ -78,7 +78,10 @@ def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: 
             # An amendment's start ends faults that a later term's repetition then precedes.
             term = log.entry_terms[log.plans[epoch.number, 1].entry_index]
             is_bound &= (sent["epoch"] != epoch.number) | (sent["term"] <= term)
-    starts_s, ends_s = np.where(is_bound, sent["start_s"], np.inf), sent["end_s"].copy()
+    # A fragment that is on the link when an epoch starts is subject to that epoch's faults.
+    epoch_starts_s = np.array([0.0, *(epoch.plans[0].schedule.start_s for epoch in log.epochs)])
+    starts_s = np.maximum(sent["start_s"], epoch_starts_s.take(sent["epoch"], mode="clip"))
+    starts_s, ends_s = np.where(is_bound, starts_s, np.inf), sent["end_s"].copy()
     indices = sent["index"].copy()
     for fault, first, stop in history.link_faults:
         rows = slice(*indices.searchsorted([first, stop]))

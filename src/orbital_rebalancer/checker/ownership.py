@@ -2,14 +2,14 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-
-import numpy as np
+from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import IntArray, Ranges
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.tile_set import TileSet, format_tiles
-from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.transfers import ROW_BITS
 
 
 @dataclass(slots=True)
@@ -19,6 +19,17 @@ class Change:
     received: Ranges = field(default_factory=list)
     sent: Ranges = field(default_factory=list)
     lost: Ranges = field(default_factory=list)
+
+
+class Handoff(NamedTuple):
+    """The commit of epoch hands off the tiles at the positions [first, stop) of a transfer."""
+
+    epoch: int
+    plan_epoch: int
+    transfer: int
+    target: int
+    first: int
+    stop: int
 
 
 def list_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
@@ -39,13 +50,16 @@ class Ownership:
         self.missing = [TileSet() for _ in self.owned]
         self.changes: list[dict[int, Change]] = [defaultdict(Change) for _ in self.owned]
         """Per satellite and epoch."""
-        self.sent_counts: dict[int, IntArray] = {}
-        """Per epoch and transfer, the length of the stream up to its last handed-off tile."""
+        self.handoffs: list[Handoff] = []
+        self._log = log
+        self._shipments: dict[int, dict[int, Ranges]] = {}
+        self._handed_off: dict[int, TileSet] = defaultdict(TileSet)
+        """By the epoch whose plan opened the transfer. A plan ships a tile at most once."""
         self._findings = findings
         for epoch in log.epochs:
             if epoch.commit is not None:
                 self._apply_losses(epoch.commit)
-                self._apply_handoffs(epoch.plans[0], epoch.commit)
+                self._apply_handoffs(epoch.commit)
 
     def _apply_losses(self, commit: Commit) -> None:
         for satellite, first, stop in commit.lost.tolist():
@@ -58,22 +72,27 @@ class Ownership:
             self.missing[satellite].add(ranges)
             self.changes[satellite][commit.epoch].lost += ranges
 
-    def _apply_handoffs(self, plan: Plan, commit: Commit) -> None:
-        epoch, report = commit.epoch, self._findings.add_violation
-        transfers = plan.schedule.transfers.tolist()
-        shipments: dict[int, Ranges] = defaultdict(list)
-        for transfer, first, stop in plan.shipments.tolist():
-            shipments[transfer].append((first, stop))
-        sent_counts, arrivals = [0] * len(transfers), []
-        for transfer, first, stop in commit.handoffs.tolist():
+    def _get_shipments(self, epoch: int) -> dict[int, Ranges]:
+        if epoch not in self._shipments:
+            self._shipments[epoch] = defaultdict(list)
+            for transfer, first, stop in self._log.plans[epoch, 0].plan.shipments.tolist():
+                self._shipments[epoch][transfer].append((first, stop))
+        return self._shipments[epoch]
+
+    def _apply_handoffs(self, commit: Commit) -> None:
+        epoch, report, arrivals = commit.epoch, self._findings.add_violation, []
+        plan_epochs = (commit.get_handoff_ids() >> ROW_BITS).tolist()
+        for plan_epoch, (transfer, first, stop) in zip(
+            plan_epochs, commit.handoffs.tolist(), strict=True
+        ):
             ranges = [(first, stop)]
-            offset = _find_stream_offset(shipments[transfer], first, stop)
+            offset = _find_stream_offset(self._get_shipments(plan_epoch)[transfer], first, stop)
             if offset is None:
                 message = f"epoch {epoch}: transfer {transfer} hands off {format_tiles(ranges)}"
                 report("unplanned-handoff", f"{message}, which it was not to carry")
                 continue
-            sent_counts[transfer] = max(sent_counts[transfer], offset)
-            source, target, *_ = transfers[transfer]
+            transfers = self._log.plans[plan_epoch, 0].plan.schedule.transfers
+            source, target, *_ = transfers.item(transfer)
             owner = source if source < len(self.owned) else target
             if absent := self.owned[owner].find_absent(ranges):
                 report(
@@ -82,6 +101,12 @@ class Ownership:
                     f"hands off {format_tiles(absent)}, which satellite {owner} does not own",
                 )
                 continue
+            if repeated := self._handed_off[plan_epoch].find_present(ranges):
+                message = f"epoch {epoch}: transfer {transfer} hands off {format_tiles(repeated)}"
+                report("unplanned-handoff", f"{message} for the second time")
+            self._handed_off[plan_epoch].add(ranges)
+            offsets = (offset + first - stop, offset)
+            self.handoffs.append(Handoff(epoch, plan_epoch, transfer, target, *offsets))
             self.owned[owner].remove(ranges)
             self.missing[owner].remove(ranges)
             self.changes[owner][epoch].sent += ranges
@@ -89,7 +114,6 @@ class Ownership:
             arrivals.append((target, ranges))
         for target, ranges in arrivals:  # after the removals, so no tile moves twice in a commit
             self.owned[target].add(ranges)
-        self.sent_counts[epoch] = np.array(sent_counts, np.int64)
         self._findings.counts["handoff_count"] += len(commit.handoffs)
 
 

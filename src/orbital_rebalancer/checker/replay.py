@@ -23,7 +23,9 @@ from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.checker.transfers import TransferCheck
 from orbital_rebalancer.checker.workers import split_satellites
+from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -67,7 +69,7 @@ class Replay:
             check_links(log, history, self._traffic, contacts, findings)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             self._check_routes(contacts)
-            self._energy.check_receivers(findings)
+            self._energy.check_receivers(self._ownership.handoffs, findings)
             for batch_findings in results:
                 findings.merge_findings(batch_findings)
         check_checksum_sums(log, history, stores, findings)
@@ -77,7 +79,11 @@ class Replay:
         causality = CausalityCheck(self._log, self._traffic, contacts, routes)
         causality.check_order(self._intervals, self._findings)
         routes.check_updates()
-        routes.check_transfers(self._ownership, 8 * self._scenario.data.tile_bytes)
+        transfers = TransferCheck(self._log, self._history, self._traffic, routes, self._findings)
+        transfers.check_routes(8 * self._scenario.data.tile_bytes)
+        transfers.check_chunks(8 * self._scenario.data.tile_bytes)
+        is_admitted = self._energy.admissions == Admission.ALL
+        transfers.check_handoffs(self._ownership.handoffs, causality.light_s, is_admitted)
 
     def _check_satellites(self, stores: Stores, satellites: range) -> Findings:
         """Check the battery, the tile events and the final store of each of satellites."""

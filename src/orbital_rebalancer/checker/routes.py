@@ -1,16 +1,15 @@
-"""Checks that updates and tiles travelled every hop of their routes."""
+"""Checks that updates travelled every hop of their routes."""
 
 from collections.abc import Iterable
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.records.arrays import TRANSFER, HopKind
+from orbital_rebalancer.records.arrays import HopKind
 
 
 class RouteCheck:
@@ -37,15 +36,15 @@ class RouteCheck:
 
     def report_hops(self, code: str, indices: IntArray, phrase: str) -> None:
         for index in indices.tolist():
-            self._findings.add_violation(code, f"{self._describe_hop(index)} {phrase}")
+            self._findings.add_violation(code, f"{self.describe_hop(index)} {phrase}")
 
     def report_unsent(self, code: str, indices: Iterable[int], phrase: str) -> None:
         for index in indices:
             source, epoch = int(self._hops["source"][index]), int(self._epochs[index])
-            message = f"{self._describe_hop(index)} {phrase}"
+            message = f"{self.describe_hop(index)} {phrase}"
             self._findings.add_missing_evidence(code, message, self._history.has_gap(source, epoch))
 
-    def _describe_hop(self, index: int) -> str:
+    def describe_hop(self, index: int) -> str:
         hop = self._hops[index]
         return (
             f"epoch {self._epochs[index]}: the {HopKind(hop['kind']).name} hop from node "
@@ -92,40 +91,3 @@ class RouteCheck:
         for _ in range(node_count.bit_length()):  # pointer doubling
             roots = roots[roots]
         return (roots % node_count >= self._log.satellite_count).reshape(self.reduce_hops.shape)
-
-    def check_transfers(self, ownership: Ownership, tile_bits: float) -> None:
-        """A relay forwards only what has arrived, and a handed-off tile crossed every hop."""
-        traffic = self._traffic
-        indices = np.flatnonzero(self._hops["kind"] == HopKind.TILES)
-        hops = self._hops[indices]
-        plans = [logged.plan for logged in self._log.plans.values()]
-        tables = (plan.schedule.transfers.tobytes() for plan in plans)
-        transfers = np.frombuffer(b"".join(tables), TRANSFER)
-        required_counts = np.zeros(len(transfers), np.int64)
-        for epoch, counts in ownership.sent_counts.items():
-            offset = traffic.transfer_offsets[self._log.plans[epoch, 0].plan_index]
-            required_counts[offset : offset + len(counts)] = counts
-        routes = traffic.transfer_offsets[traffic.hop_plans[indices]] + hops["transfer"]
-        is_first, is_last = np.diff(routes, prepend=-1) != 0, np.diff(routes, append=-1) != 0
-        sources = np.where(is_first, transfers["source"][routes], np.roll(hops["target"], 1))
-        is_broken = hops["source"] != sources
-        is_broken |= is_last & (hops["target"] != transfers["target"][routes])
-        self.report_hops("broken-route", indices[is_broken], "does not continue its route")
-        is_routed = np.bincount(routes, minlength=len(transfers)) > 0
-        for transfer in np.flatnonzero((required_counts > 0) & ~is_routed):
-            plan = plans[traffic.transfer_offsets.searchsorted(transfer, "right") - 1]
-            message = f"epoch {plan.epoch}: the transfer {transfers[transfer]} has no hops"
-            self._findings.add_violation("broken-route", message)
-
-        carried_counts = np.rint(self._sum_carried_bits()[indices] / tile_bits)
-        unsent = indices[carried_counts < required_counts[routes]]
-        self.report_unsent("handoff-not-sent", unsent, "carried fewer tiles than were handed off")
-        is_relayed = ~is_first & traffic.is_used[indices]
-        unsent = np.roll(indices, 1)[is_relayed & (carried_counts > np.roll(carried_counts, 1))]
-        self.report_unsent("causality", unsent, "carried fewer tiles than its relay forwarded")
-
-    def _sum_carried_bits(self) -> RecordArray:
-        """Return, per hop, the most bits that one execution sent over it."""
-        streams, bits = self._traffic.streams, np.zeros(len(self._hops))
-        np.maximum.at(bits, streams["hop"], streams["bits"])
-        return bits

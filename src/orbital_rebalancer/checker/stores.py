@@ -11,6 +11,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges, RecordArray
 from orbital_rebalancer.checker.tile_set import TileSet
+from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
@@ -25,7 +26,7 @@ Piece = tuple[int, int, int]
 """(first, stop, sum of the checksums mod 2^64) of intact tiles of one class."""
 
 _BLOCK_BYTES = 2**18
-_DECODER: msgspec.msgpack.Decoder[JournalRecord] = msgspec.msgpack.Decoder(JournalRecord)
+_DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
 
 
 class StoreFiles(Protocol):

@@ -10,19 +10,22 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.transfers import ROW_BITS
 
 
 def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
     """Return the tiles handed from satellite to satellite, and their hops."""
     tile_count = tile_hop_count = 0
     for commit in commits:
-        schedule, rows = log.plans[commit.epoch, 0].plan.schedule, commit.handoffs
-        routes = schedule.hops["transfer"][schedule.hops["kind"] == HopKind.TILES]
-        hop_counts = np.bincount(routes, minlength=len(schedule.transfers))[rows["transfer"]]
-        is_move = schedule.transfers["source"][rows["transfer"]] < log.satellite_count
-        sizes = (rows["stop"] - rows["first"]) * is_move
-        tile_count += int(sizes.sum())
-        tile_hop_count += int(sizes @ hop_counts)
+        epochs = commit.get_handoff_ids() >> ROW_BITS
+        for epoch in np.unique(epochs).tolist():
+            schedule, rows = log.plans[epoch, 0].plan.schedule, commit.handoffs[epochs == epoch]
+            routes = schedule.hops["transfer"][schedule.hops["kind"] == HopKind.TILES]
+            hop_counts = np.bincount(routes, minlength=len(schedule.transfers))[rows["transfer"]]
+            is_move = schedule.transfers["source"][rows["transfer"]] < log.satellite_count
+            sizes = (rows["stop"] - rows["first"]) * is_move
+            tile_count += int(sizes.sum())
+            tile_hop_count += int(sizes @ hop_counts)
     return tile_count, tile_hop_count
 
 

@@ -93,7 +93,7 @@ class Traffic:
     def _find_hops(self, sent: RecordArray) -> IntArray:
         if len(self.hops) == 0:
             return np.full(len(sent), -1)
-        plans = self.find_plans(sent["epoch"], sent["attempt"])
+        plans = self.find_plans(sent["epoch"] - sent["plan_age"], sent["attempt"])
         hop_keys = self._compute_keys(self.hop_plans, self.hops)
         order = hop_keys.argsort()
         positions = hop_keys[order].searchsorted(self._compute_keys(plans, sent))

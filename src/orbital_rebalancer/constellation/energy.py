@@ -103,12 +103,47 @@ class EnergyModel:
             tables.append(loads)
         return np.concatenate(tables, dtype=LOAD)
 
+    def sum_later_energy(self, loads: RecordArray, time_s: float) -> FloatArray:
+        """Return the watt-hours that loads cost each satellite after time_s."""
+        durations_s = np.maximum(loads["end_s"] - np.maximum(loads["start_s"], time_s), 0)
+        energies_j = np.bincount(
+            loads["satellite"], loads["power_w"] * durations_s, len(self.idle_w)
+        )
+        return energies_j / HOUR_S
+
+    def debit_loads(
+        self,
+        levels_wh: FloatArray,
+        start_s: float,
+        end_s: float,
+        loads: RecordArray,
+        prepaid_loads: RecordArray,
+    ) -> Trajectory:
+        """Integrate, and subtract at end_s what loads draw later.
+
+        levels_wh excludes the energy of prepaid_loads, which still occupies the batteries.
+        """
+        prepaid_wh = self.sum_later_energy(prepaid_loads, start_s)
+        trajectory = self.integrate(levels_wh, start_s, end_s, loads, prepaid_wh)
+        if (last_s := float(loads["end_s"].max(initial=end_s))) == end_s:
+            return trajectory
+        later_wh = self.sum_later_energy(loads, end_s)
+        end_levels_wh = trajectory.end_levels_wh - later_wh
+        margins_wh = self.integrate(levels_wh, start_s, last_s, loads, prepaid_wh).margins_wh
+        margins_wh = np.minimum(margins_wh, end_levels_wh - self.get_floors(end_s))
+        return Trajectory(end_levels_wh, trajectory.min_levels_wh, margins_wh)
+
     def integrate(
-        self, levels_wh: FloatArray, start_s: float, end_s: float, loads: RecordArray
+        self,
+        levels_wh: FloatArray,
+        start_s: float,
+        end_s: float,
+        loads: RecordArray,
+        prepaid_wh: float | FloatArray = 0.0,
     ) -> Trajectory:
         """Advance levels_wh from start_s to end_s under the parts of loads in that interval.
 
-        Levels are capped at battery_wh and never clamped from below.
+        Levels are capped at battery_wh - prepaid_wh and never clamped from below.
         """
         if end_s < start_s:
             raise ValueError(f"end_s ({end_s}) is before start_s ({start_s})")
@@ -156,7 +191,7 @@ class EnergyModel:
         path_wh += levels_wh[owners]
 
         # Energy lost to a full battery is the running maximum of the uncapped excess.
-        capacities_wh = self.battery_wh[owners]
+        capacities_wh = (self.battery_wh - prepaid_wh)[owners]
         excess_wh = path_wh - capacities_wh
         if excess_wh.max() > 0:
             path_wh -= np.maximum(accumulate_maximum(owners, excess_wh), 0)

@@ -94,6 +94,7 @@ class Job:
             satellite=satellite,
             seed=self.scenario.seed,
             class_offsets=self.class_offsets,
+            record_byte_count=self.dataset.spec.record_byte_count,
             tile_bits=8 * self.scenario.data.tile_bytes,
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,

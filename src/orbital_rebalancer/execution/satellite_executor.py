@@ -5,14 +5,15 @@ from typing import Any, Protocol
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.messages import (
-    Conflict,
     DeliveryFailure,
     Message,
     ModelChunk,
+    Notification,
     PlanMessage,
     ReportMessage,
     SumChunk,
     Tag,
+    Tick,
     TileChunk,
     Timeout,
 )
@@ -30,7 +31,7 @@ class Environment(Protocol):
     def send_frame(self, endpoint: int, frame: bytes) -> None:
         """Queue frame, after the events recorded so far. A failure is reported later."""
 
-    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
+    def send_notification(self, notification: Notification) -> None:
         """Deliver a deadline notification."""
 
     def record_event(self, event: HistoryEvent) -> None:
@@ -56,9 +57,10 @@ def execute_send(environment: Environment, endpoint: int, send: effects.Send) ->
         transfer = message.transfer if isinstance(message, TileChunk | ModelChunk) else -1
         interval = (send.start_s, message.time_s)
         sizes = (len(frame), _count_tensor_bytes(message))
+        plan_age = message.tag.epoch - message.plan_epoch if isinstance(message, TileChunk) else 0
         link = (message.source, send.target)
         environment.record_event(
-            Sent(*link, *message.tag, send.kind, transfer, *interval, send.bits, *sizes)
+            Sent(*link, *message.tag, send.kind, transfer, *interval, send.bits, *sizes, plan_age)
         )
     environment.send_frame(endpoint, frame)
 
@@ -82,7 +84,7 @@ class SatelliteExecutor:
         self._last_tags: dict[int, Tag] = {}
         """Per endpoint, the tag of the last message to it."""
 
-    def handle_event(self, event: Message | Timeout) -> None:
+    def handle_event(self, event: Message | Timeout | Tick) -> None:
         """Process a message or an expired deadline."""
         self._run_handler(self.machine.handle_event(event))
 
@@ -134,7 +136,9 @@ class SatelliteExecutor:
             case effects.StageTiles():
                 return store.stage_tiles(effect.epoch, effect.first_id, effect.records)
             case effects.SyncTiles():
-                store.sync_tiles()
+                store.sync_tiles(effect.buffer)
+            case effects.GetTransferBuffer():
+                return store.transfer_buffer
             case effects.Notify():
                 environment.send_notification(effect.notification)
             case _:

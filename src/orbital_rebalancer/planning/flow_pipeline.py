@@ -4,7 +4,6 @@ import math
 import time
 
 import msgspec
-import numpy as np
 
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
@@ -12,7 +11,6 @@ from orbital_rebalancer.planning.redistribution import FlowProblem, Redistributo
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import Draft
-from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.scheduling.waiting import MIN_WAIT_S
 from orbital_rebalancer.planning.snapshots import apply_transfers
@@ -20,8 +18,7 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import PlannerSettings
 
-MAX_PLAN_AGE_S = 240.0
-"""Contacts that last longer count as this long, so that flows are always solved again sooner."""
+MIN_INTERVAL_TILE_COUNT = 4
 
 
 class FlowPipeline:
@@ -37,11 +34,7 @@ class FlowPipeline:
         self._is_measured = settings.planning_s == "measured"
         self.planning_s = 0.0 if settings.planning_s == "measured" else settings.planning_s
         """The charge per solve, as far as it is known beforehand."""
-        links = get_links(world, 0.0, MAX_PLAN_AGE_S)
-        is_mesh = np.maximum(links.source, links.target) < world.satellite_count
-        durations_s = np.minimum(links.end_s - links.start_s, MAX_PLAN_AGE_S)[is_mesh]
-        contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_PLAN_AGE_S
-        self.interval_s = contact_s / TUNING.solves_per_contact
+        self.interval_s = redistributor.router.slot_s
         """Mission time that one solve covers at most, before rounding to whole rounds."""
 
     def solve_before_round(
@@ -87,7 +80,7 @@ class FlowPipeline:
             return
         # Solve from the state that the flows already under way will leave.
         held_counts = apply_transfers(snapshot, packed.transfers).held_counts
-        held_counts = np.maximum(held_counts + remaining.get_count_changes(*held_counts.shape), 0)
+        held_counts += remaining.get_count_changes(*held_counts.shape)
         levels_wh = snapshot.levels_wh - compute_radio_energy(self._world, packed.hops)
         levels_wh -= self._redistributor.compute_plan_energy(remaining)
         snapshot = msgspec.structs.replace(snapshot, held_counts=held_counts, levels_wh=levels_wh)
@@ -133,5 +126,8 @@ class FlowPipeline:
         interval_s = min(self.interval_s, outlook.remaining_s / TUNING.min_solve_count)
         # Short first intervals deliver the first tiles of every class before they fill up any.
         interval_s = min(interval_s, max(start_s, TUNING.first_interval_share * self.interval_s))
+        # Capacities are whole tiles, so a link needs time for several.
+        tiles_s = MIN_INTERVAL_TILE_COUNT * self._redistributor.tile_s
+        interval_s = max(interval_s, min(tiles_s, self.interval_s))
         round_count = max(round(interval_s / round_s), 1)
         return round_s * max(round_count, math.ceil(self.planning_s / round_s))

@@ -13,7 +13,7 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.job_model import JobModel
 from orbital_rebalancer.planning.limits import LimitFinder
-from orbital_rebalancer.planning.move_details import MoveDetail, describe_moves
+from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
@@ -144,6 +144,7 @@ def forecast_run(
     estimate = estimate_remaining_progress(planner.predictor, ProgressState())
     round_count = max(totals.round_count, 1e-9)
     reasons = dict.fromkeys(schedule.move_reason for schedule in schedules)
+    moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in schedules)])
     return Forecast(
         mission_time_s=totals.duration_s,
         interval_s=(totals.duration_s * estimate.low, totals.duration_s * estimate.high),
@@ -160,10 +161,8 @@ def forecast_run(
         moved_bits=totals.moved_bits,
         energy_wh=totals.energy_wh,
         transfer_energy_wh=totals.transfer_energy_wh,
-        moves=np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in schedules)]),
-        move_details=tuple(
-            move for epoch in schedules if has_details for move in describe_moves(world, epoch)
-        ),
+        moves=moves[moves["tile_count"] > 0],
+        move_details=describe_transfers(world, schedules if has_details else ()),
         move_reasons=tuple(filter(None, reasons)),
         final_counts=snapshot.held_counts,
         limit=limit_finder.find_limit(snapshot),

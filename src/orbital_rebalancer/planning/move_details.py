@@ -1,5 +1,6 @@
 """The route, time, cost and predicted gain of each transfer in a schedule."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -47,3 +48,19 @@ def describe_moves(world: World, schedule: Schedule) -> list[MoveDetail]:
             )
         )
     return details
+
+
+def describe_transfers(world: World, schedules: Iterable[Schedule]) -> tuple[MoveDetail, ...]:
+    """Return one detail per transfer that schedules open, with its later spans added to it."""
+    details: dict[int, MoveDetail] = {}
+    for schedule in schedules:
+        assert schedule.spans is not None, "only format version 1 has no spans"
+        ids = schedule.spans["transfer_id"].tolist()
+        for transfer_id, span in zip(ids, describe_moves(world, schedule), strict=True):
+            if (first := details.setdefault(transfer_id, span)) is not span:
+                energy_wh = first.energy_wh + span.energy_wh
+                cost_s = first.cost_s and first.cost_s * energy_wh / first.energy_wh
+                details[transfer_id] = first._replace(
+                    end_s=span.end_s, energy_wh=energy_wh, cost_s=cost_s
+                )
+    return tuple(details.values())

@@ -14,7 +14,6 @@ from orbital_rebalancer.planning.flow_pipeline import FlowPipeline
 from orbital_rebalancer.planning.planner_state import PlannerState, restore_state
 from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import schedule_amendment
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
 from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
@@ -44,7 +43,6 @@ from orbital_rebalancer.planning.spending import (
 from orbital_rebalancer.planning.strategy import StrategySelector
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.sampler import compute_sample_counts
@@ -141,10 +139,8 @@ class Planner:
         draft = draft._replace(
             margins_wh=draft.margins_wh - compute_radio_energy(self._world, probe_hops)
         )
-        packed, plan_age_s = PackedTransfers(np.zeros(0, HOP), np.zeros(0, TRANSFER), plan), 0.0
-        if not plan.is_empty or snapshot.missing_counts.any():
-            packed = self.redistributor.pack(plan, snapshot, draft, outlook)
-        tile_hops, transfers, plan = packed
+        packed, plan_age_s = self.redistributor.pack(plan, snapshot, draft, outlook), 0.0
+        plan, tile_hops, transfers, spans = packed
         hops = [draft.hops, probe_hops, tile_hops]
         if flows := state.adopted_flows:
             plan_age_s = (
@@ -156,7 +152,8 @@ class Planner:
             if snapshot.time_s == start_s:
                 self.pipeline.solve_beside_round(snapshot, state, draft, outlook, packed)
         elif len(transfers) == 0 and len(probe_hops) == 0:
-            hops = [probe_hops]
+            if not np.isin(snapshot.open_transfers.rows["target"], draft.forest.members).any():
+                hops = [probe_hops]
         elif not state.is_training and len(transfers):
             state.busy_until_s = draft.forest.deadline_s
 
@@ -174,6 +171,7 @@ class Planner:
             ),
             eligible=draft.eligible,
             transfers=transfers,
+            spans=spans[: len(transfers)],
             recipe=self.selector.recipes[state.choice.option_index]
             if len(draft.training)
             else None,
@@ -279,7 +277,11 @@ class Planner:
         state.adopted_flows = flows
         snapshot = delay_snapshot(snapshot, world, flows.ready_s - snapshot.time_s)
         draft = draft_control_epoch(
-            world, self.budget, snapshot, duration_s, self.redistributor.count_routes(plan)
+            world,
+            self.budget,
+            snapshot,
+            duration_s,
+            self.redistributor.count_routes(plan, snapshot),
         )
         return PreparedEpoch(snapshot, draft, plan)
 

@@ -29,6 +29,7 @@ from orbital_rebalancer.planning.scheduling.pricing import (
     RemainingWorkEstimate,
     price_transfer_energy,
 )
+from orbital_rebalancer.planning.snapshots import apply_transfers
 from orbital_rebalancer.planning.strategy import StrategySelector
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.planning.valuation import (
@@ -37,9 +38,6 @@ from orbital_rebalancer.planning.valuation import (
 )
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
-
-WINDOW_TILE_COUNT = 4
-"""A round with transfers is long enough for this many tiles on a typical link."""
 
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
@@ -73,7 +71,7 @@ class Redistributor:
         self._selector, self._budget = selector, budget
         satellite_names = world.node_names[: world.satellite_count]
         self.policy = build_policy(scenario, satellite_names, class_names, label_counts)
-        self._router = Router(world, scenario.data.tile_bytes)
+        self.router = Router(world, scenario.data.tile_bytes)
         self._capacities = np.minimum(world.storage_bytes / scenario.data.tile_bytes, 2**40)
         self.tile_s = selector.tile_s
         self.initial_counts = get_initial_counts(self.policy, label_counts)
@@ -124,6 +122,7 @@ class Redistributor:
         end_s: float,
     ) -> FlowProblem:
         """Ask the policy what should move in [start_s, end_s]."""
+        snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         energy = price_transfer_energy(self._world, self._budget, snapshot, outlook, end_s)
         state = self._build_state(
             snapshot, draft, outlook, energy.budgets_wh, energy.prices_s_per_wh
@@ -136,7 +135,7 @@ class Redistributor:
             planner_state,
             outlook,
             start_s - snapshot.time_s,
-            self._router.estimate_hop_cost(state),
+            self.router.estimate_hop_cost(state),
         )
         demand = self.policy.compute_demand(context)
         is_training = outlook.sample_total > 0
@@ -156,7 +155,7 @@ class Redistributor:
 
     def solve(self, problem: FlowProblem) -> FlowPlan:
         """Return the routes of problem, scaled down to its max_energy_wh."""
-        plan = self._router.solve(problem.demand, problem.state, problem.start_s, problem.end_s)
+        plan = self.router.solve(problem.demand, problem.state, problem.start_s, problem.end_s)
         energy_wh = float(self.compute_plan_energy(plan).sum())
         if energy_wh <= problem.max_energy_wh:
             return plan
@@ -168,6 +167,9 @@ class Redistributor:
         self, plan: FlowPlan, snapshot: PlannerInput, draft: Draft, outlook: RemainingWorkEstimate
     ) -> PackedTransfers:
         """Fit the plan into the draft. Restorations get the surplus energy and little more."""
+        is_continuing = snapshot.open_transfers.is_incomplete.any()
+        if plan.is_empty and not snapshot.missing_counts.any() and not is_continuing:
+            return PackedTransfers(plan)
         budget, deadline_s = self._budget, draft.forest.deadline_s
         _, reserves_wh = budget.get_relay_reserves(deadline_s)
         # A satellite stays eligible only if it starts the next round with a batch's energy.
@@ -175,6 +177,9 @@ class Redistributor:
         limits_wh = draft.margins_wh - reserves_wh
         # Rounding must not cost a route its last tile.
         budgets_wh = 1.001 * self.compute_plan_energy(plan)
+        sources = snapshot.open_transfers.rows["source"][snapshot.open_transfers.is_incomplete]
+        if (sources < self._world.satellite_count).any():
+            budgets_wh = limits_wh.copy()  # a partial tile may continue on any route
         if snapshot.missing_counts.any():
             energy = price_transfer_energy(self._world, budget, snapshot, outlook, deadline_s)
             radio_w = self._world.energy.transmit_w + self._world.energy.receive_w
@@ -187,31 +192,31 @@ class Redistributor:
             limits_wh = np.maximum(limits_wh, np.minimum(minimum_wh, draft.margins_wh))
         budgets_wh = np.maximum(np.minimum(budgets_wh, limits_wh), 0)
         state = self._build_state(snapshot, draft, outlook, budgets_wh, np.zeros_like(budgets_wh))
-        return self._router.pack(plan, state)
+        return self.router.pack(plan, state)
 
     def reserve_resources(
         self, plan: FlowPlan, displaced_satellites: Sequence[int], snapshot: PlannerInput
     ) -> TransferReservation:
-        """Return what the next round must leave to the plan, or to a fleet that lost its tiles."""
-        if plan.is_empty and not _has_lost_most_tiles(snapshot):
-            return TransferReservation()
+        """Return what the next round must leave to the plan."""
         is_displaced = np.isin(np.arange(self._world.satellite_count), displaced_satellites)
         energy_wh = self.compute_plan_energy(plan) * is_displaced if displaced_satellites else 0.0
-        return TransferReservation(
-            energy_wh, WINDOW_TILE_COUNT * self.tile_s, self.count_routes(plan)
-        )
+        return TransferReservation(energy_wh, self.count_routes(plan, snapshot))
 
-    def count_routes(self, plan: FlowPlan) -> IntArray:
-        """Return how many of the plan's hops start or end at each satellite."""
-        rows, count = self._get_contact_rows(plan), self._world.satellite_count
+    def count_routes(self, plan: FlowPlan, snapshot: PlannerInput) -> IntArray:
+        """Return how many hops of plan and of partial tiles start or end at each satellite."""
+        paths = [route.contacts for route in plan.routes]
+        paths += snapshot.open_transfers.routes.values()
+        last_s = float(snapshot.open_transfers.hops["end_s"].max(initial=snapshot.time_s))
+        rows = self._get_contact_rows(paths, max(plan.look_ahead_end_s, last_s))
+        count = self._world.satellite_count
         return np.bincount(np.append(rows["source"], rows["target"]), minlength=count)[:count]
 
-    def _get_contact_rows(self, plan: FlowPlan) -> RecordArray:
-        contacts = np.fromiter(chain.from_iterable(route.contacts for route in plan.routes), int)
-        if plan.routes:
+    def _get_contact_rows(self, paths: list[tuple[int, ...]], time_s: float) -> RecordArray:
+        """Return the rows of the contacts in paths, which start before time_s."""
+        if paths:
             # A planner in a new process has not generated these contacts yet.
-            self._world.contacts.get_overlapping(plan.look_ahead_end_s, plan.look_ahead_end_s)
-        return self._world.contacts.rows.take(contacts)
+            self._world.contacts.get_overlapping(time_s, time_s)
+        return self._world.contacts.rows.take(np.fromiter(chain.from_iterable(paths), int))
 
     def compute_plan_energy(self, plan: FlowPlan) -> FloatArray:
         """Return the watt-hours that the plan's routes cost each satellite."""
@@ -219,7 +224,9 @@ class Redistributor:
             [route.tile_count for route in plan.routes],
             np.array([len(route.contacts) for route in plan.routes], int),
         )
-        rows = self._get_contact_rows(plan)
+        rows = self._get_contact_rows(
+            [route.contacts for route in plan.routes], plan.look_ahead_end_s
+        )
         durations_s = tile_counts * 8 * self._scenario.data.tile_bytes / rows["rate_bps"]
         return sum_radio_energy(self._world, rows["source"], rows["target"], durations_s)
 
@@ -237,7 +244,7 @@ class Redistributor:
             start_s=snapshot.time_s,
             end_s=forest.deadline_s,
             window_start_s=np.where(is_member, forest.arrivals_s[:count], snapshot.time_s),
-            window_end_s=np.where(is_member, forest.departures_s[:count], snapshot.time_s),
+            window_end_s=np.where(is_member, forest.deadline_s, snapshot.time_s),
             reserved_hops=draft.hops,
             held_counts=snapshot.held_counts,
             missing_counts=snapshot.missing_counts,
@@ -245,6 +252,8 @@ class Redistributor:
             energy_budgets_wh=budgets_wh,
             energy_prices_s_per_wh=prices_s_per_wh,
             failed_links=snapshot.failed_links,
+            epoch=snapshot.epoch,
+            open_transfers=snapshot.open_transfers,
             remaining_s=outlook.remaining_s,
         )
 

@@ -21,8 +21,6 @@ RESERVED_HOP_COUNT = 8
 """Plans reserve rows for this many hops per satellite and class with missing tiles."""
 MIN_EPOCH_S = 30.0
 MAX_EPOCH_S = 150.0
-MIN_EPOCH_TILE_COUNT = 4
-"""An epoch is long enough for this many tiles on a ground link, even beyond MAX_EPOCH_S."""
 
 
 class RestorationPlanner:
@@ -56,6 +54,8 @@ class RestorationPlanner:
             energy_budgets_wh=np.maximum(SPENDABLE_ENERGY_SHARE * margins_wh, 0),
             energy_prices_s_per_wh=np.zeros(count),
             failed_links=snapshot.failed_links,
+            epoch=snapshot.epoch,
+            open_transfers=snapshot.open_transfers,
             remaining_s=forest.deadline_s - snapshot.time_s,
         )
         packed = self._router.pack(FlowPlan(), state)
@@ -71,6 +71,7 @@ class RestorationPlanner:
             sample_counts=np.zeros_like(snapshot.held_counts),
             eligible=draft.eligible,
             transfers=transfers,
+            spans=packed.spans[: len(transfers)],
             is_restoration=True,
         )
 
@@ -82,5 +83,4 @@ class RestorationPlanner:
         rate_bps = scenario.ground.uplink_rate_bps or scenario.ground.rate_bps
         tile_s = 8 * scenario.data.tile_bytes / rate_bps
         duration_s = min(MIN_EPOCH_S + tile_s * int(snapshot.missing_counts.sum()), MAX_EPOCH_S)
-        duration_s = max(duration_s, MIN_EPOCH_TILE_COUNT * tile_s)
         return min(duration_s, scenario.training.horizon_s - snapshot.time_s)

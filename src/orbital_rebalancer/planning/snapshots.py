@@ -6,8 +6,9 @@ import numpy as np
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.spending import compute_schedule_energy
-from orbital_rebalancer.records.arrays import LOAD
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, LOAD
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.records.transfers import count_transferred
 
 
 def build_initial_snapshot(world: World, held_counts: IntArray) -> PlannerInput:
@@ -36,32 +37,35 @@ def delay_snapshot(snapshot: PlannerInput, world: World, delay_s: float) -> Plan
 
 def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerInput:
     """Return the state with the counts changed by the TRANSFER rows."""
-    held_counts, missing_counts = snapshot.held_counts.copy(), snapshot.missing_counts.copy()
-    is_restoration = transfers["source"] >= len(held_counts)
-    for counts, rows, column, sign in (
-        (held_counts, transfers, "target", 1),
-        (held_counts, transfers[~is_restoration], "source", -1),
-        (missing_counts, transfers[is_restoration], "target", -1),
-    ):
-        np.add.at(counts, (rows[column], rows["class_index"]), sign * rows["tile_count"])
-    received_counts = np.bincount(transfers["target"][~is_restoration], minlength=len(held_counts))
+    sent, received, restored = count_transferred(transfers, snapshot.held_counts.shape)
+    is_move = (transfers["source"] < len(sent)) & (transfers["tile_count"] > 0)
+    range_counts = np.bincount(transfers["target"][is_move], minlength=len(sent))
     return msgspec.structs.replace(
         snapshot,
-        held_counts=held_counts,
-        missing_counts=missing_counts,
-        range_counts=snapshot.range_counts + received_counts,
+        held_counts=np.maximum(snapshot.held_counts - sent + received + restored, 0),
+        missing_counts=snapshot.missing_counts - restored,
+        range_counts=snapshot.range_counts + range_counts,
     )
 
 
 def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -> PlannerInput:
     """Return the state after every action of schedule succeeded. accuracies is unchanged."""
-    loads = world.energy.build_loads(schedule.hops, schedule.training)
-    trajectory = world.energy.integrate(
-        snapshot.levels_wh, schedule.start_s, schedule.deadline_s, loads
+    energy, transfers = world.energy, snapshot.open_transfers
+    trajectory = energy.debit_loads(
+        snapshot.levels_wh,
+        schedule.start_s,
+        schedule.deadline_s,
+        energy.build_loads(schedule.hops, schedule.training),
+        energy.build_loads(transfers.hops, schedule.training[:0]),
     )
     has_reported = np.isin(np.arange(world.satellite_count), schedule.hops["source"])
+    transfers = transfers.add_schedule(schedule, snapshot.epoch)
+    due_counts = transfers.count_due_fragments(schedule.hops, world.satellite_count)
+    handoffs = transfers.list_unsettled()
+    handoffs["tile_count"] = due_counts // FRAGMENT_COUNT - transfers.rows["settled_tile_count"]
     return msgspec.structs.replace(
-        apply_transfers(snapshot, schedule.transfers),
+        apply_transfers(snapshot, handoffs[has_reported[handoffs["target"]]]),
+        open_transfers=transfers.settle(due_counts, has_reported, schedule.deadline_s),
         epoch=snapshot.epoch + 1,
         time_s=schedule.deadline_s,
         round_count=snapshot.round_count + (len(schedule.training) > 0),

@@ -38,9 +38,28 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     link_retry_ratio: float = 3.0
     """A round tries the failed links again if avoiding them makes it this much longer."""
     max_stalled_orbit_count: float = 1.5
-    """A policy that moves first starts training once no tile has moved for this long."""
+    """Without progress for this long, moving before training ends and a partial tile is dropped."""
     balance_tolerance: float = 0.001
     """Share of the tiles that may remain unmoved when a policy that moves first starts training."""
+    min_link_price: float = 0.02
+    """Mission seconds charged for one second of transmission by every satellite at once.
+
+    Without it, any gain would justify any traffic on idle links. See journal/move-demand.md.
+    """
+    slot_surcharge: float = 0.5
+    """Relative increase of a hop's cost per slot, so that nothing is deferred without a reason."""
+    deferral_interval_count: float = 6.0
+    """Solve intervals by which a request that is not served is assumed to be delayed."""
+    min_detour_hop_count: float = 2.0
+    """Extra hops that any request of a mandatory demand may take."""
+    max_detour_ratio: float = 30.0
+    """Premium of the highest mandatory priority, relative to its least cost."""
+    connected_share: float = 0.9
+    """A mesh whose largest component has fewer of the satellites gets look-ahead slots."""
+    rarity_step_share: float = 0.025
+    """Routes are packed by log2 of the receiver's count, in this share of the mean count."""
+    min_span_share: float = 0.125
+    """Share of an epoch that a part of a tile must fill to be worth its rows in the plan."""
 
 
 TUNING = PlannerTuning()

@@ -7,10 +7,11 @@ import numpy as np
 
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.messages import PlanHeader, Tag
-from orbital_rebalancer.protocol.plan_parts import Hop
+from orbital_rebalancer.protocol.plan_parts import Hop, list_hops
 from orbital_rebalancer.records.arrays import LOAD, HopKind
+from orbital_rebalancer.records.history import Debited
 from orbital_rebalancer.records.log import Admission
-from orbital_rebalancer.records.store import Account
+from orbital_rebalancer.records.store import Account, Reservation
 
 Load = tuple[float, float, float]
 """(start_s, end_s, power_w)"""
@@ -44,11 +45,16 @@ def _list_loads(
 
 
 def _integrate(
-    energy: EnergyModel, level_wh: float, start_s: float, end_s: float, loads: list[Load]
+    energy: EnergyModel,
+    account: Account | None,
+    level_wh: float,
+    interval_s: tuple[float, float],
+    loads: list[Load],
 ) -> tuple[float, float]:
-    """Return the level at end_s and the margin."""
+    """Return the level at the end of interval_s, without what loads draw later, and the margin."""
     table = np.array([(0, *load) for load in loads], LOAD)
-    trajectory = energy.integrate(np.array([level_wh]), start_s, end_s, table)
+    prepaid = np.array([(0, *load) for load in account.prepaid_loads] if account else [], LOAD)
+    trajectory = energy.debit_loads(np.array([level_wh]), *interval_s, table, prepaid)
     return trajectory.end_levels_wh.item(), trajectory.margins_wh.item()
 
 
@@ -60,7 +66,8 @@ def get_start_level_wh(
         return bound_wh
     if account.time_s == start_s:
         return min(account.level_wh, bound_wh)
-    return min(_integrate(energy, account.level_wh, account.time_s, start_s, [])[0], bound_wh)
+    level_wh, _ = _integrate(energy, account, account.level_wh, (account.time_s, start_s), [])
+    return min(level_wh, bound_wh)
 
 
 def admit_actions(
@@ -86,12 +93,42 @@ def admit_actions(
     for admission in Admission:
         loads = _list_loads(energy, satellite, hops, training, admission)
         end_s = header.deadline_s
-        end_level_wh, margin_wh = _integrate(energy, level_wh, header.start_s, end_s, loads)
+        end_level_wh, margin_wh = _integrate(
+            energy, account, level_wh, (header.start_s, end_s), loads
+        )
         if margin_wh >= 0:
             if account is not None and account.time_s > end_s:
                 # A later amendment is already debited, from a bound that included this plan.
                 end_s, end_level_wh = account.time_s, account.level_wh
             debits = {**debits, header.plan_id: (level_wh, admission)}
-            account = Account(tag.term, tag.epoch, header.base_hash, end_s, end_level_wh, debits)
+            prepaid_loads = (account.prepaid_loads if account else []) + loads
+            account = Account(
+                tag.term,
+                tag.epoch,
+                header.base_hash,
+                end_s,
+                end_level_wh,
+                debits,
+                account.reservations if account else [],
+                [load for load in prepaid_loads if load[1] > end_s],
+            )
             return Debit(account, level_wh, admission, loads)
     return None
+
+
+def add_reservation(account: Account, reservation: Reservation, header: PlanHeader) -> Account:
+    """Return account with the part of reservation after the deadline, and without ended ones."""
+    reservations = [
+        item
+        for item in account.reservations
+        if item.epoch < reservation.epoch and item.hops["end_s"].max() > header.start_s
+    ]
+    if len(hops := reservation.hops[reservation.hops["end_s"] > header.deadline_s]):
+        reservations.append(msgspec.structs.replace(reservation, hops=hops))
+    return msgspec.structs.replace(account, reservations=reservations)
+
+
+def describe_debit(energy: EnergyModel, satellite: int, reservation: Reservation) -> Debited:
+    """Return the history event for the hops of reservation."""
+    loads = _list_loads(energy, satellite, list_hops(reservation.hops), None, Admission.ALL)
+    return Debited(satellite, reservation.epoch, 0, reservation.level_wh, Admission.ALL, loads)

@@ -19,6 +19,8 @@ class Attempt:
         self._satellite_count = satellite_count
         is_root = (hops["kind"] == HopKind.REDUCE) & (hops["target"] >= satellite_count)
         self.awaited_roots: set[int] = set(hops["source"][is_root].tolist())
+        self.awaited_ticks: set[int] = set()
+        """Satellites without a plan that are still executing their reservations."""
         self._down: set[int] = set()
         self.absent: set[int] = set()
         """Satellites that never took up the plan."""
@@ -45,6 +47,7 @@ class Attempt:
     def handle_down(self, satellites: frozenset[int], is_initial: bool) -> Effects[None]:
         """End all waits on satellites, which were down from the start if is_initial."""
         self._down |= satellites
+        self.awaited_ticks -= satellites
         if is_initial:
             self.absent |= satellites
         for satellite in sorted(satellites):
@@ -67,7 +70,7 @@ class Attempt:
                 self.awaited_roots.discard(hop.source)
             elif (hop.source, hop.target) not in self._expired and hop.target not in self._down:
                 self._expired.add((hop.source, hop.target))
-                is_parent = self._parents[hop.target] == hop.source
+                is_parent = self._parents.get(hop.target) == hop.source
                 yield Notify(Timeout(self.tag, hop.target, hop.source, is_parent))
 
     def find_failed_nodes(self) -> set[int]:

@@ -1,11 +1,12 @@
 """The committed state: what replaying the log gives."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.log import Commit, Genesis, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.tensor_files import TensorFiles
@@ -28,6 +29,7 @@ class CommittedState:
     moved_tile_count: int = 0
     spent_wh: float = 0.0
     planner_state: bytes = b""
+    ledger: TransferLedger = field(default_factory=TransferLedger)
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -48,7 +50,8 @@ class CommittedState:
 
     def apply_commit(self, plan: Plan, commit: Commit) -> "CommittedState":
         """Return the state after commit, which ends the epoch that plan began."""
-        transfers = plan.schedule.transfers[commit.handoffs["transfer"]]
+        ledger = self.ledger.add_plan(plan)
+        transfers = ledger.find_transfers(commit.get_handoff_ids())
         ownership = self.ownership.assign_ranges(commit.lost, commit.lost["satellite"], True)
         sizes = commit.handoffs["stop"] - commit.handoffs["first"]
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
@@ -57,6 +60,7 @@ class CommittedState:
             epoch=commit.epoch,
             time_s=commit.time_s,
             ownership=ownership.assign_ranges(commit.handoffs, transfers["target"], False),
+            ledger=ledger.apply_commit(commit),
             levels_wh=commit.levels_wh,
             silent=commit.silent,
             failed_links=commit.failed_links,
@@ -87,5 +91,6 @@ class CommittedState:
             failed_links=tuple(link[:2] for link in self.failed_links),
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,
+            open_transfers=self.ledger.transfers,
             spent_wh=self.spent_wh,
         )

@@ -11,11 +11,15 @@ from typing import Any, TypeAlias, TypeVar
 import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
-from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, Message, Tag, Timeout
+from orbital_rebalancer.protocol.messages import (
+    Message,
+    Notification,
+    Tag,
+)
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.log import Plan
-from orbital_rebalancer.records.store import Account
+from orbital_rebalancer.records.store import Account, TransferBuffer
 from orbital_rebalancer.records.tensor_files import NamedTensors
 from orbital_rebalancer.training.round import ClientResult
 
@@ -41,7 +45,7 @@ class Send(Effect, frozen=True):
 class Notify(Effect, frozen=True):
     """Deliver a deadline notification. It carries no data and uses no link."""
 
-    notification: DeliveryFailure | Conflict | Timeout
+    notification: Notification
 
 
 class Record(Effect, frozen=True):
@@ -85,9 +89,14 @@ class StageTiles(Effect, frozen=True):
 
 
 class SyncTiles(Effect, frozen=True):
-    """Make staged tiles durable. GetHeldRanges tells which of them are."""
+    """Make staged tiles and buffer durable. GetHeldRanges tells which of the tiles are."""
 
     time_s: float
+    buffer: TransferBuffer | None
+
+
+class GetTransferBuffer(Effect, frozen=True):
+    """Result: the TransferBuffer that the store holds durably."""
 
 
 class Train(Effect, frozen=True):

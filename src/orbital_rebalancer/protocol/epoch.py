@@ -1,18 +1,25 @@
 """Everything that the leader collects during an epoch, and the commit that follows from it."""
 
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
-from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges
+from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.attempt import Attempt
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.partial_sum import PartialSum
-from orbital_rebalancer.protocol.streams import group_shipments
-from orbital_rebalancer.records.arrays import CONTRIBUTION, LOAD, OWNED_RANGE, SHIPMENT, HopKind
+from orbital_rebalancer.protocol.transfer_ledger import TransferLedger, convert_to_handoffs
+from orbital_rebalancer.records.arrays import (
+    CONTRIBUTION,
+    LOAD,
+    OWNED_RANGE,
+    TRAINING,
+    HopKind,
+)
 from orbital_rebalancer.records.log import Admission, Commit, ModelVersion, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -49,6 +56,11 @@ class EpochOutcome:
     @property
     def deadline_s(self) -> float:
         return self.plans[-1].schedule.deadline_s
+
+    @cached_property
+    def ledger(self) -> TransferLedger:
+        """The open transfers, including those of the epoch's first plan."""
+        return self._committed.ledger.add_plan(self.plans[0])
 
     def add_failures(self, attempt: Attempt) -> None:
         """Take over what attempt has observed."""
@@ -136,8 +148,10 @@ class EpochOutcome:
             is_trained = admissions[training["satellite"]] != Admission.RELAY_ONLY
             other_loads.append(energy.build_loads(hops[~is_tiles], training[is_trained]))
         loads = np.concatenate(transfer_loads + other_loads, dtype=LOAD)
-        trajectory = energy.integrate(
-            self._committed.levels_wh, self._committed.time_s, end_s, loads
+        committed = self._committed
+        prepaid = energy.build_loads(committed.ledger.transfers.hops, np.empty(0, TRAINING))
+        trajectory = energy.debit_loads(
+            committed.levels_wh, committed.time_s, end_s, loads, prepaid
         )
         return Charge(
             trajectory.end_levels_wh,
@@ -155,24 +169,6 @@ class EpochOutcome:
         ]
         return np.array(rows, CONTRIBUTION)
 
-    def _list_handoffs(self) -> RecordArray:
-        """Return the planned shipments, cut down to what their target's receipts cover."""
-        plan = self.plans[0]
-        targets = plan.schedule.transfers["target"].tolist()
-        receipts = group_shipments(
-            receipt
-            for report in self.total.reports.values()
-            for receipt in report.receipts
-            if targets[receipt[0]] == report.satellite
-        )
-        merged = {transfer: merge_ranges(ranges) for transfer, ranges in receipts.items()}
-        rows = [
-            (transfer, *stored)
-            for transfer, first, stop in plan.shipments.tolist()
-            for stored in clip_ranges(merged.get(transfer, []), first, stop)
-        ]
-        return np.array(rows, SHIPMENT)
-
     def build_commit(self, previous_hash: bytes, model: ModelVersion | None) -> Commit:
         """Return the epoch's commit."""
         committed, time_s = self._committed, self.deadline_s + self.outage_s
@@ -185,13 +181,19 @@ class EpochOutcome:
         failed_links = [link for link in committed.failed_links if link[2] > time_s]
         failed_links += [(*ends, time_s + LINK_AVOIDANCE_S) for ends in sorted(self._failed_links)]
         missed = self._build_mask(self._failed_nodes | self._unreachable)
+        tiles, rewinds = self.ledger.evaluate_receipts(
+            self.total.reports.values(), merge_ranges(row[1:] for row in lost)
+        )
+        handoffs, handoff_epochs = convert_to_handoffs(tiles)
         return Commit(
             previous_hash=previous_hash,
             epoch=committed.epoch + 1,
             time_s=time_s,
             outage_s=self.outage_s,
             model=model,
-            handoffs=self._list_handoffs(),
+            handoffs=handoffs,
+            handoff_epochs=handoff_epochs,
+            rewinds=rewinds,
             lost=np.array(lost, OWNED_RANGE),
             **self.compute_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),

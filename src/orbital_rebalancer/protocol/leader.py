@@ -19,6 +19,7 @@ from orbital_rebalancer.protocol.effects import (
     BeginAttempt,
     Effects,
     JoinBackground,
+    Notify,
     ReceiveEvent,
     Record,
     RunInBackground,
@@ -36,12 +37,21 @@ from orbital_rebalancer.protocol.messages import (
     RoundHeader,
     SumChunk,
     Tag,
+    TickDone,
 )
 from orbital_rebalancer.protocol.model_server import ModelConfig, ModelServer
 from orbital_rebalancer.protocol.model_stream import WHOLE_MODEL, send_broadcast, slice_piece
 from orbital_rebalancer.protocol.plan_parts import build_parts, forward_plan, list_hops
 from orbital_rebalancer.protocol.stopping import Stop, StoppingRule
-from orbital_rebalancer.protocol.streams import group_shipments, send_chunk, split_transfer
+from orbital_rebalancer.protocol.ticks import build_ticks
+from orbital_rebalancer.protocol.tile_stream import (
+    TileStream,
+    fill_fragments,
+    get_tile_range,
+    group_dispatches,
+    split_span,
+)
+from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import SHIPMENT, HopKind
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Appended, Elected, Published
@@ -245,7 +255,8 @@ class Leader:
             # A repeated execution may already have some reports that the logged one lacked.
             pending = msgspec.structs.replace(plan, targets=plan.targets & ~outcome.get_collected())
             levels_wh = outcome.compute_charge(schedule.start_s).levels_wh
-            parts = build_parts(pending, committed.ownership, levels_wh)
+            ledger = committed.ledger.add_plan(self._open_plans[0][0])
+            parts = build_parts(pending, committed.ownership, ledger, levels_wh)
         outcome.plans.append(plan)
         conditions: AttemptConditions = yield BeginAttempt(tag, plan)
         outcome.outage_s = max(outcome.outage_s, conditions.outage_s)
@@ -260,14 +271,22 @@ class Leader:
             self.server.build_round_header(outcome.plans[0].schedule, config.scenario),
         )
         yield from self._send_uplinks(tag, plan, header, parts)
-        attempt = Attempt(tag, schedule.hops, len(committed.silent))
+        yield from self._send_restorations(tag, plan, outcome.ledger)
+        reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers)
+        attempt = Attempt(
+            tag, np.concatenate((schedule.hops, reserved_hops)), len(committed.silent)
+        )
+        attempt.awaited_ticks = {tick.satellite for tick in ticks if not tick.has_plan}
+        yield from (
+            Notify(tick) for tick in ticks if tick.satellite not in conditions.down_satellites
+        )
         attempt.lost |= conditions.lost_satellites
         yield from attempt.handle_down(conditions.down_satellites, is_initial=True)
         if plan.attempt == 0:
             down = conditions.down_satellites
             self._lookahead = Lookahead(config.planner, config.energy, committed, plan, down)
             yield from self._plan_ahead(attempt)
-        while attempt.awaited_roots:
+        while attempt.awaited_roots or attempt.awaited_ticks:
             event = yield ReceiveEvent()
             yield from self._handle_event(outcome, attempt, header.round, event)
             if isinstance(event, NodeDown) and plan.attempt == 0:
@@ -286,8 +305,8 @@ class Leader:
     def _send_uplinks(
         self, tag: Tag, plan: Plan, header: PlanHeader, parts: PlanParts
     ) -> Effects[None]:
-        """Send the plan to the roots of the BROADCAST forest, and archive tiles to their owners."""
-        config, hops = self._config, plan.schedule.hops
+        """Send the plan to the roots of the BROADCAST forest, and the model."""
+        hops = plan.schedule.hops
         uplinks = list_hops(hops[hops["source"] >= len(self.committed.silent)])
         broadcast_hops = (hop for hop in uplinks if hop.kind == HopKind.BROADCAST)
         first_piece, sends = None, []
@@ -297,22 +316,24 @@ class Leader:
             sends = send_broadcast(tag, header.round, broadcast, uplinks)
         yield from forward_plan(tag, header, parts, first_piece, broadcast_hops, 0)
         yield from sends
-        tile_hops = [hop for hop in uplinks if hop.kind == HopKind.TILES]
-        shipments = group_shipments(plan.shipments.tolist()) if tile_hops else {}
-        tile_bits = 8 * config.scenario.data.tile_bytes
-        for hop in tile_hops:
-            for chunk in split_transfer(hop, shipments[hop.transfer], tile_bits):
-                records = config.read_archive(chunk.first_id, chunk.stop_id)
-                yield send_chunk(
-                    tag, hop, tile_bits, chunk.offset, chunk.first_id, records, chunk.is_last
-                )
+
+    def _send_restorations(self, tag: Tag, plan: Plan, ledger: TransferLedger) -> Effects[None]:
+        """Send tiles from the ground archive. A station's hops end with their epoch."""
+        config, hops = self._config, plan.schedule.hops
+        hops = hops[(hops["kind"] == HopKind.TILES) & (hops["source"] >= len(plan.targets))]
+        dispatches = group_dispatches(ledger.build_dispatches(plan)) if len(hops) else {}
+        for hop in list_hops(hops):
+            stream = TileStream.from_hop(plan.epoch, hop, 8 * config.scenario.data.tile_bytes)
+            for fragments in split_span(dispatches[hop.transfer], [(0, stream.fragment_count)]):
+                records = config.read_archive(*get_tile_range(fragments))
+                yield stream.send_fragments(tag, fill_fragments(fragments, records))
 
     def _handle_event(
         self,
         outcome: EpochOutcome,
         attempt: Attempt,
         header: RoundHeader,
-        event: ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown,
+        event: ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown | TickDone,
     ) -> Effects[None]:
         if isinstance(event, NodeDown):
             attempt.lost.update(event.satellites if event.is_host_lost else ())
@@ -321,6 +342,8 @@ class Leader:
             return
         elif isinstance(event, Conflict):
             raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
+        elif isinstance(event, TickDone):
+            attempt.awaited_ticks.discard(event.satellite)
         elif isinstance(event, DeliveryFailure):
             yield from attempt.handle_delivery_failure(event)
         elif isinstance(event, SumChunk):

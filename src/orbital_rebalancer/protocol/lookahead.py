@@ -14,6 +14,7 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.messages import PlanParts
 from orbital_rebalancer.protocol.plan_parts import build_parts
+from orbital_rebalancer.protocol.transfer_ledger import convert_to_handoffs
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -42,19 +43,23 @@ def prepare_epoch(
     planner: EpochPlanner, committed: CommittedState, read_clock_s: Callable[[], float]
 ) -> PreparedEpoch:
     """Plan the epoch after committed. The clock is read for the statistics only."""
-    started_s = read_clock_s()
+    started_s, ledger = read_clock_s(), committed.ledger
     schedule = planner.schedule_epoch(committed.build_snapshot())
     plan = Plan(
         previous_hash=b"",
         epoch=committed.epoch + 1,
         attempt=0,
         schedule=schedule,
-        shipments=committed.ownership.select_shipments(schedule.transfers),
+        shipments=committed.ownership.select_shipments(
+            schedule.transfers, ledger.list_locked_ranges()
+        ),
         targets=np.ones(len(committed.silent), bool),
         planning_wall_s=read_clock_s() - started_s,
     )
     return PreparedEpoch(
-        committed, plan, build_parts(plan, committed.ownership, committed.levels_wh)
+        committed,
+        plan,
+        build_parts(plan, committed.ownership, ledger.add_plan(plan), committed.levels_wh),
     )
 
 
@@ -89,8 +94,13 @@ class Lookahead:
         answers[list(self._down_satellites)] = False
         silent = committed.silent & ~answers
         silent[list(failures)] = True
+        handoffs, epochs = convert_to_handoffs(outcome.ledger.list_due_tiles(answers))
         commit = msgspec.structs.replace(
-            outcome.build_commit(b"", None), handoffs=plan.shipments, silent=silent
+            outcome.build_commit(b"", None),
+            handoffs=handoffs,
+            handoff_epochs=epochs,
+            reported=answers,
+            silent=silent,
         )
         committed = committed.apply_commit(plan, commit)
         if len(plan.schedule.training):
@@ -111,6 +121,7 @@ class Lookahead:
             == (committed.time_s, committed.model_version, committed.failed_links)
             and assumed.spent_wh == committed.spent_wh
             and np.array_equal(assumed.levels_wh, committed.levels_wh)
+            and assumed.ledger.transfers == committed.ledger.transfers
             and np.array_equal(assumed.silent, committed.silent)
             and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)
             and np.array_equal(assumed.ownership.owners, committed.ownership.owners)

@@ -9,6 +9,7 @@ from orbital_rebalancer.records.arrays import CHUNK_COUNT
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.store import Fragments
 from orbital_rebalancer.records.updates import PackedUpdate
 
 HASH_PREFIX_BYTES = 8
@@ -57,8 +58,8 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The parts of a subtree's satellites, in preorder.
 
-    Satellite i has the rows offsets[i] - offsets[0] to offsets[i + 1] - offsets[0] of hops, owned
-    and shipments (one column of offsets each).
+    Satellite i has the rows offsets[i] - offsets[0] to offsets[i + 1] - offsets[0] of hops, owned,
+    dispatches and receipt_requests (one column of offsets each).
     """
 
     nodes: RecordArray
@@ -66,7 +67,8 @@ class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     offsets: IntArray
     hops: RecordArray
     owned: IntArray
-    shipments: RecordArray
+    dispatches: RecordArray
+    receipt_requests: RecordArray
 
 
 class PlanMessage(LinkMessage, frozen=True):
@@ -97,16 +99,11 @@ class SumChunk(LinkMessage, frozen=True):
 
 
 class TileChunk(LinkMessage, frozen=True):
-    """Consecutive tiles of a transfer. offset counts the transfer's tiles before them.
+    """A part of the span in row transfer of a plan. Without fragments, nothing more follows."""
 
-    A chunk without records declines the rest of the transfer.
-    """
-
+    plan_epoch: int
     transfer: int
-    offset: int
-    first_id: int
-    records: ByteArray | None
-    is_last: bool
+    fragments: Fragments | None
 
 
 class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -122,7 +119,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Per class. Empty if the satellite did not train."""
     checksum: int
     receipts: list[tuple[int, int, int]]
-    """(transfer, first, stop) of durably stored tiles."""
+    """(transfer id, first, stop) of durably stored fragments. Repeated until a commit."""
     lost: Ranges
     has_diverged: bool = False
     is_update_pending: bool = False
@@ -158,6 +155,26 @@ class Timeout(msgspec.Struct, frozen=True, tag=True):
     is_parent: bool
 
 
+class Tick(msgspec.Struct, frozen=True, tag=True):
+    """For a satellite with reservations: mission time passes from start_s to end_s."""
+
+    tag: Tag
+    satellite: int
+    start_s: float
+    end_s: float
+    has_plan: bool
+    """If so, the satellite's clock advances with that plan instead."""
+    receivers: list[tuple[int, int]]
+    """(peer, epoch of the plan) of the reservations. A peer times out if the sender lacks one."""
+
+
+class TickDone(msgspec.Struct, frozen=True, tag=True):
+    """Mission time may advance past the Tick of satellite. The ground learns nothing from it."""
+
+    tag: Tag
+    satellite: int
+
+
 class Conflict(msgspec.Struct, frozen=True, tag=True):
     """To the leader: the sender has seen a term or commit that contradicts tag."""
 
@@ -170,3 +187,6 @@ class NodeDown(msgspec.Struct, frozen=True, tag=True):
 
     satellites: list[int]
     is_host_lost: bool = False
+
+
+Notification = DeliveryFailure | Conflict | Timeout | Tick | TickDone

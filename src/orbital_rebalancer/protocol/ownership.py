@@ -1,6 +1,6 @@
 """The interval map from tile id to owner."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -92,14 +92,22 @@ class Ownership:
         ranges = np.column_stack((self.bounds[:-1][order], self.bounds[1:][order]))
         return ranges, np.bincount(self.owners, minlength=self.satellite_count)
 
-    def select_shipments(self, transfers: RecordArray) -> RecordArray:
-        """Return SHIPMENT rows, ordered by transfer, that give each transfer its tile ids.
+    def select_shipments(self, transfers: RecordArray, locked: RecordArray) -> RecordArray:
+        """Return SHIPMENT rows, ordered by transfer, with tile ids outside the locked rows.
 
         A satellite sends intact tiles of its own. The ground sends tiles that the target lost.
         """
-        if len(transfers) == 0:
+        rows, count = np.flatnonzero(transfers["tile_count"]), self.satellite_count
+        if len(rows) == 0:
             return np.empty(0, SHIPMENT)
-        is_restoration = transfers["source"] >= self.satellite_count
+        # An additional owner holds the locked tiles.
+        unlocked = replace(self, satellite_count=count + 1)
+        unlocked = unlocked.assign_ranges(locked, np.full(len(locked), count), False)
+        shipments = unlocked._select_ranges(transfers[rows], transfers["source"][rows] >= count)
+        shipments["transfer"] = rows[shipments["transfer"]]
+        return shipments
+
+    def _select_ranges(self, transfers: RecordArray, is_restoration: BoolArray) -> RecordArray:
         owners = np.where(is_restoration, transfers["target"], transfers["source"])
         groups = self._get_group(is_restoration, owners.astype(np.int64), transfers["class_index"])
         sizes = transfers["tile_count"].astype(np.int64)

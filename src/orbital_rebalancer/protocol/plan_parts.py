@@ -16,6 +16,7 @@ from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import PlanHeader, PlanMessage, PlanParts, Tag
 from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, PLAN_NODE, HopKind
 from orbital_rebalancer.records.log import Plan
 
@@ -77,8 +78,10 @@ def _group_rows(
     return rows.take(positions.argsort(kind="stable")[: counts.sum()]), counts
 
 
-def build_parts(plan: Plan, ownership: Ownership, levels_wh: FloatArray) -> PlanParts:
-    """Return the parts of every satellite in the BROADCAST forest."""
+def build_parts(
+    plan: Plan, ownership: Ownership, ledger: TransferLedger, levels_wh: FloatArray
+) -> PlanParts:
+    """Return the parts of every satellite in the BROADCAST forest. ledger has the epoch's plan."""
     schedule, satellite_count = plan.schedule, ownership.satellite_count
     hops = schedule.hops
     order, subtree_sizes = _order_forest(hops[hops["kind"] == HopKind.BROADCAST], satellite_count)
@@ -101,17 +104,23 @@ def build_parts(plan: Plan, ownership: Ownership, levels_wh: FloatArray) -> Plan
     end_hops, hop_counts = _group_rows(
         hops.repeat(2), positions.take(ends, mode="clip"), node_count
     )
-    senders = schedule.transfers["source"][plan.shipments["transfer"]]
-    shipments, shipment_counts = _group_rows(
-        plan.shipments, positions.take(senders, mode="clip"), node_count
+    dispatches = ledger.build_dispatches(plan)
+    senders = positions.take(schedule.transfers["source"][dispatches["transfer"]], mode="clip")
+    dispatches, dispatch_counts = _group_rows(dispatches, senders, node_count)
+    requests, request_counts = _group_rows(
+        ledger.build_receipt_requests(), positions[ledger.transfers.rows["target"]], node_count
     )
     ranges, range_counts = ownership.ranges_by_owner
     range_firsts = range_counts.cumsum() - range_counts
     owned = ranges[expand_ranges(range_firsts[satellites], range_counts[satellites])]
-    offsets = np.zeros((node_count + 1, 3), np.int64)
-    offsets[1:] = np.column_stack((hop_counts, range_counts[satellites], shipment_counts))
+    offsets = np.zeros((node_count + 1, 4), np.int64)
+    offsets[1:] = np.column_stack(
+        (hop_counts, range_counts[satellites], dispatch_counts, request_counts)
+    )
     sample_counts = schedule.sample_counts[satellites]
-    return PlanParts(nodes, sample_counts, offsets.cumsum(axis=0), end_hops, owned, shipments)
+    return PlanParts(
+        nodes, sample_counts, offsets.cumsum(axis=0), end_hops, owned, dispatches, requests
+    )
 
 
 def slice_parts(parts: PlanParts, first: int, stop: int) -> PlanParts:
@@ -124,7 +133,8 @@ def slice_parts(parts: PlanParts, first: int, stop: int) -> PlanParts:
         parts.offsets[first : stop + 1],
         parts.hops[lows[0] : highs[0]],
         parts.owned[lows[1] : highs[1]],
-        parts.shipments[lows[2] : highs[2]],
+        parts.dispatches[lows[2] : highs[2]],
+        parts.receipt_requests[lows[3] : highs[3]],
     )
 
 

@@ -8,19 +8,17 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.admission import admit_actions
+from orbital_rebalancer.protocol.admission import add_reservation, admit_actions, describe_debit
 from orbital_rebalancer.protocol.effects import (
     Effects,
     GetHeldRanges,
+    GetTransferBuffer,
     Notify,
-    ReadTiles,
     ReconcileStore,
     Record,
     SaveAccount,
-    StageTiles,
-    SyncTiles,
 )
 from orbital_rebalancer.protocol.local_round import Contribution, train_round
 from orbital_rebalancer.protocol.messages import (
@@ -33,22 +31,21 @@ from orbital_rebalancer.protocol.messages import (
     StreamMessage,
     SumChunk,
     Tag,
+    Tick,
+    TickDone,
     TileChunk,
     Timeout,
 )
 from orbital_rebalancer.protocol.model_stream import ModelRelay
 from orbital_rebalancer.protocol.plan_parts import Hop, forward_plan, list_hops, slice_parts
-from orbital_rebalancer.protocol.streams import (
-    decline_stream,
-    group_shipments,
-    send_chunk,
-    split_transfer,
-)
 from orbital_rebalancer.protocol.sum_relay import SumRelay
+from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
+from orbital_rebalancer.protocol.tile_relay import RelayScope, TileRelay
+from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS, send_stream_end
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Debited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
-from orbital_rebalancer.records.store import Account
+from orbital_rebalancer.records.store import Account, Reservation, TransferBuffer
 from orbital_rebalancer.training.model import Model
 
 
@@ -60,6 +57,7 @@ class SatelliteConfig:
     seed: int
     class_offsets: list[int]
     tile_bits: float
+    record_byte_count: int
     energy: EnergyModel
     """The model of this satellite alone."""
     model: Model
@@ -73,17 +71,7 @@ class EpochResult:
     epoch: int
     contribution: Contribution | None = None
     has_diverged: bool = False
-    received: list[tuple[int, int, int]] = field(default_factory=list)
     refusals: dict[int, Admission] = field(default_factory=dict)
-
-
-@dataclass
-class InboundStream:
-    """A transfer that arrives on hop. A relay forwards it on next_hop."""
-
-    hop: Hop
-    next_hop: Hop | None
-    tile_count: int = 0
 
 
 @dataclass
@@ -96,7 +84,8 @@ class Execution:
     reduce_hop: Hop
     is_collected: bool
     training: tuple[float, float] | None
-    streams: dict[int, InboundStream]
+    receipt_requests: RecordArray
+    tile_relay: TileRelay
     model_relay: ModelRelay
     sum_relay: SumRelay
 
@@ -107,13 +96,17 @@ class SatelliteMachine:
     def __init__(self, config: SatelliteConfig, account: Account | None) -> None:
         self._config = config
         self._account = account
+        self._recovered = account.reservations[-1:] if account else []
+        """The last process may have died between saving this debit and recording it."""
         self.tag = Tag(0, 0, 0)
         """The newest tag that was executed, refused or missed."""
         self.coordinator_slot = 0
         """The coordinator behind the ground stations under tag."""
         self._execution: Execution | None = None
+        self._unplanned_relay: TileRelay | None = None
+        """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
-        self._early_events: list[StreamMessage | Timeout] = []
+        self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
 
     @property
@@ -124,14 +117,19 @@ class SatelliteMachine:
             return False
         return not execution.model_relay.inbound and execution.model_relay.broadcast is not None
 
-    def handle_event(self, event: Message | Timeout) -> Effects[None]:
+    def handle_event(self, event: Message | Timeout | Tick) -> Effects[None]:
         """Process a message or an expired deadline."""
+        if self._recovered:
+            config = self._config
+            yield Record(describe_debit(config.energy, config.satellite, self._recovered.pop()))
         if isinstance(event, PlanMessage):
             yield from self._handle_plan(event)
+        elif event.tag > self.tag and isinstance(event, Tick) and not event.has_plan:
+            yield from self._handle_tick(event)
         elif event.tag > self.tag:
             yield from self._buffer_event(event)
-        elif event.tag == self.tag and self._execution is not None:
-            yield from self._apply_event(self._execution, event)
+        elif event.tag == self.tag:
+            yield from self._dispatch_event(event)
         yield from self._report_if_complete()
 
     def train(self) -> Effects[None]:
@@ -175,9 +173,9 @@ class SatelliteMachine:
             )
         yield from self._report_if_complete()
 
-    def _buffer_event(self, event: StreamMessage | Timeout) -> Effects[None]:
+    def _buffer_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         if isinstance(event, Timeout) and event.is_parent:
-            self.tag, self._execution = event.tag, None
+            self._advance_tag(event.tag)
             yield Notify(DeliveryFailure(event.tag, self._config.satellite, None))
         elif not self._early_events or event.tag > self._early_events[0].tag:
             self._early_events = [event]
@@ -203,7 +201,7 @@ class SatelliteMachine:
             return
         if plan.tag <= self.tag:
             return
-        self.tag, self._execution = plan.tag, None
+        self._advance_tag(plan.tag)
         self.coordinator_slot = plan.header.coordinator_slot
         if plan.tag.attempt == 0 or self._result.epoch != plan.tag.epoch:
             self._result = EpochResult(plan.tag.epoch)
@@ -212,11 +210,43 @@ class SatelliteMachine:
             yield Notify(DeliveryFailure(plan.tag, satellite, None))
             return
         self._execution = execution
-        if self._early_events and self._early_events[0].tag <= plan.tag:
+        yield from self._replay_early_events()
+
+    def _handle_tick(self, tick: Tick) -> Effects[None]:
+        self._advance_tag(tick.tag)
+        buffer, interval_s = (yield GetTransferBuffer()), (tick.start_s, tick.end_s)
+        self._unplanned_relay = self._build_tile_relay(interval_s, [], [], buffer)
+        yield from self._unplanned_relay.start_streams()
+        yield from self._dispatch_event(tick)
+        yield from self._replay_early_events()
+
+    def _advance_tag(self, tag: Tag) -> None:
+        self.tag, self._execution, self._unplanned_relay = tag, None, None
+
+    def _replay_early_events(self) -> Effects[None]:
+        if self._early_events and self._early_events[0].tag <= self.tag:
             events, self._early_events = self._early_events, []
             for event in events:
-                if event.tag == plan.tag:
-                    yield from self._apply_event(execution, event)
+                if event.tag == self.tag:
+                    yield from self._dispatch_event(event)
+
+    def _list_earlier_reservations(self) -> list[Reservation]:
+        reservations = self._account.reservations if self._account else []
+        return [item for item in reservations if item.epoch < self.tag.epoch]
+
+    def _build_tile_relay(
+        self,
+        interval_s: tuple[float, float],
+        new_reservations: list[Reservation],
+        planned_hops: list[Hop],
+        buffer: TransferBuffer,
+    ) -> TileRelay:
+        config, tag = self._config, self.tag
+        scope = RelayScope(
+            config.satellite, tag, *interval_s, config.tile_bits, config.record_byte_count
+        )
+        reservations = [] if tag.attempt else self._list_earlier_reservations() + new_reservations
+        return TileRelay(scope, reservations, planned_hops, buffer)
 
     def _start_execution(self, plan: PlanMessage) -> Effects[Execution | None]:
         """Debit, forward the plan and send tiles. None if the plan is refused."""
@@ -233,9 +263,16 @@ class SatelliteMachine:
         debit = admit_actions(
             config.energy, previous_account, satellite, tag, plan.header, bound_wh, hops, training
         )
-        if debit is None or not (yield SaveAccount(debit.account, plan.time_s)):
+        if debit is None:
             return None
-        self._account, level_wh, admission, loads = debit
+        account, level_wh, admission, loads = debit
+        is_reserved = (part.hops["kind"] == HopKind.TILES) & (admission == Admission.ALL)
+        reservation = Reservation(tag.epoch, level_wh, part.hops[is_reserved], part.dispatches)
+        if tag.attempt == 0:
+            account = add_reservation(account, reservation, plan.header)
+        if not (yield SaveAccount(account, plan.time_s)):
+            return None
+        self._account = account
         yield Record(Debited(satellite, tag.epoch, tag.attempt, level_wh, admission, loads))
         if admission != Admission.ALL:
             self._result.refusals[tag.attempt] = admission
@@ -247,19 +284,16 @@ class SatelliteMachine:
         if plan.first_piece is not None:
             yield from model_relay.receive_first_piece(plan.first_piece)
         owned = merge_ranges(map(tuple, part.owned.tolist()))
-        yield ReconcileStore(owned, tag.epoch - 1)
-        tile_hops = {hop.transfer: hop for hop in outbound if hop.kind == HopKind.TILES}
-        streams = {}
-        if admission == Admission.ALL:
-            yield from self._send_tiles(tile_hops, part.shipments)
-            streams = {
-                hop.transfer: InboundStream(hop, tile_hops.get(hop.transfer))
-                for hop in inbound
-                if hop.kind == HopKind.TILES
-            }
-        else:
-            for hop in tile_hops.values():
-                yield decline_stream(tag, hop, config.tile_bits, 0)
+        buffer = drop_settled((yield GetTransferBuffer()), part.receipt_requests)
+        unsettled = [item[2:] for item in buffer.received]
+        yield ReconcileStore(merge_ranges(owned + unsettled), tag.epoch - 1)
+        tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
+        interval_s = (plan.header.start_s, plan.header.deadline_s)
+        tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
+        yield from tile_relay.start_streams()
+        if admission != Admission.ALL:
+            for peer in sorted({hop.target for hop in outbound if hop.kind == HopKind.TILES}):
+                yield send_stream_end(tag, satellite, peer, tag.epoch, ALL_TRANSFERS, plan.time_s)
         reduce_hop = next(hop for hop in outbound if hop.kind == HopKind.REDUCE)
         child_hops = [hop for hop in inbound if hop.kind == HopKind.REDUCE]
         return Execution(
@@ -269,32 +303,30 @@ class SatelliteMachine:
             reduce_hop=reduce_hop,
             is_collected=is_collected,
             training=training,
-            streams=streams,
+            receipt_requests=part.receipt_requests,
+            tile_relay=tile_relay,
             model_relay=model_relay,
             sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
         )
 
-    def _send_tiles(self, tile_hops: dict[int, Hop], shipments: RecordArray) -> Effects[None]:
-        tile_bits = self._config.tile_bits
-        chunks = sorted(
-            chunk
-            for transfer, ranges in group_shipments(shipments.tolist()).items()
-            for chunk in split_transfer(tile_hops[transfer], ranges, tile_bits)
-        )
-        declined = set()
-        for start_s, hop, offset, first_id, stop_id, is_last in chunks:
-            if hop.transfer in declined:
-                continue
-            records = yield ReadTiles([(first_id, stop_id)], start_s)
-            if records is None:
-                declined.add(hop.transfer)
-                yield decline_stream(self.tag, hop, tile_bits, offset)
-            else:
-                yield send_chunk(self.tag, hop, tile_bits, offset, first_id, records, is_last)
+    def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
+        relay = self._unplanned_relay
+        if isinstance(event, Tick):
+            epochs = {item.epoch for item in self._list_earlier_reservations()}
+            for peer, epoch in event.receivers:
+                if epoch not in epochs:
+                    link = (event.satellite, peer)
+                    yield send_stream_end(event.tag, *link, epoch, ALL_TRANSFERS, event.start_s)
+        elif self._execution is not None:
+            yield from self._apply_event(self._execution, event)
+        elif relay is not None and isinstance(event, TileChunk):
+            yield from relay.receive_chunk(event)
+        elif relay is not None and isinstance(event, Timeout):
+            yield from relay.abort_streams(event.peer)
 
     def _apply_event(self, execution: Execution, event: StreamMessage | Timeout) -> Effects[None]:
         if isinstance(event, TileChunk):
-            yield from self._receive_chunk(execution, event)
+            yield from execution.tile_relay.receive_chunk(event)
         elif isinstance(event, ModelChunk):
             yield from execution.model_relay.receive_chunk(event)
         elif isinstance(event, SumChunk):
@@ -302,39 +334,17 @@ class SatelliteMachine:
         elif isinstance(event, Timeout):
             execution.sum_relay.remove_child(event.peer)
             yield from execution.model_relay.abort_streams(event.peer)
-            for stream in list(execution.streams.values()):
-                if stream.hop.source == event.peer:
-                    yield from self._abort_stream(execution, stream)
+            yield from execution.tile_relay.abort_streams(event.peer)
         else:
             execution.sum_relay.add_report(event)
 
-    def _receive_chunk(self, execution: Execution, chunk: TileChunk) -> Effects[None]:
-        stream, records = execution.streams.get(chunk.transfer), chunk.records
-        if stream is None or chunk.offset < stream.tile_count:
-            return
-        if records is None or chunk.offset > stream.tile_count:
-            yield from self._abort_stream(execution, stream)
-            return
-        first_id, tile_bits = chunk.first_id, self._config.tile_bits
-        if stream.next_hop is not None:
-            yield send_chunk(
-                self.tag, stream.next_hop, tile_bits, chunk.offset, first_id, records, chunk.is_last
-            )
-        elif (yield StageTiles(self.tag.epoch, first_id, records, chunk.time_s)):
-            self._result.received.append((chunk.transfer, first_id, first_id + len(records)))
-        stream.tile_count += len(records)
-        if chunk.is_last:
-            del execution.streams[chunk.transfer]
-
-    def _abort_stream(self, execution: Execution, stream: InboundStream) -> Effects[None]:
-        del execution.streams[stream.hop.transfer]
-        if stream.next_hop is not None:
-            tile_bits = self._config.tile_bits
-            yield decline_stream(self.tag, stream.next_hop, tile_bits, stream.tile_count)
-
     def _report_if_complete(self) -> Effects[None]:
-        execution = self._execution
-        if execution is None or execution.streams or execution.model_relay.inbound:
+        execution, relay = self._execution, self._unplanned_relay
+        if relay is not None and not relay.inbound:
+            self._unplanned_relay = None
+            yield from relay.sync_buffer(relay.scope.end_s)
+            yield Notify(TickDone(self.tag, self._config.satellite))
+        if execution is None or execution.tile_relay.inbound or execution.model_relay.inbound:
             return
         if self.needs_training:
             return
@@ -343,23 +353,16 @@ class SatelliteMachine:
         yield from execution.sum_relay.send_chunks(update)
         if not execution.sum_relay.children:
             self._execution = None
+            yield from execution.tile_relay.sync_buffer(execution.reduce_hop.start_s)
             report = (yield from self._build_report(execution)) if execution.is_collected else None
             yield execution.sum_relay.send_report(report, update)
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite
-        if result.received:
-            yield SyncTiles(execution.reduce_hop.start_s)
-        held = yield GetHeldRanges()
-        receipts = [
-            (transfer, *stored)
-            for transfer, ranges in group_shipments(result.received).items()
-            for received in merge_ranges(ranges)
-            for stored in clip_ranges(held, *received)
-        ]
-        if receipts:
-            ranges = merge_ranges(receipt[1:] for receipt in receipts)
-            yield Record(ReceiptIssued(satellite, result.epoch, ranges))
+        buffer, held = (yield GetTransferBuffer()), (yield GetHeldRanges())
+        receipts, tiles = list_receipts(buffer, execution.receipt_requests, held)
+        if tiles:
+            yield Record(ReceiptIssued(satellite, result.epoch, tiles))
         previous, contribution = execution.previous_account, result.contribution
         return NodeReport(
             satellite=satellite,

@@ -67,6 +67,32 @@ TRANSFER = np.dtype(
 SHIPMENT = np.dtype([("transfer", "<i4"), ("first", "<i8"), ("stop", "<i8")])
 """Tile ids [first, stop) of one transfer."""
 
+FRAGMENT_COUNT = 2**16
+"""A tile travels in this many equal fragments. A relay forwards each once it has arrived."""
+
+SPAN = np.dtype(
+    [
+        ("transfer_id", "<i8"),
+        ("first", "<i8"),
+        ("stop", "<i8"),
+        ("first_arrival_s", "<f8"),  # at the target
+        ("last_arrival_s", "<f8"),
+        ("expiry_s", "<f8"),  # a part of a tile is given up if no span follows by then
+    ]
+)
+"""The fragments [first, stop) of a transfer that one row of Schedule.transfers carries."""
+
+DISPATCH = np.dtype(
+    [("transfer", "<i4"), ("transfer_id", "<i8"), ("first", "<i8"), ("stop", "<i8")]
+)
+"""In a plan message: the fragment addresses that a source sends on the hops of a row."""
+
+RECEIPT_REQUEST = np.dtype([("transfer_id", "<i8"), ("first", "<i8"), ("stop", "<i8")])
+"""In a plan message: an open transfer, settled before fragment first and due before stop."""
+
+MAX_RECEIPT_COUNT = 2
+"""Ranges that a report confirms per transfer. It bounds the report's size."""
+
 OWNED_RANGE = np.dtype([("satellite", "<i4"), ("first", "<i8"), ("stop", "<i8")])
 """Tile ids [first, stop) of one owner."""
 

@@ -30,6 +30,9 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
     arrays.OWNED_RANGE,
     arrays.CONTRIBUTION,
     arrays.PLAN_NODE,
+    arrays.SPAN,
+    arrays.DISPATCH,
+    arrays.RECEIPT_REQUEST,
 )
 """An element type's index is its stored type code, so only append to this tuple."""
 

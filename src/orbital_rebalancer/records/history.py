@@ -48,7 +48,7 @@ class Debited(SatelliteEvent, frozen=True):
     """(start_s, end_s, power_w) of each debited action."""
 
 
-class Sent(HistoryEvent, frozen=True):
+class Sent(HistoryEvent, frozen=True, omit_defaults=True):
     """A message used a link. A hop may carry several. source may be a station."""
 
     source: int
@@ -66,6 +66,8 @@ class Sent(HistoryEvent, frozen=True):
     """Real size of the encoded message."""
     tensor_byte_count: int = 0
     """The part of byte_count that is the broadcast or a partial sum."""
+    plan_age: int = 0
+    """Epochs since the plan that reserved the hop."""
 
 
 class Trained(SatelliteEvent, frozen=True):

@@ -20,6 +20,7 @@ from orbital_rebalancer.base.arrays import (
 from orbital_rebalancer.records.codec import FORMAT_VERSION, build_decoder, encode
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.tensor_files import TensorFiles
+from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.records.upgrade import build_version_1_recipe, upgrade_log_fields
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
@@ -115,10 +116,14 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     model: ModelVersion | None
     handoffs: RecordArray
     """SHIPMENT rows with a receipt. The transfer's target now owns and holds these tiles."""
+    handoff_epochs: IntArray | None = None
+    """Per handoff, the epoch whose plan opened its transfer. None means this epoch."""
+    rewinds: tuple[tuple[int, int], ...] = ()
+    """(transfer id, fragment from which it is sent again). Fragment 0 closes the transfer."""
     lost: RecordArray
     """OWNED_RANGE rows that their owner reported missing."""
     levels_wh: FloatArray
-    """Battery levels at time_s. Every planned action that was not refused is charged."""
+    """Battery levels at time_s. Each action that was not refused is charged, even a later one."""
     min_levels_wh: FloatArray
     energy_wh: float
     """Charged on top of the idle load, over all satellites."""
@@ -132,6 +137,12 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """(node, node, mission time until which the planner avoids the link)."""
     wall_s: float = 0.0
     """Wall-clock time since this leader built its previous commit. Only a statistic."""
+
+    def get_handoff_ids(self) -> IntArray:
+        """Return the transfer id of each handoff."""
+        epochs = self.epoch if self.handoff_epochs is None else self.handoff_epochs
+        ids: IntArray = (epochs << ROW_BITS) + self.handoffs["transfer"].astype("int64")
+        return ids
 
 
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]

@@ -5,6 +5,7 @@ import msgspec
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.transfers import OpenTransfers
 
 
 class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,6 +37,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """
     planner_state: bytes
     """Schedule.planner_state of the previous epoch. Empty before the first."""
+    open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
+    """Their tiles still count for their sources."""
     spent_wh: float = 0.0
     """Energy charged so far on top of the idle load, over all satellites."""
 
@@ -55,8 +58,9 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
       MODEL hops instead carry whole stripes to one hub, and the model from there.
     - A hop's bits cover its tensor's nominal size and the encoded size of everything else.
     - A transfer's hops are consecutive rows in route order, and no route visits a node twice.
-      A relay forwards tile by tile: its hop starts and ends at least one tile time after the
-      start and end of the hop before it.
+      A relay's hop starts and ends at least one fragment after the hop before it has arrived.
+    - TILES hops may go on after the reports and after deadline_s. In a later epoch they yield to
+      that epoch's hops.
     - A source sends at most its held_counts, and only a restoration touches a ground station.
     - No satellite falls below its energy floor or exceeds its storage.
     """
@@ -73,7 +77,9 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     eligible: BoolArray
     """The set against which min_participation and class coverage are measured."""
     transfers: RecordArray
-    """TRANSFER rows."""
+    """TRANSFER rows. tile_count is 0 in a row that continues an open transfer."""
+    spans: RecordArray | None = None
+    """One SPAN row per row of transfers. Read it with records.transfers.get_spans."""
     recipe: Recipe | None = None
     """The round's arithmetic. None without a round."""
     stripe_bounds: tuple[int, ...] = ()

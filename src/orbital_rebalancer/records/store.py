@@ -10,7 +10,7 @@ import struct
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.records.log import Admission
 
 JOURNAL_NAME = "journal-v1"
@@ -37,6 +37,41 @@ class TilesRemoved(msgspec.Struct, frozen=True, tag="removed"):
     ranges: Ranges
 
 
+class Reservation(msgspec.Struct, frozen=True, array_like=True):
+    """A satellite's part of the transfers that the plan of epoch reserved."""
+
+    epoch: int
+    level_wh: float
+    """The level from which the plan was debited."""
+    hops: RecordArray
+    dispatches: RecordArray
+    """DISPATCH rows of the spans that start at this satellite."""
+
+
+class Fragments(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The fragment addresses [first, stop), which follow offset fragments of their span."""
+
+    transfer_id: int
+    offset: int
+    first: int
+    stop: int
+    data: ByteArray
+
+    @property
+    def stop_offset(self) -> int:
+        return self.offset + self.stop - self.first
+
+
+class TransferBuffer(msgspec.Struct, frozen=True, tag="buffer"):
+    """What open transfers have delivered so far. The last one in the journal is current."""
+
+    received: list[tuple[int, int, int, int]] = []
+    """(transfer id, tiles of the transfer before these, first, stop) of stored tiles."""
+    partial_tiles: list[Fragments] = []
+    spool: list[tuple[int, int, Fragments]] = []
+    """(epoch of the plan, row, fragments) that the satellite relays in a later epoch."""
+
+
 class Account(msgspec.Struct, frozen=True, tag="account"):
     """The fencing state and energy account. The last one in the journal is current."""
 
@@ -49,6 +84,10 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     """The level at time_s, after all debits."""
     debits: dict[bytes, tuple[float, Admission]]
     """Per plan id of epoch: the level at its start and the admission."""
+    reservations: list[Reservation] = []
+    """The debited hops that reach into the epoch from earlier ones, or beyond it."""
+    prepaid_loads: list[tuple[float, float, float]] = []
+    """(start_s, end_s, power_w) of debited loads that end after time_s."""
 
 
-JournalRecord = SegmentAdded | TilesRemoved | Account
+JournalRecord = SegmentAdded | TilesRemoved | TransferBuffer | Account

@@ -3,12 +3,16 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.records.log import Commit, Finish, Genesis, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
@@ -21,6 +25,17 @@ class LoggedEpoch(NamedTuple):
     committed: CommittedState
     is_in_results: bool
     """False for a commit after the target or the horizon."""
+    deliveries: list[tuple[Plan, IntArray]]
+    """The plans whose transfers have handoffs in commit, and the tiles of each transfer."""
+
+
+def _list_deliveries(plans: dict[int, Plan], commit: Commit) -> list[tuple[Plan, IntArray]]:
+    deliveries, epochs = [], commit.get_handoff_ids() >> ROW_BITS
+    for epoch in np.unique(epochs).tolist():
+        rows, size = commit.handoffs[epochs == epoch], len(plans[epoch].schedule.transfers)
+        counts = np.bincount(rows["transfer"], rows["stop"] - rows["first"], size)
+        deliveries.append((plans[epoch], counts.astype(np.int64)))
+    return deliveries
 
 
 def read_genesis(directory: RunDirectory) -> Genesis:
@@ -47,6 +62,7 @@ class LogReader:
     def read_epochs(self) -> Iterator[LoggedEpoch]:
         committed, plans = CommittedState.from_genesis(self.genesis), []
         rule, horizon_s = StoppingRule(self.scenario, committed), self.scenario.training.horizon_s
+        opening_plans: dict[int, Plan] = {}
         with open_log(self.directory) as (entries, terms):
             self.term_count = len(terms)
             for _, _, payload in entries:
@@ -58,6 +74,10 @@ class LogReader:
                     previous, committed = committed, committed.apply_commit(plans[0], record)
                     is_in_results = not rule.is_restoring and record.time_s <= horizon_s
                     rule.add_commit(plans[0], record, committed)
-                    yield LoggedEpoch(plans, record, previous, committed, is_in_results)
+                    opening_plans[record.epoch] = plans[0]
+                    deliveries = _list_deliveries(opening_plans, record)
+                    yield LoggedEpoch(plans, record, previous, committed, is_in_results, deliveries)
+                    epochs = np.unique(committed.ledger.transfers.rows["id"] >> ROW_BITS).tolist()
+                    opening_plans = {epoch: opening_plans[epoch] for epoch in epochs}
                     plans = []
         self.target_epoch = rule.target_epoch

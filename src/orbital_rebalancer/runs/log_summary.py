@@ -1,6 +1,5 @@
 """The tables and the summary of a run, as far as they need none of its input files."""
 
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,8 +9,9 @@ from orbital_rebalancer.checker.run_files import read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.log import Commit, Finish, Plan
+from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.transfers import ROW_BITS, get_spans
 from orbital_rebalancer.runs.fault_history import count_unscheduled_faults, read_injected_faults
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.outputs import read_json
@@ -65,28 +65,35 @@ class TransferRow(NamedTuple):
     bits: float
 
 
-def _list_transfers(reader: LogReader, plan: Plan, commit: Commit) -> Iterator[TransferRow]:
-    transfers, names = plan.schedule.transfers, reader.genesis.node_names
-    if len(transfers) == 0:
-        return
+def _update_transfers(rows: dict[int, TransferRow], reader: LogReader, epoch: LoggedEpoch) -> None:
+    """Add the transfers that epoch opens to rows, which are by id, and update the others."""
+    plan, names, class_names = epoch.plans[0], reader.genesis.node_names, reader.genesis.class_names
     hops = plan.schedule.hops[plan.schedule.hops["kind"] == HopKind.TILES]
     _, first_hops, hop_counts = np.unique(hops["transfer"], return_index=True, return_counts=True)
-    sizes = commit.handoffs["stop"] - commit.handoffs["first"]
-    tile_counts = np.bincount(commit.handoffs["transfer"], sizes, len(transfers)).astype(np.int64)
     columns = (
-        tile_counts,
+        get_spans(plan.schedule, plan.epoch)["transfer_id"],
+        plan.schedule.transfers,
         hop_counts,
         hops["start_s"][first_hops],
         hops["end_s"][first_hops + hop_counts - 1],
-        tile_counts * hop_counts * 8.0 * reader.scenario.data.tile_bytes,
     )
-    for (source, target, class_index, planned_count), *values in zip(
-        transfers.tolist(), *(column.tolist() for column in columns), strict=True
+    for key, (source, target, class_index, planned_count), hop_count, start_s, end_s in zip(
+        *(column.tolist() for column in columns), strict=True
     ):
-        class_name = reader.genesis.class_names[class_index]
-        yield TransferRow(
-            plan.epoch, names[source], names[target], class_name, planned_count, *values
-        )
+        if planned_count:
+            labels = (names[source], names[target], class_names[class_index])
+            rows[key] = TransferRow(
+                plan.epoch, *labels, planned_count, 0, hop_count, start_s, end_s, 0.0
+            )
+        else:
+            rows[key] = rows[key]._replace(end_s=end_s)
+    for opening_plan, counts in epoch.deliveries:
+        is_restoration = opening_plan.schedule.transfers["source"] >= len(plan.targets)
+        for index in np.flatnonzero(counts * (is_restoration | epoch.is_in_results)).tolist():
+            row = rows[key := (opening_plan.epoch << ROW_BITS) + index]
+            tile_count = row.tile_count + int(counts[index])
+            bits = tile_count * row.hop_count * 8.0 * reader.scenario.data.tile_bytes
+            rows[key] = row._replace(tile_count=tile_count, bits=bits)
 
 
 class LogSummary:
@@ -99,12 +106,16 @@ class LogSummary:
         self.best = self.final = self.committed
         self.restoration_s = self.restoration_energy_wh = 0.0
         self.rounds: list[RoundRow] = []
-        self.transfers: list[TransferRow] = []
+        self._transfers: dict[int, TransferRow] = {}
         self.totals: dict[str, float] = dict.fromkeys(TOTAL_NAMES, 0)
         self.min_levels_wh = reader.genesis.levels_wh
         self.max_planning_wall_s = self.max_plan_age_s = 0.0
         self.last_contact = 0
         self._paused_before_idle_s = 0.0
+
+    @property
+    def transfers(self) -> list[TransferRow]:
+        return list(self._transfers.values())
 
     def add_epoch(self, epoch: LoggedEpoch) -> None:
         """Add an epoch. One after the target counts as restoration only."""
@@ -113,7 +124,7 @@ class LogSummary:
             self.last_contact = int(plan.schedule.hops["contact"].max(initial=self.last_contact))
         self.final, schedule = epoch.committed, plans[0].schedule
         if epoch.is_in_results or schedule.is_restoration:
-            self.transfers += _list_transfers(self._reader, plans[0], commit)
+            _update_transfers(self._transfers, self._reader, epoch)
         if schedule.is_restoration:
             self.restoration_s += commit.time_s - previous.time_s
             self.restoration_energy_wh += commit.energy_wh

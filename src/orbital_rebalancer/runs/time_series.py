@@ -25,7 +25,7 @@ class SatelliteColumns(NamedTuple):
 
 
 class LinkColumns(NamedTuple):
-    """One element per link direction with a scheduled hop. Times and bits are as scheduled."""
+    """One element per link direction with a hop or a handoff. Times and bits are as scheduled."""
 
     source: IntArray
     target: IntArray
@@ -39,8 +39,11 @@ class LinkColumns(NamedTuple):
 
 
 def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
-    commit, transfers = epoch.commit, epoch.plans[0].schedule.transfers
-    satellite_count, delivered_counts = len(commit.levels_wh), _count_delivered_tiles(epoch)
+    commit, satellite_count = epoch.commit, len(epoch.commit.levels_wh)
+    transfers = epoch.previous.ledger.add_plan(epoch.plans[0]).find_transfers(
+        commit.get_handoff_ids()
+    )
+    delivered_counts = commit.handoffs["stop"] - commit.handoffs["first"]
     contributions = commit.model.contributions if commit.model else np.empty(0, CONTRIBUTION)
     return SatelliteColumns(
         np.arange(satellite_count),
@@ -57,18 +60,21 @@ def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
 def compute_link_columns(epoch: LoggedEpoch) -> LinkColumns:
     hops = np.concatenate([plan.schedule.hops for plan in epoch.plans])
     is_tiles, durations_s = hops["kind"] == HopKind.TILES, hops["end_s"] - hops["start_s"]
-    tile_counts = np.zeros(len(hops), np.int64)
-    tile_counts[is_tiles] = _count_delivered_tiles(epoch)[hops["transfer"][is_tiles]]
     by_hop = LinkColumns(
         hops["source"],
         hops["target"],
-        tile_counts,
+        np.zeros(len(hops), np.int64),
         durations_s * is_tiles,
         durations_s * ~is_tiles,
         hops["bits"] * is_tiles,
         hops["bits"] * ~is_tiles,
     )
-    return sum_link_columns([by_hop])
+    parts = [by_hop]
+    for plan, counts in epoch.deliveries:
+        hops = plan.schedule.hops[plan.schedule.hops["kind"] == HopKind.TILES]
+        zeros = np.zeros((4, len(hops)))
+        parts.append(LinkColumns(hops["source"], hops["target"], counts[hops["transfer"]], *zeros))
+    return sum_link_columns(parts)
 
 
 def sum_link_columns(parts: list[LinkColumns]) -> LinkColumns:
@@ -87,12 +93,6 @@ def encode_links(sources: IntArray, targets: IntArray) -> IntArray:
 def decode_links(keys: IntArray) -> tuple[IntArray, IntArray]:
     """Return the sources and targets of encode_links."""
     return keys >> 32, keys & 2**32 - 1
-
-
-def _count_delivered_tiles(epoch: LoggedEpoch) -> IntArray:
-    """Return the handed-off tiles of each of the epoch's transfers."""
-    handoffs, transfers = epoch.commit.handoffs, epoch.plans[0].schedule.transfers
-    return _sum_counts(handoffs["transfer"], handoffs["stop"] - handoffs["first"], len(transfers))
 
 
 def _sum_counts(indices: RecordArray, counts: RecordArray, size: int) -> IntArray:

@@ -9,7 +9,15 @@ from typing import Literal
 import msgspec
 
 from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Tag, Timeout
+from orbital_rebalancer.protocol.messages import (
+    Conflict,
+    DeliveryFailure,
+    NodeDown,
+    Tag,
+    Tick,
+    TickDone,
+    Timeout,
+)
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.scenario.faults import Fault
 
@@ -152,6 +160,7 @@ LAUNCHER_DECODER = build_decoder(
     BeginEpoch
     | Subscribe
     | Timeout
+    | Tick
     | StopRun
     | FetchHistory
     | ReadTensorChunk
@@ -159,7 +168,11 @@ LAUNCHER_DECODER = build_decoder(
     | Heartbeat
     | HostWarnings
 )
-HOST_DECODER = build_decoder(EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict)
-CHILD_DECODER = build_decoder(DeliveryFailure | Conflict | FaultFired | StopRun | LogFailure)
+HOST_DECODER = build_decoder(
+    EpochReady | HostStatus | NodeDown | DeliveryFailure | Conflict | TickDone
+)
+CHILD_DECODER = build_decoder(
+    DeliveryFailure | Conflict | TickDone | FaultFired | StopRun | LogFailure
+)
 CHILD_MESSAGE_BYTES = 2**14
 """Limit of a message on the socket between a launcher and its child."""

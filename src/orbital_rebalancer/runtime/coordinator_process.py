@@ -20,9 +20,12 @@ from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
     NodeDown,
+    Notification,
     ReportMessage,
     SumChunk,
     Tag,
+    Tick,
+    TickDone,
     Timeout,
 )
 from orbital_rebalancer.records.codec import encode
@@ -44,7 +47,7 @@ from orbital_rebalancer.storage.commit_log import (
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
 
-LeaderEvent = ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown
+LeaderEvent = ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown | TickDone
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
@@ -184,8 +187,8 @@ class CoordinatorProcess:
             self._control.send(encode(FaultFired(kind)))
             os.kill(os.getpid(), signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
 
-    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
-        assert isinstance(notification, Timeout), "a leader sends only expiries"
+    def send_notification(self, notification: Notification) -> None:
+        assert isinstance(notification, Timeout | Tick), "a leader sends only expiries"
         link = self._hosts.links[self._host.topology.find_host(notification.satellite)]
         link.connection.send_frame(encode(notification))
 

@@ -6,7 +6,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Tag
+from orbital_rebalancer.protocol.messages import (
+    Conflict,
+    DeliveryFailure,
+    NodeDown,
+    Tag,
+    TickDone,
+)
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
@@ -44,7 +50,7 @@ class HostLinks:
     def __init__(
         self,
         host: Host,
-        on_event: Callable[[DeliveryFailure | Conflict | NodeDown], None],
+        on_event: Callable[[DeliveryFailure | Conflict | NodeDown | TickDone], None],
         record_fault: Callable[[UnscheduledFault], None],
     ) -> None:
         self._host = host

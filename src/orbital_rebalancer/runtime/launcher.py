@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from orbital_rebalancer.protocol.messages import NodeDown, Timeout
+from orbital_rebalancer.protocol.messages import NodeDown, Tick, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import EpochStarted, HostStopped, UnscheduledFault
@@ -235,7 +235,7 @@ class Launcher:
         elif isinstance(message, Subscribe):
             self._subscribers.add(connection)
             self._send_status()
-        elif isinstance(message, Timeout):
+        elif isinstance(message, Timeout | Tick):
             self._supervisor.send_expiry(message)
         elif isinstance(message, StopRun):
             self._request_stop(message)

@@ -15,10 +15,11 @@ from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.effects import Effect, Send
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
-    Conflict,
     DeliveryFailure,
     Message,
+    Notification,
     PlanMessage,
+    Tick,
     Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
@@ -47,7 +48,7 @@ CONNECT_WAIT_S = 0.05
 SEND_WAIT_S = 0.5
 """The same for the pieces of a large model that are still to be forwarded."""
 
-_CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Probe)
+_CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe)
 
 
 class SatelliteProcess:
@@ -131,7 +132,7 @@ class SatelliteProcess:
         while condition() and (now_s := time.monotonic()) < deadline_s:
             self._poller.dispatch_events(deadline_s - now_s)
 
-    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
+    def send_notification(self, notification: Notification) -> None:
         self._control.send(encode(notification))
 
     def admit_effect(self, effect: Effect) -> bool:
@@ -151,6 +152,10 @@ class SatelliteProcess:
 
     def _read_control(self) -> None:
         message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
+        if isinstance(message, Tick) and self._gate is not None:
+            self._gate.reload()
+            if message.tag < self._gate.tag:
+                return
         if not isinstance(message, Probe):
             self._process_event(message)
         elif message.action == "sync_disk":
@@ -177,7 +182,7 @@ class SatelliteProcess:
             return False
         return True
 
-    def _process_event(self, event: Message | Timeout) -> None:
+    def _process_event(self, event: Message | Timeout | Tick) -> None:
         self._executor.handle_event(event)
         self._flush()
 

@@ -9,7 +9,14 @@ from functools import partial
 
 import psutil
 
-from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Timeout
+from orbital_rebalancer.protocol.messages import (
+    Conflict,
+    DeliveryFailure,
+    NodeDown,
+    Tick,
+    TickDone,
+    Timeout,
+)
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
@@ -27,7 +34,14 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.satellite_process import run_satellite
 
 ChildEvent = (
-    DeliveryFailure | Conflict | NodeDown | FaultFired | StopRun | LogFailure | UnscheduledFault
+    DeliveryFailure
+    | Conflict
+    | TickDone
+    | NodeDown
+    | FaultFired
+    | StopRun
+    | LogFailure
+    | UnscheduledFault
 )
 
 MAX_CRASH_COUNT = 5
@@ -126,7 +140,7 @@ class Supervisor:
                 return sum(psutil.Process(self.children[endpoint].process_id).cpu_times()[:4])
         return None
 
-    def send_message(self, satellite: int, message: Timeout | Probe) -> bool:
+    def send_message(self, satellite: int, message: Timeout | Tick | Probe) -> bool:
         """Write to the control socket of a running satellite. Return whether that worked."""
         try:
             self.children[satellite].control.send(encode(message))
@@ -134,7 +148,7 @@ class Supervisor:
             return False
         return True
 
-    def send_expiry(self, expiry: Timeout) -> None:
+    def send_expiry(self, expiry: Timeout | Tick) -> None:
         """Pass expiry on. A satellite that cannot take it counts as down."""
         if self.is_running(expiry.satellite) and not self.send_message(expiry.satellite, expiry):
             self._report_down(expiry.satellite)

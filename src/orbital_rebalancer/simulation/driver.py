@@ -11,7 +11,7 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor, execute_send
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import Leader
-from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, Message
+from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, Message, Tick, TickDone
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import EpochStarted, HistoryEvent, HostStarted, HostStopped
@@ -41,6 +41,7 @@ class InProcessCluster:
         """Recorded and not delivered: a run without faults has none."""
         self.rewrite_message: Callable[[int, Message], Message] = lambda _, message: message
         """Applied to each (endpoint, message) before its delivery."""
+        self._completed_ticks: list[TickDone] = []
         self._frames: deque[tuple[int, bytes]] = deque()
         self.disks = [MemoryDisk(Random(0)) for _ in segments]
         for disk, segment in zip(self.disks, segments, strict=True):
@@ -52,7 +53,7 @@ class InProcessCluster:
         """Return a new executor that has recovered from the disk of satellite."""
         job, record_byte_count = self.job, self.job.dataset.spec.record_byte_count
         store = TileStore(self.disks[satellite], satellite, record_byte_count, self.record_event)
-        store.recover(job.initial_ranges[satellite], must_verify=False)
+        store.recover(job.initial_ranges[satellite], must_verify=True)
         config = job.build_satellite_config(
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )
@@ -100,6 +101,8 @@ class InProcessCluster:
                 execute_send(self, effect.target, effect)
             case effects.Record():
                 self.record_event(effect.event)
+            case effects.Notify(notification=Tick() as tick):
+                self.satellites[tick.satellite].handle_event(tick)
             case effects.AppendEntry():
                 self.log.append(self._term, effect.index, effect.payload)
             case effects.StoreTensors():
@@ -113,7 +116,7 @@ class InProcessCluster:
                 return self._deliver_frames()
         return None
 
-    def _deliver_frames(self) -> Message:
+    def _deliver_frames(self) -> Message | TickDone:
         """Deliver frames to satellites, and return the first message to the leader."""
         while self._frames:
             endpoint, frame = self._frames.popleft()
@@ -123,13 +126,16 @@ class InProcessCluster:
             self.satellites[endpoint].handle_event(message)
             if self.satellites[endpoint].machine.needs_training:
                 self.satellites[endpoint].train()
+        if self._completed_ticks:
+            return self._completed_ticks.pop()
         raise TimeoutError(f"the leader awaits a report; notifications: {self.notifications}")
 
     def send_frame(self, endpoint: int, frame: bytes) -> None:
         self._frames.append((endpoint, frame))
 
     def send_notification(self, notification: Any) -> None:
-        self.notifications.append(notification)
+        is_tick = isinstance(notification, TickDone)
+        (self._completed_ticks if is_tick else self.notifications).append(notification)
 
     def record_event(self, event: HistoryEvent) -> None:
         self.events.append(event)

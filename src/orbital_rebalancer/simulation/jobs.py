@@ -78,6 +78,39 @@ JOB_OVERRIDES: tuple[dict[str, Any], ...] = (
 )
 JOB_COUNT = len(JOB_OVERRIDES)
 
+LARGE_TILES = {
+    "data.tile_bytes": 1e9,
+    "data.tiles_per_satellite": 16,
+    "training.samples_per_round": 16,
+    "training.tiles_per_s": 4,
+    "energy.allowance_wh_per_orbit": 1000,
+}
+"""A tile takes longer on a link than a round does."""
+_SHORT_CONTACTS = {
+    "ground.stations": [[46.0, -119.0]],
+    "links.terminal_count": 2,
+    "links.max_contact_s": 50,
+    "links.setup_s": 20,
+    "data.tile_bytes": 40e6,
+    "data.tiles_per_satellite": 60,
+    "training.max_contact_wait_s": 5,
+}
+LONG_TRANSFER_OVERRIDES: tuple[dict[str, Any], ...] = (
+    LARGE_TILES,
+    LARGE_TILES | _LARGE | _STRICT | _FULL,
+    _LARGE | _SHORT_CONTACTS,
+    _LARGE | _SHORT_CONTACTS | _FULL | {"energy.initial_wh": 51},
+    _LARGE | _SHORT_CONTACTS | LARGE_TILES | {"energy.initial_wh": 120},
+)
+FIRST_LONG_TRANSFER_SEED = 1_000_000
+"""Seeds from here on run the jobs whose transfers outlive their epochs."""
+
+
+def get_job_index(seed: int) -> int:
+    if seed < FIRST_LONG_TRANSFER_SEED:
+        return seed % JOB_COUNT
+    return JOB_COUNT + seed % len(LONG_TRANSFER_OVERRIDES)
+
 
 class ShuttlePolicy:
     """Swaps classes between even and odd satellites every few rounds, so tiles come back."""
@@ -88,6 +121,15 @@ class ShuttlePolicy:
         is_receiver = (satellites + classes + int(context.time_s // 20)) % 2 == 0
         shares = np.ceil(2 * held.sum(axis=0) / len(held))
         return Demand.from_targets(held, np.where(is_receiver, shares, 0))
+
+
+class DeliveryPolicy:
+    """Moves three tiles of one class from satellite 1 to satellite 3."""
+
+    def compute_demand(self, context: PolicyContext) -> Demand:
+        targets = context.initial_counts.copy()
+        targets[[1, 3], targets[1].argmax()] += (-3, 3)
+        return Demand.from_targets(context.held_counts, targets)
 
 
 class OverestimatingPlanner:
@@ -112,7 +154,7 @@ class OverestimatingPlanner:
 @cache
 def build_small_job(index: int) -> Job:
     """Return a job of 6 or 9 satellites with relays. Its target is out of reach."""
-    return build_custom_job({"seed": index} | JOB_OVERRIDES[index])
+    return build_custom_job({"seed": index} | (JOB_OVERRIDES + LONG_TRANSFER_OVERRIDES)[index])
 
 
 def build_custom_job(overrides: dict[str, Any]) -> Job:

@@ -13,7 +13,10 @@ from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
     NodeDown,
+    Notification,
     Tag,
+    Tick,
+    TickDone,
     Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
@@ -104,8 +107,8 @@ class SimulatedSatellite(SimulatedNode):
         )
         self.is_alive, self.is_paused = True, False
 
-    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
-        assert not isinstance(notification, Timeout)
+    def send_notification(self, notification: Notification) -> None:
+        assert not isinstance(notification, Timeout | Tick)
         self.simulation.notify_coordinators(notification)
 
     def receive_frame(self, frame: bytes) -> None:
@@ -113,7 +116,7 @@ class SimulatedSatellite(SimulatedNode):
         if self._executor.machine.needs_training:
             self.post_call("training", lambda: self._executor.train())
 
-    def receive_expiry(self, expiry: Timeout) -> None:
+    def receive_expiry(self, expiry: Timeout | Tick) -> None:
         self._executor.handle_event(expiry)
 
     def handle_link_failure(self, endpoint: int) -> None:
@@ -159,7 +162,7 @@ class SimulatedCoordinator(SimulatedNode):
                 execute_send(self, effect.target, effect)
             case effects.Record():
                 self.record_event(effect.event)
-            case effects.Notify(notification=Timeout() as expiry):
+            case effects.Notify(notification=Timeout() | Tick() as expiry):
                 self.send_notification(expiry)
             case effects.AppendEntry():
                 self.append_entry(effect)
@@ -189,8 +192,8 @@ class SimulatedCoordinator(SimulatedNode):
         except FencedError:
             raise SimulatedCrashError from None
 
-    def send_notification(self, notification: DeliveryFailure | Conflict | Timeout) -> None:
-        assert isinstance(notification, Timeout)
+    def send_notification(self, notification: Notification) -> None:
+        assert isinstance(notification, Timeout | Tick)
         satellite = self.simulation.satellites[notification.satellite]
         satellite.post_call("expiry", partial(satellite.receive_expiry, notification))
 
@@ -209,6 +212,8 @@ class SimulatedCoordinator(SimulatedNode):
         if endpoint in self._used_links:
             self.receive_event(DeliveryFailure(self.tag, len(self.simulation.satellites), endpoint))
 
-    def post_notification(self, notification: DeliveryFailure | Conflict | NodeDown) -> None:
+    def post_notification(
+        self, notification: DeliveryFailure | Conflict | NodeDown | TickDone
+    ) -> None:
         """Deliver notification later, as a launcher does."""
         self.post_call("launcher", partial(self.receive_event, notification))

@@ -25,9 +25,14 @@ def _find_reachable(world: World, start_s: float, end_s: float) -> BoolArray:
 
 
 class RecoveryMonitor:
-    """Watches the commits that follow committed."""
+    """Watches the commits that follow committed.
 
-    def __init__(self, world: World, committed: CommittedState) -> None:
+    If has_long_transfers, restoring takes many epochs by itself, so each restored tile restarts
+    the count.
+    """
+
+    def __init__(self, world: World, committed: CommittedState, has_long_transfers: bool) -> None:
+        self._has_long_transfers = has_long_transfers
         self._world = world
         self._committed = committed
         self._epoch_counts = np.zeros(world.satellite_count, np.int64)
@@ -46,6 +51,8 @@ class RecoveryMonitor:
         is_pending = committed.silent | (missing_counts > 0)
         if not is_pending.any() and committed.model_version > previous.model_version:
             return True
+        if self._has_long_transfers and missing_counts.sum() < previous.ownership.counts[1].sum():
+            self._epoch_counts[~committed.silent] = 0
         is_reachable = _find_reachable(self._world, previous.time_s, committed.time_s)
         self._epoch_counts += is_pending & is_reachable
         self._idle_epoch_count += not is_pending.any()

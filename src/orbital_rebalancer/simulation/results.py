@@ -5,9 +5,12 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
+import numpy as np
+
 from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
+from orbital_rebalancer.records.transfers import get_spans
 from orbital_rebalancer.simulation.simulator import Simulation
 
 
@@ -57,18 +60,27 @@ def run_seed(seed: int) -> SeedResult:
 def _count_coverage(simulation: Simulation) -> Counter[str]:
     coverage = Counter({f"fault.{kind}": count for kind, count in simulation.fault_counts.items()})
     coverage["failovers"] = len(simulation.coordinators) - 1
+    satellite_count = len(simulation.satellites)
+    restoration_ids: list[int] = []
     for entry in simulation.log.read_entries():
         record = decode_log_record(entry.payload)
         if isinstance(record, Plan) and record.attempt == 0:
-            sources = record.schedule.transfers["source"]
+            schedule, ids = record.schedule, get_spans(record.schedule, record.epoch)["transfer_id"]
+            restoration_ids += ids[schedule.transfers["source"] >= satellite_count].tolist()
+            coverage.update(
+                continued_tiles=int((schedule.transfers["tile_count"] == 0).sum()),
+                hops_after_deadline=int((schedule.hops["end_s"] > schedule.deadline_s).sum()),
+            )
         elif isinstance(record, Plan):
             coverage["amendments"] += 1
         elif isinstance(record, Commit):
             sizes = record.handoffs["stop"] - record.handoffs["first"]
-            is_restored = sources[record.handoffs["transfer"]] >= len(simulation.satellites)
+            is_restored = np.isin(record.get_handoff_ids(), restoration_ids)
             coverage.update(
                 epochs=1,
                 rounds=int(record.model is not None),
+                rewinds=sum(count > 0 for _, count in record.rewinds),
+                later_handoffs=int(np.sum(record.handoff_epochs != record.epoch)),
                 refusals=len(record.refusals),
                 moved_tiles=int(sizes[~is_restored].sum()),
                 restored_tiles=int(sizes[is_restored].sum()),

@@ -9,7 +9,13 @@ from typing import cast
 
 from orbital_rebalancer.protocol.effects import AttemptConditions
 from orbital_rebalancer.protocol.leader import LeaderConfig
-from orbital_rebalancer.protocol.messages import Conflict, DeliveryFailure, NodeDown, Tag
+from orbital_rebalancer.protocol.messages import (
+    Conflict,
+    DeliveryFailure,
+    NodeDown,
+    Tag,
+    TickDone,
+)
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import (
     DiskDamaged,
@@ -23,6 +29,7 @@ from orbital_rebalancer.simulation.jobs import (
     JOB_COUNT,
     OverestimatingPlanner,
     build_small_job,
+    get_job_index,
     render_initial_segments,
 )
 from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
@@ -76,7 +83,8 @@ class Simulation:
 
     def __init__(self, seed: int) -> None:
         self.rng = Random(seed)
-        self.job = build_small_job(seed % JOB_COUNT)
+        self.job = build_small_job(get_job_index(seed))
+        self._has_long_transfers = get_job_index(seed) >= JOB_COUNT
         self.network = Network(self.rng)
         self.log = MemoryLog()
         self.tensors = MemoryTensors()
@@ -94,7 +102,7 @@ class Simulation:
         self._planner = OverestimatingPlanner(
             self.job.planner, [epoch for epoch in epochs if self.draw_fault("energy_overestimate")]
         )
-        segments, checksum_sums = _provision_tiles(seed % JOB_COUNT)
+        segments, checksum_sums = _provision_tiles(get_job_index(seed))
         count = self.job.world.satellite_count
         self.events: list[HistoryEvent] = [HostStarted(FORMAT_VERSION, 0, 0, count, checksum_sums)]
         self.satellites = [SimulatedSatellite(self, index) for index in range(count)]
@@ -119,7 +127,7 @@ class Simulation:
             if committed.epoch >= FAULT_EPOCH_COUNT or step >= FAULT_STEP_COUNT:
                 self._rates.clear()
             if monitor is None and committed.epoch > FAULT_EPOCH_COUNT:
-                monitor = RecoveryMonitor(self.job.world, committed)
+                monitor = RecoveryMonitor(self.job.world, committed, self._has_long_transfers)
             if monitor is not None and monitor.has_recovered(committed):
                 return
             self._inject_step_faults()
@@ -168,7 +176,9 @@ class Simulation:
         sender = self._get_node(source)
         sender.post_call("failure", partial(sender.handle_link_failure, target))
 
-    def notify_coordinators(self, notification: DeliveryFailure | Conflict | NodeDown) -> None:
+    def notify_coordinators(
+        self, notification: DeliveryFailure | Conflict | NodeDown | TickDone
+    ) -> None:
         """Send notification to every coordinator, deposed ones too."""
         for coordinator in self.coordinators:
             coordinator.post_notification(notification)

@@ -5,10 +5,11 @@ import zlib
 
 import msgspec
 
+from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, JournalRecord
 from orbital_rebalancer.storage.disk import Disk
 
-_DECODER: msgspec.msgpack.Decoder[JournalRecord] = msgspec.msgpack.Decoder(JournalRecord)
+_DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
 
 
 class Journal:
@@ -42,10 +43,11 @@ class Journal:
         self._synced_size = self._size
         return records
 
-    def append(self, record: JournalRecord, must_sync: bool) -> None:
-        """Append record. After an OSError, it and earlier unsynced records may be lost."""
+    def append(self, *records: JournalRecord, must_sync: bool) -> None:
+        """Append records. After an OSError, they and earlier unsynced records may be lost."""
         try:
-            self._append_frame(record, must_sync)
+            for record in records:
+                self._append_frame(record, must_sync and record is records[-1])
         except OSError:
             # After a failed sync, Linux still reads the unsynced frames but never writes them.
             self._size, self._has_torn_tail = self._synced_size, True
@@ -57,7 +59,7 @@ class Journal:
         if self._has_torn_tail:
             self._disk.truncate(JOURNAL_NAME, self._size)
             self._sync()
-        payload = msgspec.msgpack.encode(record)
+        payload = encode(record)
         frame = FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
         self._disk.append(JOURNAL_NAME, frame)
         self._size, self._has_torn_tail = self._size + len(frame), False

@@ -22,6 +22,7 @@ from orbital_rebalancer.records.store import (
     Account,
     SegmentAdded,
     TilesRemoved,
+    TransferBuffer,
     get_segment_name,
 )
 from orbital_rebalancer.records.tiles import verify_records
@@ -71,6 +72,7 @@ class TileStore:
         self.held: Ranges = []
         """The tiles that are durable and not known to be corrupt."""
         self.account: Account | None = None
+        self.transfer_buffer = TransferBuffer()
 
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
         """Rebuild the index and collect staged files. If must_verify, read every tile."""
@@ -86,10 +88,13 @@ class TileStore:
     def _rebuild_index(self, must_verify: bool) -> None:
         self.disk.open_directory()
         self._journal = Journal(self.disk)
+        self.transfer_buffer = TransferBuffer()
         self._add_segment(SegmentAdded(0, 0, self._initial_ranges))
         for record in self._journal.recover():
             if isinstance(record, Account):
                 self.account = record
+            elif isinstance(record, TransferBuffer):
+                self.transfer_buffer = record
             elif isinstance(record, SegmentAdded):
                 self._add_segment(record)
             else:
@@ -188,21 +193,24 @@ class TileStore:
         overlapping = sorted(item for item in staged.ranges if item[0] < stop and first < item[1])
         return subtract_ranges(subtract_ranges(incoming, self.held), overlapping)
 
-    def sync_tiles(self) -> None:
-        """Make the staged tiles durable and add them to held, or else discard them."""
-        staged, self._staged = self._staged, None
-        if staged is None or not staged.ranges:
-            self.verify_disk()  # a receipt may follow for tiles that were synced earlier
-            return
+    def sync_tiles(self, buffer: TransferBuffer | None = None) -> None:
+        """Make the staged tiles and buffer durable and current, or else discard them."""
+        staged, self._staged = self._staged if self._staged and self._staged.ranges else None, None
         try:
-            self.disk.sync_file(get_segment_name(staged.segment))
-            self.disk.sync_directory()
-            self._journal.append(staged, must_sync=True)
+            if staged is not None:
+                self.disk.sync_file(get_segment_name(staged.segment))
+                self.disk.sync_directory()
+            records = [record for record in (staged, buffer) if record is not None]
+            if records and self._is_open:
+                self._journal.append(*records, must_sync=True)
         except OSError:
             if self.verify_disk():
                 self._remove_unused_files()
             return
-        if self.verify_disk():
+        if not self.verify_disk():  # a receipt may follow even for tiles that were synced earlier
+            return
+        self.transfer_buffer = buffer or self.transfer_buffer
+        if staged is not None:
             self._add_segment(staged)
             ranges, byte_count = sorted(staged.ranges), self._journal.synced_byte_count
             self._record_event(Stored(self._satellite, staged.epoch, ranges, byte_count))

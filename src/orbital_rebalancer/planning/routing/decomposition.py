@@ -17,12 +17,12 @@ def decompose_flow(
     The flow is acyclic because every link arc has a positive cost. Paths that use the same contacts
     in different slots become one route.
     """
-    satellite_count, link_count = network.satellite_count, len(network.links.contacts)
+    satellite_count, link_count = network.satellite_count, len(network.links.contact)
     arcs = np.flatnonzero(flows)
     remaining_flows = flows[arcs].tolist()
     get_flow = remaining_flows.__getitem__
     tails = network.tails[arcs].tolist()
-    contacts = network.links.contacts[arcs[arcs < link_count]].tolist()
+    contacts = network.links.contact[arcs[arcs < link_count]].tolist()
     incoming: dict[int, list[int]] = defaultdict(list)
     for arc, head in enumerate(network.heads[arcs].tolist()):
         incoming[head].append(arc)

@@ -25,7 +25,7 @@ def solve_flows(network: Network, market: SupplyAndDemand) -> list[Route]:
         return []
     estimates = estimate_flows(network, market, classes)
     energy = build_energy_matrix(network)
-    links, link_count = network.links, len(network.links.contacts)
+    links, costs, link_count = network.links, network.tile_costs, len(network.links.contact)
     residual_counts = network.capacities.copy()
     residual_wh = network.energy_budgets_wh.copy()
     later_flows = estimates.sum(0)
@@ -33,11 +33,8 @@ def solve_flows(network: Network, market: SupplyAndDemand) -> list[Route]:
     for class_index, estimate in zip(classes.tolist(), estimates, strict=True):
         spare_wh = np.maximum(residual_wh - energy @ later_flows, 0.0)
         later_flows -= estimate
-        spare_counts = np.minimum(
-            spare_wh[links.sources] / np.maximum(links.transmit_wh, 1e-30),
-            spare_wh[links.targets] / np.maximum(links.receive_wh, 1e-30),
-        )
-        spare_counts[(links.transmit_wh == 0) & (links.receive_wh == 0)] = np.inf
+        spare_counts = costs.count_affordable(links, spare_wh)
+        spare_counts[(costs.transmit_wh == 0) & (costs.receive_wh == 0)] = np.inf
         limits = np.maximum(residual_counts - later_flows, estimate)
         limits[:link_count] = np.minimum(
             limits[:link_count], estimate[:link_count] + spare_counts / 2

@@ -10,14 +10,7 @@ from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.network import Network
 from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.state import RoutingState
-
-MIN_DETOUR_HOP_COUNT = 2.0
-"""Extra hops that any request of a mandatory demand may take."""
-MAX_DETOUR_RATIO = 30.0
-"""Premium of the highest mandatory priority, relative to its least cost.
-
-Distant requests need more link time, so a premium per tile would leave them all for the end.
-"""
+from orbital_rebalancer.planning.tuning import TUNING
 
 
 class Segments(NamedTuple):
@@ -54,7 +47,7 @@ def build_market(
     links = network.links
     outbound_counts, inbound_counts = (
         np.bincount(ends, network.capacities[: len(ends)], network.satellite_count).astype(np.int64)
-        for ends in (links.sources, links.targets)
+        for ends in (links.source, links.target)
     )
     offer_limits = np.minimum(state.held_counts, outbound_counts[:, None])
     offer_counts = _limit_sum(demand.offer_counts, demand.offer_losses_s, offer_limits)
@@ -65,8 +58,8 @@ def build_market(
     if demand.is_mandatory:
         counts = np.where(np.isfinite(least_costs_s), demand.request_counts, 0)
         ranks = gains_s / gains_s.max(where=counts > 0, initial=1e-30)
-        values_s = (1 + MAX_DETOUR_RATIO * ranks) * np.where(counts > 0, least_costs_s, 0.0)
-        values_s += MIN_DETOUR_HOP_COUNT * network.hop_cost_s
+        values_s = (1 + TUNING.max_detour_ratio * ranks) * np.where(counts > 0, least_costs_s, 0.0)
+        values_s += TUNING.min_detour_hop_count * network.hop_cost_s
     else:
         counts = np.where(gains_s > least_costs_s, demand.request_counts, 0)
         later_offers = _raise_to_clearing_losses(offers, _list_segments(counts, gains_s))

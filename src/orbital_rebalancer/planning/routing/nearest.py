@@ -4,8 +4,8 @@ import numpy as np
 
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.flow_plan import Route
-from orbital_rebalancer.planning.routing.links import Links
 from orbital_rebalancer.planning.routing.paths import ShortestPaths
+from orbital_rebalancer.planning.scheduling.links import Links
 
 
 def route_to_nearest(demand: Demand, links: Links) -> list[Route]:
@@ -14,7 +14,7 @@ def route_to_nearest(demand: Demand, links: Links) -> list[Route]:
     routes = []
     for class_index in np.flatnonzero(requests.any(0) & offers.any(0)).tolist():
         paths = ShortestPaths(
-            links, links.tile_s, np.flatnonzero(offers[:, class_index]), len(offers)
+            links, 1 / links.rate_bps, np.flatnonzero(offers[:, class_index]), len(offers)
         )
         for target in np.flatnonzero(requests[:, class_index]).tolist():
             source, contacts = paths.trace(target)

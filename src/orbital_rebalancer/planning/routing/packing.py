@@ -5,12 +5,10 @@ from msgspec.structs import replace
 from orbital_rebalancer.planning.routing.flow_plan import Route
 from orbital_rebalancer.planning.routing.reservations import Channel, Reservations
 from orbital_rebalancer.planning.routing.state import RoutingState
+from orbital_rebalancer.planning.tuning import TUNING
 
-MAX_FRAGMENTS_PER_ROUTE = 6
+MAX_TRANSFERS_PER_ROUTE = 6
 """Transfers into which a route may be split to fill the gaps of its links."""
-
-RARITY_STEP = 50
-"""Held counts are ranked by the binary logarithm of their multiple of this."""
 
 
 def pack_routes(
@@ -34,7 +32,7 @@ def pack_routes(
         if later and not later_contacts.issuperset(later):
             continue
         sent_count = 0
-        for _ in range(MAX_FRAGMENTS_PER_ROUTE if path else 0):
+        for _ in range(MAX_TRANSFERS_PER_ROUTE if path else 0):
             receiver = path[-1].target
             max_count = min(
                 tile_count - sent_count,
@@ -58,10 +56,11 @@ def pack_routes(
 
 def _sort_routes(routes: tuple[Route, ...], state: RoutingState) -> list[Route]:
     """Order by slot, then each receiver's rarest class, then the longest path, which fits worst."""
-    held_counts = state.held_counts.tolist()
+    step = max(TUNING.rarity_step_share * float(state.held_counts.mean()), 1.0)
+    levels = (state.held_counts / step).astype(int).tolist()
 
     def get_rank(route: Route) -> tuple[int, int, int]:
-        rarity_rank = (held_counts[route.target][route.class_index] // RARITY_STEP).bit_length()
+        rarity_rank = levels[route.target][route.class_index].bit_length()
         return route.slot, rarity_rank, -len(route.contacts)
 
     return sorted(routes, key=get_rank)

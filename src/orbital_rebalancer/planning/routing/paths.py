@@ -5,7 +5,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
-from orbital_rebalancer.planning.routing.links import Links
+from orbital_rebalancer.planning.scheduling.links import Links
 
 
 def build_graph(
@@ -22,13 +22,13 @@ class ShortestPaths:
     """The shortest path to every node from the nearest of several roots."""
 
     def __init__(self, links: Links, costs: FloatArray, roots: IntArray, node_count: int) -> None:
-        graph = build_graph(links.sources, links.targets, costs, node_count)
+        graph = build_graph(links.source, links.target, costs, node_count)
         predecessors = dijkstra(graph, indices=roots, return_predecessors=True, min_only=True)[1]
-        tree = np.flatnonzero(predecessors[links.targets] == links.sources)
+        tree = np.flatnonzero(predecessors[links.target] == links.source)
         # Of parallel links, the cheapest comes last and so remains in the dictionary.
         tree_links = links.select(tree[np.argsort(-costs[tree], kind="stable")])
-        steps = zip(tree_links.sources.tolist(), tree_links.contacts.tolist(), strict=True)
-        self._steps = dict(zip(tree_links.targets.tolist(), steps, strict=True))
+        steps = zip(tree_links.source.tolist(), tree_links.contact.tolist(), strict=True)
+        self._steps = dict(zip(tree_links.target.tolist(), steps, strict=True))
 
     def trace(self, node: int) -> tuple[int, tuple[int, ...]]:
         """Return the root and the contacts from it to node; no contacts if it is unreachable."""

@@ -19,9 +19,9 @@ MIN_CLASS_SHARE = 0.1
 def build_energy_matrix(network: Network) -> csr_array:
     """Return the watt-hours that one tile on each arc (column) costs each satellite (row)."""
     links = network.links
-    arcs = np.arange(len(links.contacts))
-    indices = (np.concatenate([links.sources, links.targets]), np.tile(arcs, 2))
-    energies_wh = np.concatenate([links.transmit_wh, links.receive_wh])
+    arcs = np.arange(len(links.contact))
+    indices = (np.concatenate([links.source, links.target]), np.tile(arcs, 2))
+    energies_wh = np.concatenate([network.tile_costs.transmit_wh, network.tile_costs.receive_wh])
     return csr_array((energies_wh, indices), shape=(network.satellite_count, len(network.tails)))
 
 
@@ -32,7 +32,7 @@ def build_linear_program(
 
     The variables are the arc flows class by class, then the requests, then the offers.
     """
-    arc_count, link_count = len(network.tails), len(network.links.contacts)
+    arc_count, link_count = len(network.tails), len(network.links.contact)
     class_count, vertex_count = len(classes), network.vertex_count
     incidence = _build_indicator(network.heads, vertex_count) - _build_indicator(
         network.tails, vertex_count
@@ -89,8 +89,8 @@ def estimate_flows(network: Network, market: SupplyAndDemand, classes: IntArray)
     energies_wh = build_energy_matrix(network) @ flows.sum(0)
     shares = np.minimum(network.energy_budgets_wh / np.maximum(energies_wh, 1e-30), 1.0)
     links = network.links
-    link_shares = np.minimum(shares[links.sources], shares[links.targets])
-    flows[:, : len(link_shares)] *= np.where(links.receive_wh > 0, link_shares, 1.0)
+    link_shares = np.minimum(shares[links.source], shares[links.target])
+    flows[:, : len(link_shares)] *= np.where(network.tile_costs.receive_wh > 0, link_shares, 1.0)
     return flows
 
 

@@ -13,10 +13,11 @@ MAX_PASS_COUNT = 6
 """Each pass gives every satellite one more route."""
 
 
-def restore_missing_tiles(state: RoutingState, reservations: Reservations, node_count: int) -> None:
+def restore_missing_tiles(state: RoutingState, reservations: Reservations) -> None:
     """Reserve restorations that level each satellite's held counts from the rarest class up."""
     held_counts, missing_counts = state.held_counts.copy(), state.missing_counts.copy()
     links, channels = reservations.links, reservations.channels
+    node_count, costs = reservations.node_count, reservations.costs
     stations = np.arange(len(held_counts), node_count)
     for _ in range(MAX_PASS_COUNT):
         free_s = np.array(
@@ -25,17 +26,12 @@ def restore_missing_tiles(state: RoutingState, reservations: Reservations, node_
                 for each in channels.values()
             ]
         )
-        energies_wh = np.array(reservations.energies_wh)
-        capacities = np.minimum.reduce(
-            [
-                free_s / links.tile_s,
-                energies_wh[links.sources] / np.maximum(2 * links.transmit_wh, 1e-30),
-                energies_wh[links.targets] / np.maximum(2 * links.receive_wh, 1e-30),
-            ]
-        )
-        is_open = capacities >= 2
+        # A relay pays for two hops.
+        affordable_counts = costs.count_affordable(links, np.array(reservations.energies_wh) / 2)
+        capacities = np.minimum(free_s / costs.tile_s, affordable_counts)
+        is_open = capacities * costs.tile_s >= 2 * reservations.min_spans_s
         paths = ShortestPaths(links.select(is_open), 1 / capacities[is_open], stations, node_count)
-        contact_capacities = dict(zip(links.contacts.tolist(), capacities.tolist(), strict=True))
+        contact_capacities = dict(zip(links.contact.tolist(), capacities.tolist(), strict=True))
         restored_count = 0
         targets = np.flatnonzero(missing_counts.any(1))
         for target in targets[np.argsort(held_counts[targets].sum(1), kind="stable")].tolist():

@@ -1,46 +1,53 @@
 """The router that every policy shares: solve finds routes, and pack gives them times."""
 
+import math
+from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
+from orbital_rebalancer.planning.routing.continuation import continue_transfers
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.flows import solve_flows
-from orbital_rebalancer.planning.routing.links import Links, compute_hop_costs, find_links
 from orbital_rebalancer.planning.routing.market import SupplyAndDemand, build_market
 from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import Network, build_network
 from orbital_rebalancer.planning.routing.packing import pack_routes
-from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.restoration import restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.records.arrays import HOP, TRANSFER
+from orbital_rebalancer.planning.routing.tile_links import (
+    compute_hop_costs,
+    compute_tile_costs,
+    find_isolation_ends,
+    find_tile_links,
+    label_components,
+)
+from orbital_rebalancer.planning.scheduling.links import Links, get_links
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.records.arrays import HOP, SPAN, TRANSFER
+from orbital_rebalancer.records.transfers import count_transferred
 
-SLOT_S = 75.0
-"""Preferred slot length: about a third of a typical inter-satellite contact."""
+MAX_PLAN_AGE_S = 240.0
+"""A transfer starts within this time of the snapshot against which its route was last packed."""
 MAX_SLOT_COUNT = 4
 MAX_CELL_SLOT_COUNT = 15_000
 """The work budget: large problems get fewer slots, to keep satellites x classes x slots below."""
 WAITING_SLOT_COUNT = 8
 """Slots over one orbital period, for RoutingState.waits_for_contacts."""
-CONNECTED_SHARE = 0.9
-"""A mesh whose largest component has fewer of the satellites gets look-ahead slots."""
-DEFERRAL_INTERVAL_COUNT = 6.0
-"""Solved intervals by which a request that is not served is assumed to be delayed."""
 
 
 class PackedTransfers(NamedTuple):
-    """The TILES hops and transfers of one epoch, and the routes left for the next."""
+    """The routes left for the next epoch, and the TILES hops, transfers and spans of this one."""
 
-    hops: RecordArray
-    transfers: RecordArray
     remaining: FlowPlan
+    hops: RecordArray = np.zeros(0, HOP)
+    transfers: RecordArray = np.zeros(0, TRANSFER)
+    spans: RecordArray = np.zeros(0, SPAN)
 
 
 class Router:
@@ -50,10 +57,21 @@ class Router:
         self._world = world
         self._tile_bits = 8.0 * tile_bytes
 
+    @cached_property
+    def slot_s(self) -> float:
+        """The preferred length of a slot, and the longest interval that one solve should cover."""
+        links = get_links(self._world, 0.0, MAX_PLAN_AGE_S)
+        is_mesh = np.maximum(links.source, links.target) < self._world.satellite_count
+        durations_s = np.minimum(links.end_s - links.start_s, MAX_PLAN_AGE_S)[is_mesh]
+        contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_PLAN_AGE_S
+        return contact_s / TUNING.solves_per_contact
+
     def estimate_hop_cost(self, state: RoutingState) -> float:
         """Return the median mission seconds that one tile costs on one hop in this epoch."""
         links = self._find_mesh_links(state, state.start_s, state.end_s)
-        return float(np.median(compute_hop_costs(links, state))) if len(links.contacts) else 0.0
+        costs = compute_tile_costs(self._world, links, self._tile_bits)
+        costs_s = compute_hop_costs(links, costs, state)
+        return float(np.median(costs_s)) if len(costs_s) else 0.0
 
     def solve(self, demand: Demand, state: RoutingState, start_s: float, end_s: float) -> FlowPlan:
         """Return the routes that serve demand best in [start_s, end_s]."""
@@ -74,35 +92,52 @@ class Router:
         return FlowPlan(routes=tuple(routes), end_s=end_s, look_ahead_end_s=float(bounds_s[-1]))
 
     def pack(self, plan: FlowPlan | None, state: RoutingState) -> PackedTransfers:
-        """Place the plan's routes, and then restorations, in the epoch of state."""
+        """Continue the open transfers, and then place the plan's routes and restorations."""
         plan = plan or FlowPlan()
-        if plan.is_empty and not state.missing_counts.any():
-            return PackedTransfers(np.empty(0, HOP), np.empty(0, TRANSFER), plan)
-        node_count = len(self._world.node_names)
         end_s = max(state.end_s, plan.look_ahead_end_s)
-        links = find_links(self._world, self._tile_bits, state, state.start_s, end_s)
-        reservations = Reservations(links, state, node_count, self._tile_bits)
-        later_contacts = set(links.contacts[links.end_s > state.end_s].tolist())
-        routes = pack_routes(plan.routes, state, reservations, later_contacts)
+        state = _exclude_open_transfers(self._extend_windows(state, end_s))
+        links = find_tile_links(self._world, state, state.start_s, end_s)
+        reservations = Reservations(self._world, links, state, self._tile_bits)
+        continue_transfers(state, reservations)
+        continued_count = len(reservations.transfers)
+        later_contacts = set(links.contact[links.end_s > state.end_s].tolist())
+        # The limit yields if it leaves nothing to move: no newer plan could arrive in time.
+        for max_start_s in state.start_s + MAX_PLAN_AGE_S, math.inf:
+            reservations.max_start_s = max_start_s
+            if len(reservations.transfers) == continued_count:
+                routes = pack_routes(plan.routes, state, reservations, later_contacts)
         if state.missing_counts.any():
-            restore_missing_tiles(state, reservations, node_count)
+            restore_missing_tiles(state, reservations)
         is_expired = plan.end_s - state.end_s < (state.end_s - state.start_s) / 2
         remaining = msgspec.structs.replace(plan, routes=() if is_expired else tuple(routes))
-        return PackedTransfers(*reservations.build_tables(), remaining)
+        return PackedTransfers(remaining, *reservations.build_tables())
+
+    def _extend_windows(self, state: RoutingState, end_s: float) -> RoutingState:
+        """Let the satellites that leave ground reach reserve their links until they return."""
+        if end_s <= state.end_s:
+            return state
+        times_s = np.linspace(state.end_s, end_s, WAITING_SLOT_COUNT)
+        window_end_s = np.where(
+            state.window_end_s >= state.end_s,
+            np.maximum(find_isolation_ends(self._world, times_s), state.end_s),
+            state.window_end_s,
+        )
+        return msgspec.structs.replace(state, window_end_s=window_end_s)
 
     def choose_slots(self, state: RoutingState, start_s: float, end_s: float) -> FloatArray:
         """Return the slot bounds of [start_s, end_s], and of a look-ahead in a split mesh."""
         duration_s = end_s - start_s
         max_slot_count = min(MAX_CELL_SLOT_COUNT // state.held_counts.size, MAX_SLOT_COUNT)
-        slot_count = max(min(round(duration_s / SLOT_S), max_slot_count, MAX_SLOT_COUNT - 1), 1)
+        slot_count = max(
+            min(round(duration_s / self.slot_s), max_slot_count, MAX_SLOT_COUNT - 1), 1
+        )
         bounds_s = np.linspace(start_s, end_s, slot_count + 1)
         links = self._find_mesh_links(state, start_s, float(bounds_s[1]))
         satellite_count = self._world.satellite_count
-        graph = build_graph(links.sources, links.targets, links.tile_s, satellite_count)
-        components = connected_components(graph, directed=False)[1]
-        if np.bincount(components).max() >= CONNECTED_SHARE * satellite_count:
+        components = label_components(links, satellite_count)
+        if np.bincount(components).max() >= TUNING.connected_share * satellite_count:
             return bounds_s
-        slot_s = max(duration_s / slot_count, SLOT_S)
+        slot_s = max(duration_s / slot_count, self.slot_s)
         return np.append(bounds_s, end_s + slot_s * np.arange(1, max_slot_count - slot_count + 1))
 
     def build_problem(
@@ -111,11 +146,24 @@ class Router:
         """Return the flow problem over the slots, of which those before end_s are executed."""
         start_s = float(slot_bounds_s[0])
         links = self._find_mesh_links(state, start_s, float(slot_bounds_s[-1]))
-        network = build_network(links, state, slot_bounds_s, end_s)
-        delay_s = DEFERRAL_INTERVAL_COUNT * (end_s - start_s)
+        costs = compute_tile_costs(self._world, links, self._tile_bits)
+        network = build_network(links, costs, state, slot_bounds_s, end_s)
+        delay_s = TUNING.deferral_interval_count * (end_s - start_s)
         deferral_ratio = delay_s / max(state.remaining_s, delay_s)
         return network, build_market(demand, network, state, deferral_ratio)
 
     def _find_mesh_links(self, state: RoutingState, start_s: float, end_s: float) -> Links:
-        links = find_links(self._world, self._tile_bits, state, start_s, end_s)
-        return links.select(links.sources < self._world.satellite_count)
+        links = find_tile_links(self._world, state, start_s, end_s)
+        return links.select(links.source < self._world.satellite_count)
+
+
+def _exclude_open_transfers(state: RoutingState) -> RoutingState:
+    """Return state without the tiles and the storage that the open transfers have locked."""
+    transfers = state.open_transfers.list_unsettled()
+    sent, received, restored = count_transferred(transfers, state.held_counts.shape)
+    return msgspec.structs.replace(
+        state,
+        held_counts=state.held_counts - sent,
+        missing_counts=state.missing_counts - restored,
+        free_tile_counts=state.free_tile_counts - received.sum(1),
+    )

@@ -3,6 +3,7 @@
 import msgspec
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.records.transfers import OpenTransfers
 
 
 class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
@@ -12,7 +13,7 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     end_s: float
     window_start_s: FloatArray
     window_end_s: FloatArray
-    """A satellite's TILES hops stay inside its window. An empty window excludes it."""
+    """A satellite's TILES hops stay inside its window. It may be empty, or pass end_s."""
     reserved_hops: RecordArray
     """HOP rows that TILES hops must not overlap."""
     held_counts: IntArray
@@ -26,5 +27,7 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     failed_links: tuple[tuple[int, int], ...]
     remaining_s: float
     """Predicted mission time to the target."""
+    epoch: int = 1
+    open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
     waits_for_contacts: bool = False
     """Return an empty plan only if nothing can move within one orbital period."""

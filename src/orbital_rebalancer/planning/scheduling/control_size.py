@@ -8,7 +8,14 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.scheduling.tree import Tree
-from orbital_rebalancer.records.arrays import HOP, PLAN_NODE, SHIPMENT, HopKind
+from orbital_rebalancer.records.arrays import (
+    DISPATCH,
+    HOP,
+    MAX_RECEIPT_COUNT,
+    PLAN_NODE,
+    RECEIPT_REQUEST,
+    HopKind,
+)
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.training.cost import RoundCost
 
@@ -25,14 +32,19 @@ EXPECTED_HOP_COUNT = 5
 HOP_BITS = 8.0 * HOP.itemsize
 
 
+def _count_open_transfers(snapshot: PlannerInput) -> IntArray:
+    return np.bincount(snapshot.open_transfers.rows["target"], minlength=len(snapshot.silent))
+
+
 def bound_plan_bits(
     snapshot: PlannerInput, hop_counts: IntArray | int, transfer_counts: IntArray | int
 ) -> FloatArray:
-    """Return the size of each satellite's part, if it sends transfer_counts transfers."""
+    """Return the size of each satellite's part, if it sends transfer_counts spans."""
     range_counts, class_count = snapshot.range_counts, snapshot.held_counts.shape[1]
-    shipment_counts = transfer_counts + range_counts * (transfer_counts > 0)
-    byte_counts = PLAN_NODE.itemsize + 24 + 8 * class_count + 16 * range_counts
-    byte_counts = byte_counts + SHIPMENT.itemsize * shipment_counts
+    dispatch_counts = transfer_counts + range_counts * (transfer_counts > 0)
+    byte_counts = PLAN_NODE.itemsize + 32 + 8 * class_count + 16 * range_counts
+    byte_counts = byte_counts + DISPATCH.itemsize * dispatch_counts
+    byte_counts += RECEIPT_REQUEST.itemsize * _count_open_transfers(snapshot)
     return np.asarray(8.0 * byte_counts + HOP_BITS * hop_counts)
 
 
@@ -40,7 +52,8 @@ def bound_report_bits(
     snapshot: PlannerInput, hop_counts: IntArray | int, transfer_counts: IntArray | int
 ) -> FloatArray:
     """Return the size of each satellite's report, if it receives transfer_counts transfers."""
-    row_counts = snapshot.range_counts + 2 * transfer_counts
+    receipt_counts = MAX_RECEIPT_COUNT * (transfer_counts + _count_open_transfers(snapshot))
+    row_counts = snapshot.range_counts + 2 * receipt_counts
     class_count = snapshot.held_counts.shape[1]
     return np.asarray(8.0 * (64 + 5 * (class_count + hop_counts) + 16 * row_counts))
 
@@ -114,6 +127,7 @@ def has_control_capacity(
     hop_counts = count_rows(hops["source"]) + count_rows(hops["target"])
     plans, reports = (hops[hops["kind"] == kind] for kind in (HopKind.BROADCAST, HopKind.REDUCE))
     bits = bound_plan_bits(snapshot, hop_counts, count_rows(transfers["source"]))
+    bits += 8 * RECEIPT_REQUEST.itemsize * count_rows(transfers["target"])
     bits = Tree(plans["source"], plans["target"]).sum_subtrees(bits)
     if (bits + HEADER_BITS + plans["has_model"] * sizes.cost.broadcast_bits > plans["bits"]).any():
         return False

@@ -52,8 +52,6 @@ class TransferReservation(NamedTuple):
     """What a round leaves to the flows that were adopted before it was drafted."""
 
     energy_wh: float | FloatArray = 0.0
-    window_s: float = 0.0
-    """Time between plan and report that a few tiles need."""
     transfer_counts: int | IntArray = 0
     """Transfers at each satellite, whose rows enlarge its plan and report."""
 
@@ -124,11 +122,9 @@ def _draft_from_search(
         shape = deadlines.choose_shape(_is_connected(search), previous_s)
         if shape is None:
             return None
-        if reservation.window_s:
-            shape = deadlines.widen_windows(shape, reservation.window_s)
         if training.min_participation == "auto":
             shape = _select_participants(scenario, predictor, snapshot, shape)
-        draft = _build_draft(world, snapshot, shape, builder, reservation)
+        draft = _build_draft(world, snapshot, shape, builder)
         exceeds_energy_budget = _find_energy_deficits(draft)
         if exceeds_energy_budget.any():
             roles = roles.restrict_roles(exceeds_energy_budget)
@@ -233,18 +229,12 @@ def _select_participants(
 
 
 def _build_draft(
-    world: World,
-    snapshot: PlannerInput,
-    shape: RoundShape,
-    builder: CandidateBuilder,
-    reservation: TransferReservation,
+    world: World, snapshot: PlannerInput, shape: RoundShape, builder: CandidateBuilder
 ) -> Draft:
     candidate = shape.candidate
     totals = candidate.sample_totals
     trains, training_s = totals > 0, builder.compute_training_times(totals)
-    forest = candidate.forest.select_satellites(trains, trains)
-    if not reservation.window_s:
-        forest = forest.shorten_windows(training_s)
+    forest = candidate.forest.select_satellites(trains, trains).shorten_windows(training_s)
     deadline_s = min(forest.deadline_s + builder.demand.ground_s, world.contacts.end_s)
     # Training as late as possible lets the round's own income pay for it.
     trainers = trains.nonzero()[0]

@@ -87,16 +87,6 @@ class DeadlineSearch:
             return self.choose_shape(False, previous_s)
         return shape_or_none
 
-    def widen_windows(self, shape: RoundShape, window_s: float) -> RoundShape:
-        """Lengthen the round, at most to double, until the median satellite has window_s."""
-        forest = shape.candidate.forest
-        windows_s = (forest.departures_s - forest.arrivals_s)[forest.members]
-        extension_s = window_s - float(np.median(windows_s))
-        if not 0 < extension_s <= shape.duration_s:
-            return shape
-        widened = self._evaluate(shape.duration_s + extension_s)
-        return widened if widened.candidate.has_min_participation else shape
-
     def _evaluate_duration(self, duration_s: float) -> RoundShape:
         candidate = self._builder.build_candidate(duration_s)
         if not candidate.has_min_participation:

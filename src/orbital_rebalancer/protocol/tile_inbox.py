@@ -1,0 +1,89 @@
+"""The target's side of transfers: reassembling tiles, and receipts for what is durable."""
+
+from collections import defaultdict
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges
+from orbital_rebalancer.protocol.effects import Effects, StageTiles
+from orbital_rebalancer.protocol.tile_stream import slice_fragments
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, MAX_RECEIPT_COUNT
+from orbital_rebalancer.records.store import Fragments, TransferBuffer
+
+
+def drop_settled(buffer: TransferBuffer, requests: RecordArray) -> TransferBuffer:
+    """Return buffer without the tiles that the RECEIPT_REQUEST rows no longer ask for."""
+    settled_counts = {key: first // FRAGMENT_COUNT for key, first, _ in requests.tolist()}
+    received = []
+    for transfer_id, offset, first, stop in buffer.received:
+        if transfer_id in settled_counts:
+            skipped_count = max(settled_counts[transfer_id] - offset, 0)
+            if first + skipped_count < stop:
+                received.append((transfer_id, offset + skipped_count, first + skipped_count, stop))
+    partial_tiles = [item for item in buffer.partial_tiles if item.transfer_id in settled_counts]
+    return replace(buffer, received=received, partial_tiles=partial_tiles)
+
+
+def list_receipts(
+    buffer: TransferBuffer, requests: RecordArray, held: Ranges
+) -> tuple[list[tuple[int, int, int]], Ranges]:
+    """Return NodeReport.receipts for requests, and the whole tiles that they may cover."""
+    bounds = {transfer_id: (first, stop) for transfer_id, first, stop in requests.tolist()}
+    fragments: dict[int, Ranges] = defaultdict(list)
+    tiles = []
+    for item in buffer.partial_tiles:
+        first = _get_tile_offset(item) * FRAGMENT_COUNT
+        fragments[item.transfer_id].append((first, first + item.stop - item.first))
+    for transfer_id, offset, first, stop in buffer.received:
+        shift = first - offset
+        for low, high in clip_ranges(held, first, stop) if transfer_id in bounds else ():
+            fragments[transfer_id].append(
+                ((low - shift) * FRAGMENT_COUNT, (high - shift) * FRAGMENT_COUNT)
+            )
+            first_id, stop_id = (bound // FRAGMENT_COUNT + shift for bound in bounds[transfer_id])
+            tiles += clip_ranges([(low, high)], first_id, stop_id)
+    receipts = []
+    for transfer_id, (first, stop) in bounds.items():
+        ranges = clip_ranges(merge_ranges(fragments[transfer_id]), first, stop)
+        ranges.sort(key=lambda item: item[0] - item[1])
+        receipts += [(transfer_id, *item) for item in ranges[:MAX_RECEIPT_COUNT] if first < stop]
+    return receipts, merge_ranges(tiles)
+
+
+def _get_tile_offset(fragments: Fragments) -> int:
+    """Return the position in its transfer of the tile that fragments begin.
+
+    Only the span that opens a transfer begins tiles, so its offsets are those of the transfer.
+    """
+    return fragments.offset // FRAGMENT_COUNT
+
+
+class TileInbox:
+    """Adds arriving fragments to a TransferBuffer. Duplicates and gaps are harmless."""
+
+    def __init__(self, buffer: TransferBuffer, epoch: int, record_byte_count: int) -> None:
+        self.received = set(buffer.received)
+        self.partial_tiles = {item.transfer_id: item for item in buffer.partial_tiles}
+        self._epoch, self._record_byte_count = epoch, record_byte_count
+
+    def add_fragments(self, fragments: Fragments, time_s: float) -> Effects[None]:
+        """Stage the tiles that fragments complete, and keep the start of the next one."""
+        transfer_id, size = fragments.transfer_id, self._record_byte_count
+        head = self.partial_tiles.get(transfer_id)
+        if head is not None and head.first <= fragments.first <= head.stop:
+            if fragments.stop <= head.stop:
+                return
+            tail = slice_fragments(fragments, head.stop, fragments.stop, size)
+            fragments = replace(head, stop=tail.stop, data=np.concatenate((head.data, tail.data)))
+            del self.partial_tiles[transfer_id]
+        first_id, stop_id = -(-fragments.first // FRAGMENT_COUNT), fragments.stop // FRAGMENT_COUNT
+        boundary = stop_id * FRAGMENT_COUNT
+        if first_id < stop_id:
+            tiles = slice_fragments(fragments, first_id * FRAGMENT_COUNT, boundary, size)
+            if (yield StageTiles(self._epoch, first_id, tiles.data.reshape(-1, size), time_s)):
+                self.received.add((transfer_id, _get_tile_offset(tiles), first_id, stop_id))
+        if fragments.first <= boundary < fragments.stop:
+            tail = slice_fragments(fragments, boundary, fragments.stop, size)
+            self.partial_tiles[transfer_id] = replace(tail, data=tail.data.copy())
