@@ -230,6 +230,8 @@ def _complete_run(
     scenario: Scenario, world: World, epochs: Sequence[Totals], may_continue: bool
 ) -> tuple[Totals, str]:
     """Return the totals at the first bound that the run meets, and a description of that bound."""
+    if not epochs:
+        return Totals._make([0.0] * len(Totals._fields)), "no epoch is predicted"
     training, columns = scenario.training, np.array(epochs)
     totals, rates = (
         Totals(*rows.sum(0).tolist()) for rows in (columns, columns[len(epochs) // 2 :])
