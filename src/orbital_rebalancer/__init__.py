@@ -8,13 +8,16 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from orbital_rebalancer.api import (
+        Algorithm,
         CheckResult,
+        ClientAlgorithm,
         CompareResult,
         InfeasibleError,
         InputError,
         PlanResult,
         RunResult,
         Scenario,
+        ServerOptimizer,
         SweepResult,
         apply_overrides,
         check,
@@ -28,13 +31,16 @@ if TYPE_CHECKING:
     )
 
 __all__ = [
+    "Algorithm",
     "CheckResult",
+    "ClientAlgorithm",
     "CompareResult",
     "InfeasibleError",
     "InputError",
     "PlanResult",
     "RunResult",
     "Scenario",
+    "ServerOptimizer",
     "SweepResult",
     "apply_overrides",
     "check",

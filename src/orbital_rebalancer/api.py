@@ -27,15 +27,23 @@ from orbital_rebalancer.scenario.loader import (
 )
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
+from orbital_rebalancer.training.algorithms.interface import (
+    Algorithm,
+    ClientAlgorithm,
+    ServerOptimizer,
+)
 
 __all__ = [
+    "Algorithm",
     "CheckResult",
+    "ClientAlgorithm",
     "CompareResult",
     "InfeasibleError",
     "InputError",
     "PlanResult",
     "RunResult",
     "Scenario",
+    "ServerOptimizer",
     "SweepResult",
     "apply_overrides",
     "check",

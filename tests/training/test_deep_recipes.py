@@ -58,7 +58,7 @@ def test_local_muon_follows_its_equations():
 @pytest.mark.parametrize("policy", ["planned", "none"])
 def test_each_candidate_trains_batch_norm_which_only_none_freezes(algorithm, policy):
     fleet = Fleet("conv_net_bn", np.full((2, 3), 12))
-    overrides = {"planner.policy": policy, "ground.uplink_rate_bps": 5e8}
+    overrides = {"planner.policy": policy, "ground.uplink_rate_bps": 250e3}
     recipe = list_auto_recipes(fleet.layout, overrides)[algorithm]
     assert any(fleet.run_round(recipe).recalls.mean() > 0.9 for _ in range(15))
     variances = fleet.layout.buffers[1].read(fleet.state["parameters"])

@@ -119,7 +119,7 @@ def test_collapse_restarts_from_the_best_model():
 
 def test_stall_shortens_the_steps_and_keeps_the_model():
     fleet = Fleet()
-    results = run_scripted_rounds(fleet, [0.8] + [0.79] * 10)
-    assert [result.is_recovery for result in results] == [False] * 10 + [True]
+    results = run_scripted_rounds(fleet, [0.8] + [0.79] * 20)
+    assert [result.is_recovery for result in results] == [False] * 20 + [True]
     assert np.array_equal(fleet.state["parameters"], results[-1].parameters)
     assert get_backoff(fleet.state) < 1

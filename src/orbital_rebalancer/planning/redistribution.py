@@ -36,6 +36,7 @@ from orbital_rebalancer.planning.valuation import (
     compute_transfer_allowance,
     limit_to_training_reserve,
 )
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -173,7 +174,7 @@ class Redistributor:
         budget, deadline_s = self._budget, draft.forest.deadline_s
         _, reserves_wh = budget.get_relay_reserves(deadline_s)
         # A satellite stays eligible only if it starts the next round with a batch's energy.
-        reserves_wh += 2 * budget.leaf_wh + self._scenario.training.batch_size * budget.sample_wh
+        reserves_wh += 2 * budget.leaf_wh + Recipe().batch_size * budget.sample_wh
         limits_wh = draft.margins_wh - reserves_wh
         # Rounding must not cost a route its last tile.
         budgets_wh = 1.001 * self.compute_plan_energy(plan)

@@ -43,7 +43,8 @@ class Recipe(
     second_moment_decay: float = 0.0
     weight_decay: float = 0.0
     rate_decay: float = 0.0
-    """After t rounds, the step size is divided by 1 + rate_decay * t."""
+    """After t rounds, the step size is divided by (1 + rate_decay * t) ** rate_decay_power."""
+    rate_decay_power: float = 1.0
     warmup_rounds: int = 0
     lookahead: float = 0.0
     """Satellites start from the server's parameters plus this share of its last step."""

@@ -26,7 +26,7 @@ Overrides: TypeAlias = Mapping[str, object] | Sequence[str]
 
 BUILTIN_SCENARIO_PATH = Path(__file__).with_name("builtin.toml")
 MAX_SCENARIO_BYTES = 4 * 2**20
-IMPORT_KEYS = ("training.model", "planner.policy", "planner.predictor")
+IMPORT_KEYS = ("training.model", "training.algorithm", "planner.policy", "planner.predictor")
 
 
 def load_scenario(

@@ -30,6 +30,10 @@ def describe_key(description: str) -> Meta:
     return Meta(description=description)
 
 
+def describe_recipe_key(description: str) -> Meta:
+    return describe_key(f"{description} If unset: the algorithm's own.")
+
+
 def describe_file(description: str) -> Meta:
     """Mark a key that holds a path. The loader makes it absolute."""
     return Meta(description=description, extra={"is_path": True})
@@ -209,7 +213,11 @@ class TrainingSettings(Section, frozen=True):
     ] = "auto"
     update_bits: Annotated[
         Annotated[int, Meta(ge=2, le=64)] | Literal["auto"],
-        describe_key("Bits per value of a satellite's update."),
+        describe_key("Bits per value of an update: 2 to 32, or 64 for no quantization."),
+    ] = "auto"
+    broadcast_bits: Annotated[
+        Annotated[float, Meta(ge=2, le=32)] | Literal["auto"],
+        describe_key("Bits per weight of the broadcast model: 2 to 16, or 32 for float32."),
     ] = "auto"
     tiles_per_s: Annotated[Positive, describe_key("Nominal training rate of a satellite.")] = 50.0
     samples_per_round: Annotated[
@@ -222,14 +230,24 @@ class TrainingSettings(Section, frozen=True):
         describe_key("`quota` draws the most class-uniform sample that a satellite's tiles allow."),
     ] = "quota"
     logit_adjustment: Annotated[
-        bool, describe_key("Add the log of the sampled class mix to the logits in training.")
-    ] = True
-    batch_size: Annotated[Count, describe_key("Tiles per local SGD step.")] = 32
-    learning_rate: Annotated[Positive, describe_key("Step size of local SGD.")] = 0.25
-    gradient_clip: Annotated[Positive, describe_key("Largest gradient norm of a step.")] = 2.0
+        bool | None,
+        describe_recipe_key("Add the log of the sampled class mix to the logits in training."),
+    ] = None
+    batch_size: Annotated[Count | None, describe_recipe_key("Tiles per local step.")] = None
+    learning_rate: Annotated[Positive | None, describe_recipe_key("Local step size.")] = None
+    gradient_clip: Annotated[
+        Positive | None, describe_recipe_key("Largest gradient norm of a local step.")
+    ] = None
+    proximal_weight: Annotated[
+        NonNegative | None, describe_recipe_key("Weight of the proximal term of `fedprox`.")
+    ] = None
+    server_learning_rate: Annotated[
+        Positive | None, describe_recipe_key("Step size of the server optimizer.")
+    ] = None
     server_momentum: Annotated[
-        float, Meta(ge=0, lt=1), describe_key("Momentum applied to the mean update.")
-    ] = 0.7
+        Annotated[float, Meta(ge=0, lt=1)] | None,
+        describe_recipe_key('Momentum of the server optimizer. It turns "auto" into `fedavgm`.'),
+    ] = None
     min_participation: Annotated[
         PositiveShare | Literal["auto"],
         describe_key(
@@ -256,6 +274,12 @@ class TrainingSettings(Section, frozen=True):
     energy_budget_wh: Annotated[
         Positive | None, describe_key("The most that the job may spend, over all satellites.")
     ] = None
+
+    def get_named_algorithm(self) -> str | None:
+        """Return the algorithm that the scenario prescribes, or None if the planner chooses."""
+        if self.algorithm != "auto":
+            return self.algorithm
+        return None if self.server_momentum is None else "fedavgm"
 
     @property
     def min_contributor_share(self) -> float:

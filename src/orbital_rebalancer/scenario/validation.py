@@ -20,9 +20,13 @@ from orbital_rebalancer.scenario.keys import (
     suggest_name,
 )
 from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_value_paths
-from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario
+from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario, TrainingSettings
 
 PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free")
+BUILTIN_ALGORITHMS = (
+    "fedavg", "fedavgm", "fedprox", "fedadam", "scaffold",
+    "kfac", "soap", "local_soap", "local_kfac", "local_muon",
+)  # fmt: skip
 BUILTIN_MODELS = ("patch_cnn", "mlp", "conv_net", "conv_net_bn")
 
 
@@ -87,11 +91,27 @@ def validate_scenario(scenario: Scenario) -> None:
     if constellation.contacts is None and not scenario.ground.stations:
         raise InputError("ground.stations is empty: expected at least one ground station.")
     _validate_policy(scenario.planner.policy)
+    _validate_algorithm(scenario.training)
     _validate_choice("training.model", scenario.training.model, BUILTIN_MODELS)
     _validate_choice("planner.predictor", scenario.planner.predictor, ("builtin",))
     for endpoint in scenario.cluster.etcd_endpoints:
         if not re.fullmatch(r"\S+:\d{1,5}", endpoint):
             raise InputError(f"cluster.etcd_endpoints has {endpoint!r}: expected host:port.")
+
+
+def _validate_algorithm(training: TrainingSettings) -> None:
+    _validate_choice("training.algorithm", training.algorithm, ("auto", *BUILTIN_ALGORITHMS))
+    for name, max_bits, exact_bits in (("update_bits", 32, 64), ("broadcast_bits", 16, 32)):
+        bits = getattr(training, name)
+        if bits != "auto" and max_bits < bits < exact_bits:
+            raise InputError(
+                f"training.{name} = {bits:g}: expected 2 to {max_bits}, or {exact_bits}."
+            )
+    if training.server_learning_rate and not training.get_named_algorithm():
+        raise InputError(
+            "training.server_learning_rate needs training.algorithm: its scale differs between "
+            "the algorithms."
+        )
 
 
 def _validate_choice(name: str, value: str, choices: tuple[str, ...]) -> None:

@@ -10,6 +10,7 @@ MAX_SHALLOW_WIDTH = 128
 
 SOAP_SETTINGS = {
     "batch_size": 64,
+    "update_bits": 8,
     "server_learning_rate": 0.04,
     "server_momentum": 0.75,
     "second_moment_decay": 0.85,
@@ -29,6 +30,7 @@ KFAC_SETTINGS = {
     "second_moment_decay": 0.6,
     "weight_decay": 0.3,
     "rate_decay": 0.02,
+    "rate_decay_power": 1.0,
     "average_decay": 0.9,
     "first_layer_ratio": 1.0,
     "last_layer_ratio": 1.0,
@@ -55,13 +57,13 @@ def is_deep(layout: ParameterLayout) -> bool:
     )
 
 
-def list_deep_settings(scenario: Scenario, layout: ParameterLayout) -> dict[str, dict[str, Any]]:
+def list_deep_settings(
+    scenario: Scenario, layout: ParameterLayout, has_slow_uplink: bool
+) -> dict[str, dict[str, Any]]:
     """Return each candidate algorithm, with the settings that replace its defaults."""
     candidates: dict[str, dict[str, Any]] = {"soap": SOAP_SETTINGS}
-    ground = scenario.ground
     # K-FAC saves a third of the rounds, and its factors make an update five times as large.
-    is_uplink_slower = (ground.uplink_rate_bps or ground.rate_bps) < ground.rate_bps
-    if is_uplink_slower and all(matrix.rows_per_tile for matrix in layout.matrices):
+    if has_slow_uplink and all(matrix.rows_per_tile for matrix in layout.matrices):
         candidates["kfac"] = KFAC_SETTINGS
     candidates["local_muon"] = {}
     if layout.is_pretrained:

@@ -6,21 +6,32 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import load_algorithm
-from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
 from orbital_rebalancer.training.layout import ParameterLayout
 
 DEFAULT_BITS = 8
 AUTO_ALGORITHMS = ("kfac", "soap", "local_soap", "local_kfac")
-LONG_ROUND_SAMPLES = 1000
-"""Local steps pay once a broadcast lasts as long as training on this many samples."""
-MIN_CLASS_COVERAGE = 0.7
-"""Local steps need the average satellite to hold this share of the classes."""
+MIN_UPLINK_ASYMMETRY = 6
+"""From this ratio of one downlink's rate to that of all uplinks, NARROW_SETTINGS pay."""
+NARROW_BITS = {"broadcast_bits": 3.0, "update_bits": 14}
+NARROW_SETTINGS: dict[str, dict[str, Any]] = {
+    "kfac": {
+        "broadcast_bits": 2.7,
+        "max_factor_size": 129,
+        "weight_decay": 0.28,
+        "first_layer_ratio": 0.8,
+        "last_layer_ratio": 0.7,
+        "input_damping": 0.0011,
+        "output_damping": 0.1,
+        "max_relative_step": 1.3,
+    },
+}
+"""They shorten the broadcast and lengthen the update (journal/broadcast-quantization.md)."""
 
 
 def build_recipe(
@@ -31,40 +42,52 @@ def build_recipe(
     values |= {**load_algorithm(algorithm).defaults, **settings}
     if training.update_bits == EXACT_BITS:
         values["broadcast_bits"] = FLOAT_BITS
-    defaults = TrainingSettings()
+    adjustment_weight = values.get("logit_adjustment") or 1.0
     for name in Recipe.__struct_fields__:
-        if getattr(training, name, None) != getattr(defaults, name, None):
+        if getattr(training, name, None) not in (None, "auto"):
             values[name] = getattr(training, name)
-    if "logit_adjustment" in values:
-        values["logit_adjustment"] = float(values["logit_adjustment"])
+    if training.logit_adjustment is not None:
+        values["logit_adjustment"] = adjustment_weight * training.logit_adjustment
     try:
         return msgspec.convert(values | {"algorithm": algorithm}, Recipe)
     except msgspec.ValidationError as error:
         raise InputError(f"training.algorithm = {algorithm!r}: defaults: {error}.") from error
 
 
-def list_recipes(scenario: Scenario, layout: ParameterLayout) -> list[Recipe]:
-    """Return the candidates of algorithm = "auto", or the one recipe that the scenario names."""
+def list_recipes(
+    scenario: Scenario, layout: ParameterLayout, world: World | None = None
+) -> list[Recipe]:
+    """Return the candidates of algorithm = "auto", or the one recipe that the scenario names.
+
+    world supplies the link rates of a contact table.
+    """
     training = scenario.training
-    if training.algorithm != "auto":
-        settings = DEEP_SETTINGS.get(training.algorithm, {}) if is_deep(layout) else {}
-        return [build_recipe(training.algorithm, training, settings)]
-    candidates: dict[str, dict[str, Any]] = {name: {} for name in AUTO_ALGORITHMS}
-    if is_deep(layout):
-        candidates = list_deep_settings(scenario, layout)
-    return [
-        build_recipe(name, training, settings | {"has_recovery": True})
-        for name, settings in candidates.items()
-    ]
+    is_narrow = compute_uplink_asymmetry(scenario, world) >= MIN_UPLINK_ASYMMETRY
+    tuned = DEEP_SETTINGS if is_deep(layout) else NARROW_SETTINGS if is_narrow else {}
+    named_algorithm = training.get_named_algorithm()
+    if named_algorithm:
+        candidates = {named_algorithm: tuned.get(named_algorithm, {})}
+    elif training.learning_rate or training.gradient_clip or training.logit_adjustment:
+        # These keys describe local SGD.
+        candidates = {"fedavgm" if is_deep(layout) else "local_soap": {}}
+    elif is_deep(layout):
+        candidates = list_deep_settings(scenario, layout, is_narrow)
+    else:
+        candidates = {name: tuned.get(name, {}) for name in AUTO_ALGORITHMS}
+    common = {"has_recovery": not named_algorithm} | (NARROW_BITS if is_narrow else {})
+    return [build_recipe(name, training, common | values) for name, values in candidates.items()]
 
 
-def choose_recipe(scenario: Scenario, layout: ParameterLayout, held_counts: IntArray) -> Recipe:
-    """Take local steps if rounds are long and satellites hold most classes, else one gradient."""
-    recipes = list_recipes(scenario, layout)
-    uplink_rate_bps = scenario.ground.uplink_rate_bps or scenario.ground.rate_bps
-    link_count = max(len(scenario.ground.stations), 1) * scenario.ground.terminal_count
-    broadcast_bits = compute_round_cost(recipes[0], layout, scenario).broadcast_bits
-    broadcast_s = broadcast_bits / (uplink_rate_bps * link_count)
-    is_long = broadcast_s * scenario.training.tiles_per_s >= LONG_ROUND_SAMPLES
-    coverage = np.mean(held_counts[held_counts.any(axis=1)] >= recipes[-1].batch_size)
-    return recipes[-1] if is_long and coverage >= MIN_CLASS_COVERAGE else recipes[0]
+def compute_uplink_asymmetry(scenario: Scenario, world: World | None) -> float:
+    """Return the rate of one downlink over that of all uplinks, which share a broadcast."""
+    ground = scenario.ground
+    ratio = ground.rate_bps / (ground.uplink_rate_bps or ground.rate_bps)
+    station_count = len(ground.stations)
+    if world is not None and not world.contacts.is_computed:
+        rows = world.contacts.rows
+        station_count = int((np.unique(rows["source"]) >= world.satellite_count).sum())
+        downlinks = rows["rate_bps"][rows["target"] >= world.satellite_count]
+        uplinks = rows["rate_bps"][rows["source"] >= world.satellite_count]
+        if len(downlinks) and len(uplinks):
+            ratio = float(np.median(downlinks) / np.median(uplinks))
+    return ratio / max(station_count * ground.terminal_count, 1)

@@ -19,8 +19,8 @@ MAX_LOSS_RATIO = 4.0
 COLLAPSE_ROUNDS = 3
 MIN_COLLAPSE = 0.1
 """Training has diverged if it loses half of its gain over chance, and at least this accuracy."""
-MIN_STALL_ROUNDS = 10
-STALL_SHARE = 0.25
+MIN_STALL_ROUNDS = 20
+STALL_SHARE = 0.5
 """Training has stalled if this share of all rounds has passed since the best accuracy."""
 
 

@@ -216,7 +216,8 @@ def _compute_schedule(state: ServerState, recipe: Recipe) -> float:
     """Return the factor of warm-up and decay on the next round's step size."""
     step_count = get_scalar(state, f"{recipe.algorithm}/step_count") + 1
     warmup = min(step_count / (recipe.warmup_rounds + 1), 1.0)
-    return warmup / (1 + recipe.rate_decay * get_scalar(state, "round_count"))
+    divisor = 1 + recipe.rate_decay * get_scalar(state, "round_count")
+    return warmup / math.pow(divisor, recipe.rate_decay_power)
 
 
 def _take_server_step(

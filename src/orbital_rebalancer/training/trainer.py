@@ -14,6 +14,8 @@ from orbital_rebalancer.training.initial_model import load_initial_model
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.packing import get_leading_keys
 
+EVALUATION_BATCH_SIZE = 32
+
 
 class Trainer:
     """Every method is a pure function of its arguments, but calls must not overlap.
@@ -69,6 +71,6 @@ class Trainer:
 
 def build_trainer(scenario: Scenario, spec: TileSpec) -> Trainer:
     """Build the trainer. Call this before forking, so that satellites share its constants."""
-    model = build_model(scenario.training.model, spec, scenario.training.batch_size)
+    model = build_model(scenario.training.model, spec, EVALUATION_BATCH_SIZE)
     get_leading_keys()
     return Trainer(model, scenario, spec)

@@ -20,6 +20,8 @@ from orbital_rebalancer.training.algorithms.interface import LocalTask, ServerOp
 from orbital_rebalancer.training.layout import Matrix
 from orbital_rebalancer.training.model import TensorShapes
 
+FACTOR_RAMP_ROUNDS = 8
+"""The factors change fastest at first, so their average lengthens with the steps."""
 MIN_WEIGHT_NORM = 1.0
 """Lets a matrix that starts at zero move despite max_relative_step."""
 
@@ -81,8 +83,10 @@ class KfacServer(ServerOptimizer):
 
     def _invert_factor(self, task: ServerTask, block: Block) -> Float32Array:
         recipe, triangle = self.recipe, task.statistics[block.name]
-        if recipe.second_moment_decay:
-            triangle = task.update_average(block.name, triangle, recipe.second_moment_decay)
+        ramp = (task.step_count - 1) / (task.step_count + FACTOR_RAMP_ROUNDS)
+        if decay := min(recipe.second_moment_decay, ramp):
+            triangle = triangle + decay * (task.state[block.name] - triangle)
+        task.state[block.name] = triangle
         values, vectors = np.linalg.eigh(unpack_factor(triangle, block.size).astype(np.float64))
         damping = (recipe.input_damping, recipe.output_damping)[block.axis] * abs(values.mean())
         # A negative eigenvalue is rounding noise, so smaller ones than its size mean nothing.

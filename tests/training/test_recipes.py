@@ -1,0 +1,92 @@
+"""From a scenario's keys to its recipes."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from round_support import Fleet
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.scenario.validation import BUILTIN_ALGORITHMS
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.recipes import compute_uplink_asymmetry, list_recipes
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+@pytest.fixture
+def load_recipes(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.touch()
+    return lambda *overrides: list_recipes(load_scenario(path, overrides), Fleet().layout)
+
+
+def test_scenarios_accept_exactly_the_registered_algorithms():
+    assert set(BUILTIN_ALGORITHMS) == set(ALGORITHMS)
+
+
+def test_only_auto_recovers(load_recipes):
+    assert {recipe.has_recovery for recipe in load_recipes()} == {True}
+    [recipe] = load_recipes("training.algorithm=kfac")
+    assert not recipe.has_recovery
+
+
+def test_server_momentum_alone_means_fedavgm(load_recipes):
+    [recipe] = load_recipes("training.server_momentum=0", "training.update_bits=64")
+    assert recipe == Recipe(server_momentum=0.0)
+
+
+def test_keys_of_local_sgd_restrict_auto_to_it(load_recipes):
+    [recipe] = load_recipes("training.learning_rate=0.25", "training.batch_size=32")
+    assert (recipe.algorithm, recipe.learning_rate, recipe.batch_size) == ("local_soap", 0.25, 32)
+
+
+def test_keys_apply_to_every_candidate(load_recipes):
+    recipes = load_recipes(
+        "training.logit_adjustment=false",
+        "training.update_bits=5",
+        "training.broadcast_bits=7",
+        "ground.uplink_rate_bps=250e3",
+    )
+    values = {(item.logit_adjustment, item.update_bits, item.broadcast_bits) for item in recipes}
+    assert values == {(0, 5, 7)}
+
+
+def test_slow_uplink_narrows_the_broadcast(load_recipes):
+    assert max(item.broadcast_bits for item in load_recipes("ground.uplink_rate_bps=250e3")) == 3
+    assert min(item.broadcast_bits for item in load_recipes("ground.uplink_rate_bps=1e8")) == 8
+
+
+def test_uplink_asymmetry_comes_from_a_contact_table(tmp_path):
+    path = tmp_path / "contacts.csv"
+    path.write_text(
+        "source,target,start_s,end_s,rate_bps,reverse_rate_bps\nsat0,gs0,0,6000,1e9,1e6\n"
+    )
+    overrides = {"constellation.contacts": path, "constellation.period_s": 5700}
+    scenario = load_scenario(None, overrides | {"ground.terminal_count": 2})
+    assert compute_uplink_asymmetry(scenario, build_world(scenario)) == 500
+
+
+@pytest.mark.parametrize(
+    ("override", "message"),
+    [
+        ("training.algorithm=fedavgn", "Did you mean 'fedavg"),
+        ("training.algorithm=math:pi", "expected an Algorithm, got float"),
+        ("training.update_bits=40", "expected 2 to 32, or 64"),
+        ("training.broadcast_bits=24", "expected 2 to 16, or 32"),
+        ("training.server_learning_rate=0.1", "needs training.algorithm"),
+    ],
+)
+def test_bad_key_is_named(load_recipes, override, message):
+    with pytest.raises(InputError, match=message):
+        load_recipes(override)
+
+
+def test_example_algorithm_learns(load_recipes, monkeypatch):
+    monkeypatch.syspath_prepend(EXAMPLES_DIRECTORY)
+    [recipe] = load_recipes("training.algorithm=custom_algorithm:fedyogi")
+    fleet = Fleet(sample_counts=np.full((2, 3), 40))
+    assert [fleet.run_round(recipe) for _ in range(8)][-1].recalls.mean() > 0.9
