@@ -45,10 +45,12 @@ def _check_stream_sizes(
     is_version_1: BoolArray = versions[traffic.hop_plans[streams["hop"]]] == 1
     control_byte_counts = streams["byte_count"] - streams["tensor_byte_count"]
     charged_counts = control_byte_counts - MAX_PIECE_HEADER_BYTES * (streams["message_count"] - 1)
+    # A stripe is charged its exact share of the broadcast, and is cut at whole bytes.
+    tensor_byte_counts = streams["tensor_byte_count"] - (hops["transfer"] >= 0)
     required_bits = 8 * np.where(
         is_version_1,
         np.where(hops["has_model"], model_bytes, CONTROL_BYTES),
-        nominal_ratio * streams["tensor_byte_count"] + np.maximum(charged_counts, 0),
+        nominal_ratio * tensor_byte_counts + np.maximum(charged_counts, 0),
     )
     is_delivered = streams["is_complete"] | ~hops["has_model"]
     is_wrong = is_delivered & (streams["bits"] < (1 - RELATIVE_TOLERANCE) * required_bits)

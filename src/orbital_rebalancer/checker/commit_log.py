@@ -284,6 +284,4 @@ def replay_log(
         head_hash = hashlib.sha256(payload).digest()
         log.add_entry(record, term)
         findings.counts["log_entry_count"] += 1
-    for name in log.models.list_lost_files() if log else ():
-        findings.add_violation("tensor-file-lost", f"tensors/{name} is missing or damaged")
     return log

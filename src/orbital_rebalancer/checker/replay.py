@@ -64,6 +64,11 @@ class Replay:
         check_batch = partial(self._check_satellites, stores)
         with start_map(check_batch, batches, max_worker_count) as results:
             check_leadership(log, terms, history, findings)
+            for name in log.models.list_lost_files():  # another host may have a copy
+                message = f"tensors/{name} is missing or damaged"
+                findings.add_missing_evidence(
+                    "tensor-file-lost", message, not history.is_single_host
+                )
             rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, quorum, findings)
             check_links(log, history, self._traffic, contacts, findings)
