@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.records.arrays import CHUNK_COUNT
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission
@@ -63,10 +63,10 @@ class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """
 
     nodes: RecordArray
-    sample_counts: IntArray
-    offsets: IntArray
+    sample_counts: RecordArray
+    offsets: RecordArray
     hops: RecordArray
-    owned: IntArray
+    owned: RecordArray
     dispatches: RecordArray
     receipt_requests: RecordArray
 

@@ -78,6 +78,11 @@ def _group_rows(
     return rows.take(positions.argsort(kind="stable")[: counts.sum()]), counts
 
 
+def _narrow_integers(values: IntArray) -> RecordArray:
+    """Return values, which are not negative, in the smallest unsigned type."""
+    return values.astype(np.min_scalar_type(values.max(initial=0)))
+
+
 def build_parts(
     plan: Plan, ownership: Ownership, ledger: TransferLedger, levels_wh: FloatArray
 ) -> PlanParts:
@@ -117,10 +122,9 @@ def build_parts(
     offsets[1:] = np.column_stack(
         (hop_counts, range_counts[satellites], dispatch_counts, request_counts)
     )
-    sample_counts = schedule.sample_counts[satellites]
-    return PlanParts(
-        nodes, sample_counts, offsets.cumsum(axis=0), end_hops, owned, dispatches, requests
-    )
+    tables = schedule.sample_counts[satellites], offsets.cumsum(axis=0), owned
+    sample_counts, offsets, owned = map(_narrow_integers, tables)
+    return PlanParts(nodes, sample_counts, offsets, end_hops, owned, dispatches, requests)
 
 
 def slice_parts(parts: PlanParts, first: int, stop: int) -> PlanParts:

@@ -33,6 +33,9 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
     arrays.SPAN,
     arrays.DISPATCH,
     arrays.RECEIPT_REQUEST,
+    np.dtype("<u2"),
+    np.dtype("<u4"),
+    np.dtype("<u8"),
 )
 """An element type's index is its stored type code, so only append to this tuple."""
 

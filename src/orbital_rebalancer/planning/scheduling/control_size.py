@@ -30,6 +30,8 @@ EXPECTED_HOP_COUNT = 5
 """HOP rows reserved in a satellite's part. Over a whole forest the mean is 4."""
 
 HOP_BITS = 8.0 * HOP.itemsize
+NODE_BYTES = PLAN_NODE.itemsize + 4 * 4
+"""A satellite's row, and its four offsets into the other tables of a plan."""
 
 
 def _count_open_transfers(snapshot: PlannerInput) -> IntArray:
@@ -42,7 +44,10 @@ def bound_plan_bits(
     """Return the size of each satellite's part, if it sends transfer_counts spans."""
     range_counts, class_count = snapshot.range_counts, snapshot.held_counts.shape[1]
     dispatch_counts = transfer_counts + range_counts * (transfer_counts > 0)
-    byte_counts = PLAN_NODE.itemsize + 32 + 8 * class_count + 16 * range_counts
+    count_bytes = np.min_scalar_type(snapshot.held_counts.max(initial=2**8)).itemsize
+    tile_count = snapshot.held_counts.sum() + snapshot.missing_counts.sum()
+    range_bytes = 2 * np.min_scalar_type(max(tile_count, 2**16)).itemsize
+    byte_counts = NODE_BYTES + count_bytes * class_count + range_bytes * range_counts
     byte_counts = byte_counts + DISPATCH.itemsize * dispatch_counts
     byte_counts += RECEIPT_REQUEST.itemsize * _count_open_transfers(snapshot)
     return np.asarray(8.0 * byte_counts + HOP_BITS * hop_counts)
