@@ -10,7 +10,7 @@ run forks its satellites (unsafe in a notebook, which has threads), and a grid m
   caller; it moved to a worker when the checker began to fork.
 - **A run's directory is a hash of its settings and input contents.** Resuming, adding seeds and
   merging shards are then the same operation. Repeating a finished four-run comparison takes 1.5 s.
-  The package's source is not hashed, only its version.
+  run-identity.md says what the hash covers.
 - **A checked run is pruned before its result is written**, so a kill cannot leave a finished run
   that holds gigabytes. Four 60-satellite runs keep 1.2 MB in all.
 
@@ -39,3 +39,30 @@ for the model's parameters and the images. Peak summed PSS, sampled twice a seco
 
 With the new constants and a later runtime, 16 satellites measured 253 MiB against an estimate of
 351, and 60 satellites (23 rounds) 660 against 890. The 600-satellite run was not repeated.
+
+## Estimates from the forecast
+Fixed shares of moved tiles and 200 stored models put the disk estimate at 1.4 to 10 times the peak, and
+the memory estimate of `conv_net` at 0.47 times. Disk now follows the forecast's rounds and moves. For a
+PyTorch model, memory is measured on one update in a forked process. `run` forecasts first only if a
+generous bound does not fit, so it normally starts no later.
+
+`benchmarks/resource_estimates.py`, one run each on a loaded machine. Peaks are in MiB.
+
+| Satellites, model, other settings | Memory | Estimate over peak | Disk | Estimate over peak |
+|---|---|---|---|---|
+| 16, `patch_cnn` | 202 | 1.43 | 52 | 1.29 |
+| 16, `patch_cnn`, fedavgm, `full` | 264 | 1.10 | 93 | 1.31 |
+| 60, `patch_cnn` | 541 | 1.31 | 895 | 1.11 |
+| 60, `patch_cnn`, `full` | 639 | 1.11 | 1,413 | 1.22 |
+| 60 with 2,000 tiles, `patch_cnn`, soap | 547 | 1.29 | 108 | 1.16 |
+| 600 with 2,000 tiles, `patch_cnn` | 4,018 | 1.38 | 911 | 1.12 |
+| 60 with 2,000 tiles, `conv_net` | 1,187 | 1.46 | 137 | 1.04 |
+| 16, `conv_net_bn` | 523 | 1.39 | 67 | 1.25 |
+| 16, 1.8 million parameters | 892 | 2.10 | 307 | 1.11 |
+| 16, 1.8 million parameters, fedavgm | 819 | 1.82 | 147 | 2.13 |
+
+The constants were fitted to these runs. A first form took the optimizer state as a multiple of the
+update and was 0.72 times the peak with soap, whose factors never cross a link. For the large model the
+memory estimate assumes that all satellites are at their peak at once, with the largest candidate
+algorithm. Disk can still be underestimated if a run takes far more rounds than forecast; it then stops
+with exit 2 or 3 and can be resumed.

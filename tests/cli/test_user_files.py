@@ -92,4 +92,4 @@ def test_slow_command_names_its_stage(tmp_path):
     with subprocess.Popen(
         ["timeout", "120", *command], cwd=tmp_path, text=True, **pipes
     ) as process:
-        assert any(line.startswith("Trying the model and the policy") for line in process.stderr)
+        assert any(line.startswith("Forecasting the run") for line in process.stderr)

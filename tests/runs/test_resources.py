@@ -1,6 +1,7 @@
 from types import SimpleNamespace
 
 import pytest
+from cli_runner import QUICK_OPTIONS, run_json_command
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.runs import resources as estimate
@@ -28,3 +29,12 @@ def test_cached_tiles_count_as_available_disk(tmp_path, monkeypatch):
     (tmp_path / "entries" / "key").mkdir(parents=True)
     (tmp_path / "entries" / "key" / "0.tiles").write_bytes(bytes(100))
     assert estimate.measure_available_resources(tmp_path / "a" / "b").disk_bytes == 105
+
+
+@pytest.mark.parametrize("policy", ["none", "full"])
+def test_disk_estimate_is_just_above_the_size_of_the_run(tmp_path, policy):
+    options = [*QUICK_OPTIONS, "--set", "data.tiles_per_satellite=6000", "--policy", policy]
+    estimated_bytes = run_json_command("validate", *options)["estimated_disk_bytes"]
+    run_json_command("run", *options, "--output", tmp_path)
+    sizes = {path.stat().st_ino: path.stat().st_size for path in tmp_path.rglob("*")}
+    assert 1 <= estimated_bytes / sum(sizes.values()) <= 1.5

@@ -31,8 +31,8 @@ def validate_cells(
     """Validate one seed of each setting. Return why each cell is infeasible, or None, and how
     many of the largest run fit on this machine.
 
-    A refused cell is infeasible if other numbers alone make it valid. Otherwise it names a bad
-    file, module or policy, and this raises InputError.
+    A cell with an InputError is infeasible if other numbers alone make it valid. Otherwise it
+    names a bad file, module or policy, and this raises InputError, as it does if no cell is valid.
     """
     settings = {_format_setting(labels): scenario for labels, scenario in reversed(cells)}
     results = execute_task("validate", list(settings.values()), directory)
@@ -40,15 +40,17 @@ def validate_cells(
     reports = [(labels, reports_by_setting[_format_setting(labels)]) for labels, _ in cells]
     valid_texts = {_format_text_labels(labels) for labels, report in reports if report["valid"]}
     for labels, report in reports:
-        is_refused = not report["valid"] and _format_text_labels(labels) not in valid_texts
-        if reason := report["reason"] if is_refused else report.get("shortfall"):
+        is_refused = not valid_texts or (
+            report.get("is_input_error") and _format_text_labels(labels) not in valid_texts
+        )
+        if reason := report.get("reason") if is_refused else report.get("shortfall"):
             raise InputError(f"{format_labels(labels)}: {reason}")
     available = measure_available_resources(directory)
-    fitting_count = min(
+    fitting_counts = [
         getattr(available, name) / report[f"estimated_{name}"]
         for name in ("memory_bytes", "disk_bytes")
         for report in results
         if report["valid"]
-    )
+    ]
     reasons = [report.get("reason") for _, report in reports]
-    return reasons, int(USABLE_RESOURCE_SHARE * fitting_count)
+    return reasons, int(USABLE_RESOURCE_SHARE * min(fitting_counts, default=1))

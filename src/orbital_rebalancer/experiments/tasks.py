@@ -3,10 +3,12 @@
 import os
 import pickle
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError, translate_file_errors
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.experiments.cells import execute_cell
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
 from orbital_rebalancer.runs.check import build_check_report
@@ -19,6 +21,8 @@ from orbital_rebalancer.runs.run import run_scenario
 from orbital_rebalancer.runs.validate import validate_inputs
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_scenario
+
+MAX_VALIDATION_WORKER_COUNT = 4
 
 
 def serve_task(task_descriptor: int) -> None:
@@ -40,7 +44,13 @@ def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
         validate_scenario(scenario)
         return validate_inputs(load_inputs(scenario), directory)
     except (InputError, InfeasibleError) as error:
-        return {"valid": False, "reason": str(error)}
+        return {
+            "valid": False,
+            "reason": str(error),
+            "is_input_error": isinstance(error, InputError),
+        }
+    except Exception:  # The cell's run fails in the same way, and keeps the traceback.
+        return {"valid": False}
 
 
 @translate_file_errors()
@@ -48,7 +58,8 @@ def _execute(task: Task) -> Any:
     path = Path(task.path)
     match task.name:
         case "validate":
-            return [_validate_setting(scenario, path) for scenario in task.scenarios]
+            validate = partial(_validate_setting, directory=path)
+            return map_in_workers(validate, task.scenarios, MAX_VALIDATION_WORKER_COUNT)
         case "plan":
             return build_plan_report(load_inputs(task.scenarios[0]))
         case "plan_and_save":

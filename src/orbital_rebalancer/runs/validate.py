@@ -5,11 +5,15 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.runs.estimates import (
+    estimate_disk_bytes,
+    estimate_memory_bytes,
+    forecast_workload,
+)
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.resources import (
+    Resources,
     describe_shortfall,
-    estimate_resources,
     measure_available_resources,
 )
 from orbital_rebalancer.scenario.loader import apply_overrides
@@ -17,10 +21,10 @@ from orbital_rebalancer.scenario.loader import apply_overrides
 
 @enter_stage("Trying the model and the policy")
 def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
-    """Load the model, policy and predictor, and return the run's size and resource estimate."""
+    """Try the model, policy and predictor, and return the run's size and resource estimate."""
     inputs = replace(inputs, scenario=apply_overrides(inputs.scenario, {"planner.pilot": False}))
-    Planner(inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile)
-    required = estimate_resources(inputs)
+    disk_bytes = estimate_disk_bytes(inputs, forecast_workload(inputs))
+    required = Resources(estimate_memory_bytes(inputs), disk_bytes)
     available = measure_available_resources(output_directory)
     return {
         "valid": True,

@@ -1,0 +1,54 @@
+"""Compare the memory and disk estimates of `validate` with the peaks of a run, in MiB.
+
+python benchmarks/resource_estimates.py RUN_ARGUMENTS...
+"""
+
+import contextlib
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+
+COMMAND = [sys.executable, "-m", "orbital_rebalancer"]
+SAMPLE_INTERVAL_S = 0.3
+
+
+def measure_memory_bytes(launcher):
+    total_bytes = 0
+    with contextlib.suppress(psutil.Error):
+        for process in (launcher, *launcher.children(recursive=True)):
+            with contextlib.suppress(psutil.Error):
+                total_bytes += process.memory_full_info().pss
+    return total_bytes
+
+
+def measure_disk_bytes(path):
+    return int(subprocess.run(["du", "-sB1", path], capture_output=True).stdout.split()[0])
+
+
+def main():
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    arguments = [*sys.argv[1:], "--json"]
+    estimates = json.loads(subprocess.run([*COMMAND, "validate", *arguments], **options).stdout)
+    peaks = {"memory": 0, "disk": 0}
+    with tempfile.TemporaryDirectory() as directory:
+        with psutil.Popen([*COMMAND, "run", *arguments, "--output", directory], **options) as run:
+            while run.poll() is None:
+                time.sleep(SAMPLE_INTERVAL_S)
+                peaks["memory"] = max(peaks["memory"], measure_memory_bytes(run))
+                peaks["disk"] = max(peaks["disk"], measure_disk_bytes(directory))
+            summary = json.load(run.stdout)
+        parts = {path.name: measure_disk_bytes(path) / 2**20 for path in Path(directory).iterdir()}
+    result = {key: summary[key] for key in ("satellite_count", "round_count", "moved_tile_count")}
+    for name, peak in peaks.items():
+        estimate = estimates[f"estimated_{name}_bytes"]
+        result |= {name: peak >> 20, f"{name}_estimate_ratio": round(estimate / peak, 2)}
+    print(json.dumps(result | {name: round(size, 1) for name, size in parts.items() if size > 0.5}))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,163 @@
+"""The memory and disk that a run needs. journal/grid-runner.md has the measurements."""
+
+import contextlib
+import math
+import resource
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import psutil
+
+from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.base.parallel import call_in_worker, get_core_count
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runtime.trainer_slots import count_trainer_slots
+from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
+from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
+from orbital_rebalancer.training.network import Network
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.round import build_broadcast, compute_update
+from orbital_rebalancer.training.server_state import initialize_state
+
+BASE_MEMORY_BYTES = 130 * 2**20
+SATELLITE_MEMORY_BYTES = 8 * 2**20
+IDLE_SATELLITE_BYTES = 5 * 2**20
+TORCH_LIBRARY_BYTES = 200 * 2**20
+NETWORK_BYTES_PER_PARAMETER = 64
+TENSOR_COPY_COUNT = 3
+"""Of the broadcast and of an update, per satellite."""
+SERVER_BYTES_PER_PARAMETER = 80
+TRIAL_SAMPLE_COUNT = 64
+
+BASE_DISK_BYTES = 10 * 2**20
+STORED_STATE_COUNT = 3
+"""Optimizer states on disk while a round commits."""
+ALGORITHMS_WITHOUT_FACTORS = ("fedavg", "fedavgm", "fedprox", "fedadam", "scaffold")
+RECORD_BYTES_PER_SATELLITE_ROUND = 2300
+"""History, log and journal."""
+RECORD_BYTES_PER_MOVED_TILE = 30
+ROUND_COUNT_MARGIN = 1.4
+MOVED_TILE_MARGIN = 1.25
+DISK_MARGIN = 1.1
+
+
+class Workload(NamedTuple):
+    """What the disk use of a run grows with."""
+
+    round_count: float
+    moved_tile_count: float
+
+
+def bound_workload(inputs: Inputs) -> Workload:
+    """Return a workload that few runs exceed. If it fits, no forecast is needed."""
+    return Workload(2000, int(inputs.label_counts.sum()))
+
+
+@enter_stage("Forecasting the run")
+def forecast_workload(inputs: Inputs) -> Workload:
+    """Forecast the run without a pilot. Raise InfeasibleError if it cannot start."""
+    has_calibration = inputs.scenario.planner.calibration
+    profile = inputs.profile if has_calibration else JobProfile(inputs.trainer.model.layout)
+
+    def compute_workload() -> Workload:  # in a worker, since the launcher must not load solvers
+        from orbital_rebalancer.planning.forecast import forecast_run
+
+        forecast = forecast_run(
+            inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
+        )
+        round_count = ROUND_COUNT_MARGIN * forecast.round_count
+        if not forecast.reaches_target and inputs.scenario.training.stop_on_plateau:
+            round_count = min(round_count, bound_workload(inputs).round_count)
+        return Workload(round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count)
+
+    return call_in_worker(compute_workload)
+
+
+def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
+    """Return the peak size of the run directory, with the initial tiles."""
+    record_byte_count = inputs.dataset.spec.record_byte_count
+    model_byte_count = 4 * inputs.trainer.parameter_count
+    round_byte_count = inputs.world.satellite_count * RECORD_BYTES_PER_SATELLITE_ROUND
+    byte_count = (
+        BASE_DISK_BYTES
+        + int(inputs.label_counts.sum()) * record_byte_count
+        + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
+        + (workload.round_count + 2) * (model_byte_count + round_byte_count)
+        + STORED_STATE_COUNT * _count_state_bytes(inputs)
+    )
+    return math.ceil(DISK_MARGIN * byte_count)
+
+
+def estimate_memory_bytes(inputs: Inputs) -> int:
+    """Return the peak of the summed PSS of the run's processes."""
+    model, satellite_count = inputs.trainer.model, inputs.world.satellite_count
+    parameter_count = inputs.trainer.parameter_count
+    slot_count = count_trainer_slots(parameter_count)
+    shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
+    tensor_bytes = TENSOR_COPY_COUNT * _count_tensor_bytes(inputs)
+    satellite_bytes = SATELLITE_MEMORY_BYTES + tensor_bytes
+    training_bytes = NETWORK_BYTES_PER_PARAMETER * parameter_count
+    if not isinstance(model, Network):
+        shared_bytes, slot_count = (
+            shared_bytes + TORCH_LIBRARY_BYTES,
+            slot_count or get_core_count(),
+        )
+        measurements = [
+            call_in_worker(partial(_measure_training, inputs, recipe))
+            for recipe in list_recipes(inputs.scenario, model.layout)
+        ]
+        retained_bytes, training_bytes = map(max, zip(*measurements, strict=True))
+        satellite_bytes = max(satellite_bytes, IDLE_SATELLITE_BYTES + retained_bytes)
+    return int(
+        shared_bytes
+        + SERVER_BYTES_PER_PARAMETER * parameter_count
+        + satellite_count * satellite_bytes
+        + min(slot_count or satellite_count, satellite_count) * training_bytes
+    )
+
+
+def _count_state_bytes(inputs: Inputs) -> int:
+    """Return the largest server state: a few vectors, and the factors with their eigenbases."""
+    layout = inputs.trainer.model.layout
+    factor_counts = [
+        sum(math.prod(shape) for shape in get_factor_shapes(layout, recipe).values())
+        for recipe in list_recipes(inputs.scenario, layout)
+        if recipe.algorithm not in ALGORITHMS_WITHOUT_FACTORS
+    ]
+    return 4 * (5 * layout.size + 3 * max(factor_counts) if factor_counts else 3 * layout.size)
+
+
+def _count_tensor_bytes(inputs: Inputs) -> int:
+    """Return the real size of a broadcast and an update, with the job's largest recipe."""
+    scenario, layout = inputs.scenario, inputs.trainer.model.layout
+    costs = [compute_round_cost(item, layout, scenario) for item in list_recipes(scenario, layout)]
+    bits = max(cost.broadcast_bits + cost.update_bits for cost in costs)
+    return round(bits / 8 / compute_nominal_ratio(layout, scenario))
+
+
+def _measure_training(inputs: Inputs, recipe: Recipe) -> tuple[int, int]:
+    """Compute one update in a forked process, as a satellite does.
+
+    Return the private memory that it keeps, and what it needs in addition while it trains.
+    """
+    model, validation = inputs.trainer.model, inputs.dataset.validation
+    rng, process = np.random.default_rng(0), psutil.Process()
+    sample_count = max(inputs.scenario.training.batch_size or 0, TRIAL_SAMPLE_COUNT)
+    indices = rng.integers(len(validation.labels), size=sample_count)
+    tiles, labels = validation.tiles[indices], validation.labels[indices]
+    counts = np.bincount(labels, minlength=model.layout.class_count)[np.newaxis]
+    broadcast = call_in_worker(
+        lambda: build_broadcast(
+            model.layout, initialize_state(inputs.trainer.initialize(0)), recipe, counts
+        )
+    )
+    initial_bytes = process.memory_full_info().uss
+    with contextlib.suppress(DivergenceError):
+        compute_update(model, recipe, broadcast, tiles, labels, rng)
+    memory = process.memory_full_info()
+    peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    return memory.uss - initial_bytes, max(peak_bytes - memory.rss, 0)
