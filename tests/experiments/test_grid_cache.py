@@ -69,3 +69,14 @@ def test_infeasible_cell_is_marked_and_a_second_sweep_keeps_the_first_table(scen
     orbital.sweep(scenario, {"energy.reserve_wh": [48, 600]}, output="grid")
     assert (tmp_path / "grid/previous-1/results.csv").read_bytes() == table
     assert pandas.read_csv(tmp_path / "grid/results.csv")["energy.reserve_wh"].tolist() == [48, 600]
+
+
+def test_diverged_variant_counts_with_the_time_at_which_it_stopped(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text("[variants.bad]\ntraining = {algorithm = 'fedavgm', learning_rate = 1e6}")
+    scenario = orbital.load_scenario(path, [*QUICK_OPTIONS[1::2], "training.target_accuracy=.3"])
+    comparison = orbital.compare(scenario, ["none", "bad"], [1], output=tmp_path / "grid")
+    run, ratio = comparison.summary["runs"][1], comparison.summary["ratios"][1]
+    assert (run["status"], run["outcome"], run["verdict"]) == ("missed", "diverged", "passed")
+    assert "max_contact_wait_s" not in run["reason"]
+    assert ratio["mission_time_s"] == pytest.approx(run["mission_time_s"])

@@ -190,7 +190,8 @@ class LogSummary:
         last_round_s = self.rounds[-1].mission_time_s if self.rounds else 0.0
         idle_s = self.committed.time_s - last_round_s
         has_other_cause = (
-            self.committed.silent.any()
+            finish.status not in ("horizon", "infeasible")
+            or self.committed.silent.any()
             or scenario.faults.schedule
             or scenario.faults.random_per_epoch
             or scenario.planner.policy == "full-first"

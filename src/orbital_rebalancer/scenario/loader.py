@@ -1,6 +1,7 @@
 """Reading, overriding and writing scenarios."""
 
 import os
+import re
 import tomllib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -86,8 +87,8 @@ def parse_value(text: str) -> Any:
     """Return text as a TOML value, or else as a plain string."""
     try:
         tables = tomllib.loads(f"value = {text}")
-    except tomllib.TOMLDecodeError:
-        return text.strip()
+    except tomllib.TOMLDecodeError:  # TOML has no number such as .5
+        return float(text) if re.fullmatch(r"\s*-?\.\d+\s*", text) else text.strip()
     return tables["value"] if "#" not in text or isinstance(tables["value"], str) else text.strip()
 
 
