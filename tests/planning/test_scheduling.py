@@ -18,9 +18,12 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 
-FIXED_SAMPLES = {"training.samples_per_round": 500}
+FIXED_SAMPLES = {"training.samples_per_round": 500, "training.model_bytes": 400e6}
+"""At 8 bits a value, the model and an update each take HOP_S at 1 Gbit/s."""
 HOP_S = 0.8
 OVERHEAD_S = 0.3
+MODEL_RATIO = 1.015
+"""The broadcast with its quantization scales, over its values alone."""
 TRAINING_S = 10.0
 
 
@@ -46,7 +49,8 @@ def connect_star(count, satellites, start_s=0.0):
 
 def test_chain_round_lasts_one_hop_each_way_and_the_training():
     schedule = schedule_first_epoch(3, connect_pairs([(3, 0), (0, 1), (1, 2)]))
-    assert schedule.deadline_s == pytest.approx(2 * HOP_S + TRAINING_S + OVERHEAD_S, rel=0.002)
+    link_s = HOP_S * (MODEL_RATIO + 10 / 8)  # a sum of three updates has 10 bits a value
+    assert schedule.deadline_s == pytest.approx(link_s + TRAINING_S + OVERHEAD_S, rel=0.002)
     assert schedule.sample_counts.sum(1).tolist() == [500, 500, 500]
 
 
@@ -69,8 +73,8 @@ def test_fast_links_behind_a_slow_one_are_busy_only_briefly():
     contacts = connect_pairs([(3, 0)]) + connect_pairs([(0, 1)], rate_bps=1e7)
     hops = schedule_first_epoch(3, contacts + connect_pairs([(1, 2)])).hops
     [hop] = hops[(hops["kind"] == HopKind.BROADCAST) & (hops["target"] == 2)]
-    assert hop["end_s"] == pytest.approx(80, rel=0.01)
-    assert hop["end_s"] - hop["start_s"] == pytest.approx(HOP_S, rel=0.01)
+    assert hop["end_s"] == pytest.approx(80 * MODEL_RATIO, rel=0.01)
+    assert hop["end_s"] - hop["start_s"] == pytest.approx(HOP_S * MODEL_RATIO, rel=0.01)
 
 
 def connect_slow_uplink(station, satellite, start_s, end_s, rate_bps):
@@ -86,21 +90,23 @@ def test_stripes_are_proportional_to_the_uplink_rates():
     schedule = schedule_first_epoch(3, contacts)
     assert sorted(np.diff(schedule.stripe_bounds)) == pytest.approx([256, 768], abs=1)
     assert len(schedule.training) == 3
-    assert schedule.deadline_s == pytest.approx(200 + TRAINING_S, rel=0.02)
+    assert schedule.deadline_s == pytest.approx(200 * MODEL_RATIO + TRAINING_S, rel=0.02)
 
 
 def test_model_spans_two_contacts_of_one_satellite():
     contacts = connect_slow_uplink(1, 0, 0, 50, 1e7) + connect_slow_uplink(1, 0, 100, 150, 1e7)
     schedule = schedule_first_epoch(1, contacts)
-    assert schedule.training["start_s"] == pytest.approx([130], abs=0.2)
+    assert schedule.training["start_s"] == pytest.approx([50 + 80 * MODEL_RATIO], abs=0.2)
 
 
-def test_chosen_participants_leave_out_late_satellites_unless_a_class_needs_them():
+def test_chosen_participants_leave_out_late_satellites_until_their_contact():
     overrides = {"training.min_participation": "auto", "training.samples_per_round": "auto"}
     contacts = connect_star(10, range(6), 200) + connect_star(10, range(6, 10))
     assert schedule_first_epoch(10, contacts, overrides).deadline_s < 100
     label_counts = np.array([[0, 1000]] * 6 + [[1000, 0]] * 4)
-    assert schedule_first_epoch(10, contacts, overrides, label_counts).sample_counts.any(0).all()
+    schedules, _ = run_epochs(*build_table_world(10, contacts, overrides), label_counts, 60)
+    first_in_contact = next(schedule for schedule in schedules if schedule.start_s >= 200)
+    assert first_in_contact.sample_counts.any(0).all()
 
 
 def test_one_way_ring_trains_every_satellite():
@@ -240,7 +246,7 @@ def test_fleet_that_lost_all_tiles_restores_most_and_trains():
 
 
 def test_amendment_collects_over_another_relay_or_is_none():
-    scenario, world = build_table_world(3, DIAMOND)
+    scenario, world = build_table_world(3, DIAMOND, FIXED_SAMPLES)
     planner = build_planner(scenario, world, np.full((3, 2), 1000))
     targets = np.array([False, False, True])
     snapshot = planner.build_initial_snapshot()
@@ -248,7 +254,7 @@ def test_amendment_collects_over_another_relay_or_is_none():
     amendment = planner.schedule_amendment(snapshot, targets)
     validate_schedule(scenario, world, snapshot, amendment, [2])
     assert get_parents(amendment, HopKind.REDUCE) == {1: 3, 2: 1}
-    assert amendment.deadline_s == pytest.approx(HOP_S + OVERHEAD_S, rel=0.02)
+    assert amendment.deadline_s == pytest.approx(HOP_S * 9 / 8 + OVERHEAD_S, rel=0.02)
     isolated = msgspec.structs.replace(snapshot, silent=~targets)
     assert planner.schedule_amendment(isolated, targets) is None
 
