@@ -11,6 +11,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.children import ProcessState
 from orbital_rebalancer.runtime.control import Probe
@@ -62,14 +63,12 @@ class Watchdog:
         previous, self._counts = self._counts, self._shared_counts.copy()
         increments = self._counts - previous
         has_progressed = bool((increments > 2 * self._is_probed).any())
-        self._is_probed &= (increments == 0) | (self._counts % 2 == 1)
-        pending = self._list_running(np.flatnonzero(self._is_probed | (self._counts % 2 == 1)))
+        self._is_probed &= increments == 0
+        pending = self._list_running(self._is_probed | (self._counts % 2 == 1))
         self.busy_s += elapsed_s if pending else 0.0
         self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
-        is_working = state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
-        is_working &= bool((self._counts[~self._is_probed] % 2).any())  # a probe is not work
-        self.is_busy = has_progressed or is_working
+        self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
         self._time_out_satellites(state, stalled, elapsed_s)
         self._time_out_coordinators(elapsed_s)
         if self._host.counters.exclusions[self._host.topology.host_index] % 2:
@@ -78,24 +77,24 @@ class Watchdog:
         self._is_self_testing, self.self_test_s = False, None
         if self._quiet_s >= self._timeout_s / 3:
             self._quiet_s = 0.0
-            self._send_probes(Probe("ping"))
+            self._send_probes(Probe("ping"), ~self._is_probed & (self._counts % 2 == 0))
 
     async def verify_stores(self) -> None:
         """Have each satellite record whether its directory changed since its last plan."""
         counts = self._shared_counts.copy()
         self._is_probed[:] = False
-        self._send_probes(Probe("verify_store"))
+        self._send_probes(Probe("verify_store"), ~self._is_probed)
         for _ in range(int(self._timeout_s / _ANSWER_POLL_INTERVAL_S)):
             if (self._shared_counts >= counts + 2 - counts % 2)[self._is_probed].all():
                 return
             await asyncio.sleep(_ANSWER_POLL_INTERVAL_S)
 
-    def _list_running(self, indices: np.typing.NDArray[np.intp]) -> list[int]:
-        satellites = (indices + self._host.satellites.start).tolist()
+    def _list_running(self, mask: BoolArray) -> list[int]:
+        satellites = (np.flatnonzero(mask) + self._host.satellites.start).tolist()
         return list(filter(self._supervisor.is_running, satellites))
 
-    def _send_probes(self, probe: Probe) -> None:
-        for satellite in self._list_running(np.flatnonzero(~self._is_probed)):
+    def _send_probes(self, probe: Probe, mask: BoolArray) -> None:
+        for satellite in self._list_running(mask):
             self._is_probed[satellite - self._host.satellites.start] = True
             self._supervisor.send_message(satellite, probe)
 
@@ -103,7 +102,10 @@ class Watchdog:
         """Return the first state that a pending satellite is in, and the satellites to time."""
         groups = defaultdict(list)
         for satellite in pending:
-            groups[self._supervisor.children[satellite].read_state()].append(satellite)
+            state = self._supervisor.children[satellite].read_state()
+            is_probed = self._is_probed[satellite - self._host.satellites.start]
+            if not (is_probed and state == ProcessState.RUNNABLE):  # it is about to answer
+                groups[state].append(satellite)
             if len(groups[ProcessState.RUNNABLE]) > 1:
                 return ProcessState.RUNNABLE, []
         return next(((item, groups[item]) for item in self._timeouts_s if groups[item]), (None, []))
@@ -111,8 +113,6 @@ class Watchdog:
     def _time_out_satellites(
         self, state: ProcessState | None, stalled: list[int], elapsed_s: float
     ) -> None:
-        if state == ProcessState.RUNNABLE and self._stalled_state not in (None, state):
-            return  # the peers are answering a probe
         # A group that shrinks is being continued one process after the other.
         if state != self._stalled_state or not self._stalled_s.keys() <= set(stalled):
             self._stalled_s = {}
@@ -155,4 +155,4 @@ class Watchdog:
             self._is_self_testing, self._self_test_elapsed_s = False, 0.0
         elif is_complete and self._self_test_elapsed_s >= self._timeout_s / 3:
             self._is_self_testing, self._self_test_elapsed_s = True, 0.0
-            self._send_probes(Probe("sync_disk"))
+            self._send_probes(Probe("sync_disk"), ~self._is_probed)

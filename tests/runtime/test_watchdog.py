@@ -1,0 +1,57 @@
+from unittest import mock
+
+import pytest
+
+from orbital_rebalancer.runtime.activity import SharedCounters
+from orbital_rebalancer.runtime.children import ProcessState
+from orbital_rebalancer.runtime.watchdog import Watchdog
+from orbital_rebalancer.scenario.schema import ClusterSettings
+
+STATES = {
+    "R": ProcessState.RUNNABLE,
+    "T": ProcessState.STOPPED,
+    "D": ProcessState.IN_DISK_WAIT,
+    "S": ProcessState.SLEEPING,
+}
+
+
+def run_watchdog(codes, duration_s):
+    """Each code is the state in which a satellite stays inside a handler, or "." if idle."""
+    counters, restarted = SharedCounters(len(codes), 1), []
+    host = mock.Mock(satellites=range(len(codes)), coordinators=[], counters=counters)
+    host.topology.host_index = 0
+    host.job.scenario.cluster = ClusterSettings(failure_timeout_s=1.5, stall_timeout_s=60)
+
+    def answer_probe(satellite, probe):
+        counters.transitions[satellite] += 2 * (codes[satellite] == ".")
+
+    supervisor = mock.Mock(children={}, send_message=answer_probe)
+    supervisor.is_running = lambda satellite: satellite not in restarted
+    supervisor.restart_child = lambda satellite, cause: restarted.append(satellite)
+    for satellite, code in enumerate(codes):
+        counters.transitions[satellite] = code != "."
+        supervisor.children[satellite] = mock.Mock(read_state=lambda code=code: STATES[code])
+    watchdog = Watchdog(host, supervisor)
+    for _ in range(4 * duration_s):
+        watchdog.inspect_processes(0.25)
+    return restarted, watchdog.suspended, watchdog.is_busy
+
+
+@pytest.mark.parametrize(
+    ("codes", "duration_s", "expected"),
+    [
+        (".....", 100, ([], [], False)),
+        ("RR...", 100, ([], [], True)),
+        ("RSSSS", 50, ([], [], True)),
+        ("R....", 61, ([0], [], False)),
+        ("D....", 29, ([], [], True)),
+        ("D....", 31, ([0], [], False)),
+        ("S....", 2, ([], [], False)),
+        ("S....", 4, ([0], [], False)),
+        ("T....", 1, ([], [], False)),
+        ("TSSSS", 2, ([0], [], False)),
+        ("TTT..", 100, ([], [0, 1, 2], False)),
+    ],
+)
+def test_only_a_satellite_that_hangs_while_its_peers_run_is_restarted(codes, duration_s, expected):
+    assert run_watchdog(codes, duration_s) == expected
