@@ -136,7 +136,9 @@ def launch_host(
         publish_file(directory.scenario, [format_scenario(inputs.scenario).encode()])
         provisioning_wall_s = 0.0
         if mode != "finish":
-            provisioning_wall_s = _run_cluster(inputs, job, log, topology, on_progress)
+            provisioning_wall_s = _run_cluster(
+                inputs, job, log, topology, on_progress, mode == "reopen"
+            )
         elif options.host_index == 0:
             log.finish_job("stopped", "finished early on request")
         if options.host_index > 0:
@@ -152,6 +154,7 @@ def _run_cluster(
     log: StoppedLog,
     topology: Topology,
     on_progress: ProgressCallback,
+    is_resumed: bool,
 ) -> float:
     """Return the provisioning time. A run that stops still gets its tables and models."""
     directory, provisioning_wall_s = log.directory, 0.0
@@ -183,7 +186,13 @@ def _run_cluster(
             with enter_stage("Waiting for the next commit"), start_stage:
                 start_stage.enter_context(enter_stage(start_description))
                 provisioning_wall_s = run_host(
-                    job, log.deployment, topology, directory, report_progress, verify_stores
+                    job,
+                    log.deployment,
+                    topology,
+                    directory,
+                    report_progress,
+                    verify_stores,
+                    is_resumed,
                 )
         except DivergenceError as error:
             if topology.host_index > 0:

@@ -219,8 +219,10 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
             fork_entries(range(len(entries)))
         else:
             _PRCTL(_PR_SET_CHILD_SUBREAPER, 1)
-            forker_ids = []
+            forker_ids: list[int] = []
             for first in range(forker_count):
+                if len(forker_ids) >= get_core_count():  # more would starve the leader's first plan
+                    os.waitpid(forker_ids.pop(0), 0)
                 if (process_id := os.fork()) == 0:
                     try:
                         share = range(first, len(entries), forker_count)

@@ -20,6 +20,7 @@ from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.control import CHILD_DECODER, CHILD_MESSAGE_BYTES, Progress, StopRun
+from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
@@ -83,17 +84,17 @@ def bind_host(job: Job, deployment: Deployment, fingerprint: str) -> Topology:
 
 
 def _read_log_state(host: Host) -> tuple[bool, bool]:
-    """Return whether the log has entries, and whether host 0 has deleted it after the run."""
+    """Return whether the log has entries, and whether its job has finished."""
     scenario, path = host.job.scenario, host.directory.commit_log
 
     def query_log() -> bytes:
         with contextlib.closing(host.deployment.open_log(scenario, path)) as log:
-            return bytes([log.get_length() > 0, log.is_archived()])
+            return bytes([log.get_length() > 0, log.is_archived() or has_job_finished(log)])
 
     if not (scenario.cluster.etcd_endpoints or path.exists()):
         return False, False
-    has_entries, is_archived = map(bool, call_in_child(query_log))
-    return has_entries, is_archived
+    has_entries, has_finished = map(bool, call_in_child(query_log))
+    return has_entries, has_finished
 
 
 def _has_executed_plans(host: Host) -> bool:
@@ -126,8 +127,12 @@ def run_host(
     directory: RunDirectory,
     on_progress: Callable[[Progress], None],
     write_inventory: Callable[[range], None],
+    is_resumed: bool,
 ) -> float:
     """Run this host's processes until the job has finished, and return the provisioning time.
+
+    A host other than 0 that returns after the end does nothing, unless is_resumed: then it waits
+    for host 0 to reopen the job.
 
     Must be called in the main thread of a process that has no other threads.
     """
@@ -138,10 +143,12 @@ def run_host(
     host = Host(job, deployment, topology, directory, history_path, counters)
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
-    has_entries, is_archived = _read_log_state(host)
-    if (is_fresh := not has_entries) and _has_executed_plans(host):
-        if is_archived and topology.host_index > 0:
-            return 0.0
+    has_entries, has_finished = _read_log_state(host)
+    is_fresh = not has_entries
+    is_late = has_finished and topology.host_index > 0 and (is_fresh or not is_resumed)
+    if is_late and _has_executed_plans(host):
+        return 0.0
+    if is_fresh and _has_executed_plans(host):
         raise RuntimeError(
             f"the commit log is empty, but the satellites in {directory.satellites} have executed "
             "plans, so committed model versions are lost (P2). Nothing was changed."

@@ -20,6 +20,12 @@ RESTART_GRACE_FACTOR = 5
 """Failure timeouts for which a restarted host waits for the others before it may lead."""
 
 
+def has_job_finished(log: CommitLog) -> bool:
+    """Return whether the last entry of log is a Finish."""
+    entries = log.read_entries(max(log.get_length() - 1, 0))
+    return any(isinstance(decode_log_record(entry.payload), Finish) for entry in entries)
+
+
 class Election:
     """A coordinator takes over when no reachable launcher runs the log's leader."""
 
@@ -91,17 +97,13 @@ class Election:
         running_ids = {item for status in statuses.values() for item in status.coordinator_ids}
         return leadership.leader_id not in running_ids - {self._coordinator_id}
 
-    def _has_finished(self) -> bool:
-        entries = self._log.read_entries(max(self._log.get_length() - 1, 0))
-        return any(isinstance(decode_log_record(entry.payload), Finish) for entry in entries)
-
     async def acquire_term(self) -> int | None:
         """Stand by until this coordinator leads, and return its term. None if the job is over."""
         suspected = None
         while True:
             try:
                 # The other hosts exit when the job ends, so a late host never finds them again.
-                if not self._hosts.has_half_of_hosts() and self._has_finished():
+                if not self._hosts.has_half_of_hosts() and has_job_finished(self._log):
                     return None
                 # etcd may be electing its own leader, and HostLinks must keep counting ticks.
                 leadership = await asyncio.to_thread(self._log.get_leadership)
