@@ -1,5 +1,6 @@
 """Runs tests/cluster/scenario.toml on real processes."""
 
+import atexit
 import contextlib
 import json
 import os
@@ -126,9 +127,11 @@ def list_events(summary, type_name):
 def find_free_hosts(host_count):
     """Return loopback addresses that are each followed by enough free ports for a host."""
     step = PORTS_PER_HOST
-    for first_port in random.SystemRandom().sample(range(14000, 19900), 100):
-        ports = range(first_port, first_port + host_count * step)
+    for lock_port in random.SystemRandom().sample(range(14000, 19900, 50), 100):
+        ports = range(lock_port + 1, lock_port + 1 + host_count * step)
         with contextlib.suppress(OSError):
+            # Holding lock_port keeps concurrent tests out of the block.
+            atexit.register(socket.create_server(("127.0.0.1", lock_port)).close)
             for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
             return ",".join(f"127.0.0.1:{port}" for port in ports[::step])
