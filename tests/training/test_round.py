@@ -117,6 +117,12 @@ def test_collapse_restarts_from_the_best_model():
     assert get_backoff(fleet.state) < 1
 
 
+def test_stall_at_chance_accuracy_restarts():
+    fleet = Fleet()
+    results = run_scripted_rounds(fleet, [0.36] + [1 / 3] * 20)
+    assert np.array_equal(fleet.state["parameters"], results[0].parameters)
+
+
 def test_stall_shortens_the_steps_and_keeps_the_model():
     fleet = Fleet()
     results = run_scripted_rounds(fleet, [0.8] + [0.79] * 20)

@@ -16,6 +16,10 @@ STALL_BACKOFF = 0.7
 MIN_STALL_BACKOFF = 0.2
 MAX_LOSS_RATIO = 4.0
 """A loss above this multiple of the first round's, and of a uniform guess's, is divergence."""
+UNSTABLE_LOSS_RATIO = 1.2
+"""So is a loss above this multiple of a uniform guess's, once the accuracy has stopped rising."""
+MAX_CHANCE_RATIO = 1.1
+"""So is a stall below this multiple of chance accuracy: shorter steps revive no dead units."""
 COLLAPSE_ROUNDS = 3
 MIN_COLLAPSE = 0.1
 """Training has diverged if it loses half of its gain over chance, and at least this accuracy."""
@@ -48,11 +52,20 @@ def supervise_round(
     is_collapsed = accuracy < best_accuracy - max_drop
     collapse_count = get_scalar(history, "collapse_count") + 1 if is_collapsed else 0
     max_loss = MAX_LOSS_RATIO * max(first_loss, math.log(class_count))
+    rounds_since_progress = round_count - progress_round
+    is_stalled = rounds_since_progress >= max(MIN_STALL_ROUNDS, STALL_SHARE * round_count)
+    is_unstable = loss > UNSTABLE_LOSS_RATIO * math.log(class_count)
+    has_diverged = (
+        loss > max_loss
+        or collapse_count >= COLLAPSE_ROUNDS
+        or (is_unstable and rounds_since_progress >= COLLAPSE_ROUNDS)
+        or (is_stalled and accuracy * class_count < MAX_CHANCE_RATIO)
+    )
     is_recovery = False
     if accuracy > best_accuracy and math.isfinite(loss):
         best_parameters = get_published_parameters(state)
         best_accuracy, progress_round = accuracy, round_count
-    elif loss > max_loss or collapse_count >= COLLAPSE_ROUNDS:
+    elif has_diverged:
         state = {
             "parameters": best_parameters,
             "average": get_published_parameters(state),
@@ -60,7 +73,7 @@ def supervise_round(
         }
         backoff *= DIVERGENCE_BACKOFF
         progress_round, collapse_count, is_recovery = round_count, 0, True
-    elif round_count - progress_round >= max(MIN_STALL_ROUNDS, STALL_SHARE * round_count):
+    elif is_stalled:
         is_recovery = backoff * STALL_BACKOFF >= MIN_STALL_BACKOFF
         backoff *= STALL_BACKOFF if is_recovery else 1
         progress_round = round_count
