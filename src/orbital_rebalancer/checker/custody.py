@@ -86,9 +86,11 @@ class Custody:
         """Check that intact, the store's verified tiles, has all that the satellite owns."""
         owned = self._ownership.owned[self._satellite].list_ranges()
         absent = TileSet(intact).find_absent(owned)
-        self._findings.counts["verified_tile_count"] += count_tiles(owned) - count_tiles(absent)
-        self._findings.counts["missing_tile_count"] += count_tiles(absent)
-        absent = self._ownership.missing[self._satellite].find_absent(absent)
+        lost = self._ownership.missing[self._satellite]  # until a commit restores them
+        absent = lost.find_absent(absent)
+        missing_count = count_tiles(absent) + count_tiles(lost.find_present(owned))
+        self._findings.counts["verified_tile_count"] += count_tiles(owned) - missing_count
+        self._findings.counts["missing_tile_count"] += missing_count
         if not self._is_damaged and (absent := self._missing.find_absent(absent)):
             self._findings.add_missing_evidence(
                 "final-store-incomplete",
