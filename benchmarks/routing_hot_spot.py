@@ -6,13 +6,11 @@ Usage: python benchmarks/routing_hot_spot.py SCENARIO [--seeds 0 1 2] [--set KEY
 import argparse
 
 import numpy as np
-from routing_instances import CLASS_NAMES, Instance, apply_transfers
+from routing_instances import Instance, apply_transfers
 from routing_quality import solve_joint_program
 
-from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 MAX_EPOCH_COUNT = 2000
@@ -36,9 +34,7 @@ def deliver_demand(instance):
 
 def deliver_beside_training(instance):
     """Return the TILES hops of the real planner, which fits them around its rounds."""
-    scenario, world, hops = instance.scenario, instance.world, []
-    profile = load_inputs(scenario).profile
-    planner = Planner(scenario, world, instance.initial_counts, CLASS_NAMES, profile)
+    planner, world, hops = instance.planner, instance.world, []
     snapshot = planner.build_initial_snapshot()
     while not instance.compute_demand(instance.build_state(snapshot.held_counts, 0.0)).is_empty:
         schedule = planner.schedule_epoch(snapshot)

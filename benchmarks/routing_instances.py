@@ -1,16 +1,16 @@
 """Router inputs for the routing benchmarks: back-to-back epochs without model traffic."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
-from orbital_rebalancer.planning.demand import PolicyContext
-from orbital_rebalancer.planning.policies.registry import build_policy
-from orbital_rebalancer.planning.routing.router import Router
+from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.prediction.placements import predict_held_rounds
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HOP
+from orbital_rebalancer.runs.inputs import load_inputs
 
 CLASS_NAMES = (*(f"Land{index}" for index in range(9)), "SeaLake")
 
@@ -18,21 +18,21 @@ CLASS_NAMES = (*(f"Land{index}" for index in range(9)), "SeaLake")
 class Instance:
     """A scenario's world, policy and router, with fixed epochs and a fixed transfer power."""
 
-    def __init__(self, scenario, epoch_s=25.0, budget_w=np.inf, samples_per_round=1024):
+    def __init__(self, scenario, epoch_s=25.0, budget_w=np.inf):
         self.scenario, self.epoch_s, self.budget_w = scenario, epoch_s, budget_w
         self.world = build_world(scenario)
         self.initial_counts = build_label_counts(scenario, CLASS_NAMES, self.world)
-        names = self.world.node_names[: self.world.satellite_count]
-        self.policy = build_policy(scenario, names, CLASS_NAMES, self.initial_counts)
-        self.predictor = build_predictor(scenario, len(CLASS_NAMES))
-        self.router = Router(self.world, scenario.data.tile_bytes)
-        self.sample_totals = np.full(len(names), samples_per_round)
+        profile = load_inputs(scenario).profile
+        self.planner = Planner(scenario, self.world, self.initial_counts, CLASS_NAMES, profile)
+        self.router = self.planner.redistributor.router
+        self._snapshot = self.planner.build_initial_snapshot()
+        schedule = self.planner.schedule_epoch(self._snapshot)
+        self._planner_state = decode_state(advance_snapshot(self._snapshot, schedule, self.world))
+        self._outlook = self.planner.estimate_outlook(self._snapshot, self._planner_state)
 
     def build_state(self, held_counts, start_s, duration_s=None):
         duration_s = duration_s or self.epoch_s
         ones = np.ones(len(held_counts))
-        sampler = self.scenario.training.sampler
-        rounds = predict_held_rounds(self.predictor, held_counts, self.sample_totals, sampler)
         capacities = (self.world.storage_bytes // self.scenario.data.tile_bytes).astype(np.int64)
         return RoutingState(
             start_s=start_s,
@@ -46,24 +46,16 @@ class Instance:
             energy_budgets_wh=min(self.budget_w * duration_s / 3600, 1e6) * ones,
             energy_prices_s_per_wh=0 * ones,
             failed_links=(),
-            remaining_s=rounds * self.epoch_s,
+            remaining_s=self._outlook.remaining_s,
         )
 
     def compute_demand(self, state):
-        context = PolicyContext(
-            scenario=self.scenario,
-            predictor=self.predictor,
-            time_s=state.start_s,
-            round_count=0,
-            initial_counts=self.initial_counts,
-            held_counts=state.held_counts,
-            sample_totals=self.sample_totals,
-            round_s=self.epoch_s,
-            remaining_s=state.remaining_s,
-            arrival_s=self.epoch_s,
-            hop_cost_s=self.router.estimate_hop_cost(state),
+        snapshot = replace(self._snapshot, time_s=state.start_s, held_counts=state.held_counts)
+        redistributor, hop_cost_s = self.planner.redistributor, self.router.estimate_hop_cost(state)
+        context = redistributor.build_context(
+            snapshot, self._planner_state, self._outlook, 0.0, hop_cost_s
         )
-        return self.policy.compute_demand(context)
+        return redistributor.policy.compute_demand(context)
 
 
 def apply_transfers(held_counts, transfers):

@@ -1,4 +1,4 @@
-"""F1: wall-clock time from snapshot to executable plan, over the epochs of fault-free runs.
+"""F1: CPU time, on one core, from snapshot to executable plan, over the epochs of fault-free runs.
 
 The runs train nothing: each ends when the predictor's progress reaches the target.
 
@@ -22,19 +22,20 @@ from orbital_rebalancer.scenario.loader import load_scenario
 
 
 def measure_epochs(scenario, max_epoch_count):
-    """Yield each epoch's planning wall-clock time, plan ages, tile hops, tiles and duration."""
+    """Yield each epoch's index, planning time, plan ages, tile hops, tiles and duration."""
     world = build_world(scenario)
     label_counts = build_label_counts(scenario, CLASS_NAMES, world)
     planner = Planner(scenario, world, label_counts, CLASS_NAMES, load_inputs(scenario).profile)
     snapshot, progress = planner.build_initial_snapshot(), 0.0
     while progress < 1 and snapshot.epoch <= max_epoch_count:
-        start_s = time.perf_counter()
+        start_s = time.process_time()
         schedule = planner.schedule_epoch(snapshot)
-        wall_s = time.perf_counter() - start_s
+        cpu_s = time.process_time() - start_s
         hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
         starts_s = hops["start_s"][np.unique(hops["transfer"], return_index=True)[1]]
         yield (
-            wall_s,
+            snapshot.epoch,
+            cpu_s,
             schedule.plan_age_s,
             (starts_s - snapshot.time_s).max(initial=0),
             len(hops),
@@ -60,10 +61,13 @@ def main():
             arguments.scenario, [f"seed={seed}", *arguments.overrides], arguments.variants
         )
         rows += measure_epochs(scenario, arguments.epochs)
-    wall_s, solve_ages_s, packing_ages_s, hop_counts, tile_counts, durations_s = np.array(rows).T
+    epochs, cpu_s, solve_ages_s, packing_ages_s, hop_counts, tile_counts, durations_s = np.array(
+        rows
+    ).T
+    first_s, cpu_s = cpu_s[epochs == 1].max(), cpu_s[epochs > 1]
     print(
-        f"{len(rows)} epochs: median {np.median(wall_s):.3f} s, "
-        f"p99 {np.percentile(wall_s, 99):.2f} s, max {wall_s.max():.2f} s; "
+        f"{len(rows)} epochs: first {first_s:.2f} s, then median {np.median(cpu_s):.3f} s, "
+        f"p99 {np.percentile(cpu_s, 99):.2f} s, max {cpu_s.max():.2f} s; "
         f"transfers start at most {solve_ages_s.max():.0f} s after their solve and "
         f"{packing_ages_s.max():.0f} s after their revalidation; "
         f"at most {hop_counts.max():.0f} tile hops an epoch; "

@@ -15,6 +15,8 @@ from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 
+CLOSURE_SURCHARGE = 2.0
+
 
 class Network(NamedTuple):
     """Arcs between (slot, satellite) vertices, numbered slot * satellite_count + satellite.
@@ -57,6 +59,10 @@ def build_network(
     arcs = links.select(link_indices)
     costs_s = compute_hop_costs(links, costs, state)[link_indices]
     hop_cost_s = float(np.median(costs_s)) if len(costs_s) else 1.0
+
+    # The contacts of a route in one slot may not be open at the same time, unless they span it.
+    open_s = _compute_overlap(arcs.start_s, arcs.end_s, *slot_bounds_s[np.add.outer((0, 1), slots)])
+    costs_s *= 1 + CLOSURE_SURCHARGE * (1 - open_s / np.diff(slot_bounds_s)[slots])
 
     delivery_offset = (slot_count - 1) * satellite_count
     waiting = np.arange(delivery_offset)

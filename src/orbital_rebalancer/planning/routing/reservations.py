@@ -75,10 +75,11 @@ class Reservations:
             state.energy_budgets_wh, self.node_count, np.inf
         ).tolist()
         self.max_start_s = math.inf
-        """The latest time at which a new transfer may leave its source."""
+        """The latest time at which a hop of a new transfer may start."""
         self.transfers: list[tuple[int, int, int, int]] = []
         self._first_id, self._tile_bits = state.epoch << ROW_BITS, tile_bits
         self._timeout_s = TUNING.max_stalled_orbit_count * float(world.energy.period_s.max())
+        self._has_long_tiles = bool((self.min_spans_s < self.costs.tile_s).any())
         self._satellite_count = world.satellite_count
         self._guard_count = 2 * GUARD_S / float(self.costs.tile_s.min(initial=np.inf))
         self._hops: list[tuple[int, bool, int, int, int, int, float, float, float]] = []
@@ -95,11 +96,14 @@ class Reservations:
 
         If no whole tile fits, the transfer has one tile and only a part of it is reserved.
         """
+        for channel in path:
+            if not channel.gaps:
+                return 0
         placements, count = self._fit_span(path, max_count * FRAGMENT_COUNT, FRAGMENT_COUNT, 1)
-        if not count and max_count > 0:
+        if not count and max_count > 0 and self._has_long_tiles:
             min_count = _count_min_fragments(path)
             placements, count = self._fit_span(path, FRAGMENT_COUNT - 1, 1, min_count)
-        if not count or placements[0][2] > self.max_start_s:
+        if not count or placements[-1][2] > self.max_start_s:
             return 0
         tile_count, transfer_id = -(-count // FRAGMENT_COUNT), self._first_id + len(self.transfers)
         self._add_span(placements, class_index, tile_count, (transfer_id, 0, count))
@@ -148,8 +152,6 @@ class Reservations:
         """Limit count fragments by the energy of each node on the path."""
         receive_wh = 0.0
         for channel in path:
-            if not channel.gaps:
-                return 0
             count = self._limit_count(channel.source, receive_wh + channel.transmit_wh, count)
             receive_wh = channel.receive_wh
         return self._limit_count(path[-1].target, receive_wh, count)

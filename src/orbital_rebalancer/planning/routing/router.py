@@ -32,8 +32,10 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import HOP, SPAN, TRANSFER
 from orbital_rebalancer.records.transfers import count_transferred
 
-MAX_PLAN_AGE_S = 240.0
-"""A transfer starts within this time of the snapshot against which its route was last packed."""
+MAX_CONTACT_S = 240.0
+"""Contacts that last longer count as this long."""
+MAX_START_DELAY_S = 230.0
+"""From packing to a hop's start. With the solve before it, a plan stays younger than 240 s."""
 MAX_SLOT_COUNT = 4
 MAX_CELL_SLOT_COUNT = 15_000
 """The work budget: large problems get fewer slots, to keep satellites x classes x slots below."""
@@ -60,10 +62,10 @@ class Router:
     @cached_property
     def slot_s(self) -> float:
         """The preferred length of a slot, and the longest interval that one solve should cover."""
-        links = get_links(self._world, 0.0, MAX_PLAN_AGE_S)
+        links = get_links(self._world, 0.0, MAX_CONTACT_S)
         is_mesh = np.maximum(links.source, links.target) < self._world.satellite_count
-        durations_s = np.minimum(links.end_s - links.start_s, MAX_PLAN_AGE_S)[is_mesh]
-        contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_PLAN_AGE_S
+        durations_s = np.minimum(links.end_s - links.start_s, MAX_CONTACT_S)[is_mesh]
+        contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_CONTACT_S
         return contact_s / TUNING.solves_per_contact
 
     def estimate_hop_cost(self, state: RoutingState) -> float:
@@ -102,7 +104,7 @@ class Router:
         continued_count = len(reservations.transfers)
         later_contacts = set(links.contact[links.end_s > state.end_s].tolist())
         # The limit yields if it leaves nothing to move: no newer plan could arrive in time.
-        for max_start_s in state.start_s + MAX_PLAN_AGE_S, math.inf:
+        for max_start_s in state.start_s + MAX_START_DELAY_S, math.inf:
             reservations.max_start_s = max_start_s
             if len(reservations.transfers) == continued_count:
                 routes = pack_routes(plan.routes, state, reservations, later_contacts)
