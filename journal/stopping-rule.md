@@ -29,11 +29,12 @@ gain plus two standard errors is at most 0.005. A noisy curve therefore runs lon
 
 The wrong guess was that accuracy suffices. At a rate of 0.003 it stayed at 0.15 for 400 rounds while
 the loss fell. A falling loss alone cannot veto the stop, because an overfitting model's loss falls
-too; it counts only while exp(-loss) is below the accuracy. The remaining false stop is a rate of 1e-5,
+too; it counts only until it has halved from its first value. The remaining false stop is a rate of 1e-5,
 whose loss does not fall measurably in 200 rounds and whose accuracy is 0.12 after 2,000.
 
-The price is that a real plateau is found late. On the built-in scenario with fedavgm, before the loss
-was added, a target of 0.999 stopped after 322 rounds and a rate of 5 after 200.
+A first form counted the loss while exp(-loss) was below the accuracy. It gave the same table, but on the
+built-in scenario with a target of 0.999 it stopped after 2,167 rounds and 209 s. The present form stops
+after 322 rounds and 31 s. A noisy plateau is still found late, as fedadam's is.
 
 ## The horizon
 Cutting the results at the horizon is enough for right numbers, and is needed anyway for a commit that

@@ -153,7 +153,7 @@ class StoppingRule:
         if (
             recent_move_count > MAX_RECENT_MOVE_SHARE * committed.moved_tile_count
             or (is_near_target and round_count < NEAR_TARGET_ROUND_COUNT)
-            or is_still_fitting(self._losses, accuracy)
+            or is_still_fitting(self._losses)
             or not all(is_stationary(values[-round_count:]) for values in series)
         ):
             return None

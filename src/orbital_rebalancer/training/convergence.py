@@ -44,11 +44,11 @@ def is_stationary(values: Sequence[float]) -> bool:
     return bool(max(gain, later.max() - max(values[: count // 2])) <= MAX_PLATEAU_GAIN)
 
 
-def is_still_fitting(losses: Sequence[float], accuracy: float) -> bool:
-    """Whether the training loss falls, and is too high for that to be overfitting.
+def is_still_fitting(losses: Sequence[float]) -> bool:
+    """Whether the training loss falls, and has not yet halved, so that this is no overfitting.
 
     With a small learning rate the accuracy can be flat for hundreds of rounds before it rises.
     """
     count = len(losses)
     earlier, later = np.mean(losses[count // 4 : count // 2]), np.mean(losses[count // 2 :])
-    return bool(earlier - later > MAX_PLATEAU_LOSS_DECREASE and np.exp(-later) < accuracy)
+    return bool(earlier - later > MAX_PLATEAU_LOSS_DECREASE and later > losses[0] / 2)
