@@ -33,7 +33,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Solve intervals that the remaining job has at least."""
     max_backoff_interval_count: float = 8.0
     """Solve intervals between solves that find nothing to move."""
-    blocking_share: float = 0.05
+    blocking_share: float = 0.1
     """A round waits for a solve that takes at most this share of it, to deliver a round sooner."""
     link_retry_ratio: float = 3.0
     """A round tries the failed links again if avoiding them makes it this much longer."""
