@@ -10,7 +10,8 @@ from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
 
-PLANNED = {"planner.policy": "planned"}
+PLANNED = {"planner.policy": "planned", "ground.round_overhead_s": 5}
+"""Rounds take about 13 s."""
 LOW_ENERGY = {
     "energy.allowance_wh_per_orbit": 48,
     "energy.eclipse_factor": 0,

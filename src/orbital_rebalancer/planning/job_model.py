@@ -94,7 +94,7 @@ class JobModel:
         """Return the rounds to the target if strategy is used from the next round on."""
         is_switch = self.current_index not in (None, strategy.option_index)
         round_count = max(self.remaining_share * strategy.round_count, 1)
-        return add_switch_cost(round_count) if is_switch else round_count
+        return add_switch_cost(strategy, round_count) if is_switch else round_count
 
     def choose_strategy(self, held_counts: IntArray | FloatArray) -> Strategy:
         """Return the best algorithm, round size and trainer share for held_counts[N, C]."""
@@ -228,9 +228,12 @@ class JobModel:
         return unrestricted if is_tie and self.remaining_wh == math.inf else best
 
 
-def add_switch_cost(round_count: float) -> float:
-    """Return the rounds that round_count becomes if they follow another algorithm."""
-    return (1 + TUNING.switch_share) * round_count + TUNING.switch_round_count
+def add_switch_cost(strategy: Strategy, round_count: float) -> float:
+    """Return what round_count becomes after another algorithm: at worst, a run from scratch."""
+    switched_count = (1 + TUNING.switch_share) * round_count + TUNING.switch_round_count
+    if round_count >= strategy.round_count:
+        return switched_count
+    return min(switched_count, strategy.round_count)
 
 
 def search_local_minimum(

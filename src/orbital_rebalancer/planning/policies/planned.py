@@ -139,7 +139,7 @@ class _MoveSearch:
             later_share = (remaining_count - round_count) / strategy.round_count
             later_count = max(later_share * stage.strategy.round_count, 1)
             if stage.strategy.option_index != strategy.option_index:
-                later_count = add_switch_cost(later_count)
+                later_count = add_switch_cost(stage.strategy, later_count)
             unchanged_s = (remaining_count - round_count) * strategy.round_s
             if later_count * stage.strategy.round_s < unchanged_s:
                 time_s += round_count * strategy.round_s
