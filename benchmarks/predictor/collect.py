@@ -6,10 +6,10 @@ import time
 from functools import cache
 from pathlib import Path
 
+import msgspec
 from designs import build_held_counts, draw_design
 from threadpoolctl import threadpool_limits
 
-from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
@@ -48,11 +48,12 @@ def main():
         inputs, pool = load_source(design.source)
         # Seeds from 200 on are kept for measurements.
         overrides = {"seed": seed % 200, "training.model": design.model}
-        scenario = apply_overrides(
-            inputs.scenario, overrides | {"training.algorithm": design.algorithm}
-        )
+        overrides |= {"ground.uplink_rate_bps": 250e3} if design.has_slow_uplink else {}
+        scenario = apply_overrides(inputs.scenario, overrides)
         trainer = build_trainer(scenario, inputs.dataset.spec)
-        [recipe] = list_recipes(scenario, trainer.model.layout)
+        named = apply_overrides(scenario, {"training.algorithm": design.algorithm})
+        [recipe] = list_recipes(named, trainer.model.layout)
+        recipe = msgspec.structs.replace(recipe, has_recovery=True)  # as with algorithm = "auto"
         trial, held_counts = (
             Trial(scenario, inputs.dataset, pool, trainer),
             build_held_counts(design),
@@ -60,11 +61,7 @@ def main():
         final = FINAL_ACCURACIES[design.source][{"patch_cnn": 0, "mlp": 1}.get(design.model, 2)]
         accuracies, deadline_s = [], time.process_time() + arguments.max_cpu_s
         while time.process_time() < deadline_s and len(accuracies) < MAX_ROUND_COUNT:
-            try:
-                result = trial.run_round(recipe, held_counts, design.sample_total)
-            except InfeasibleError:
-                accuracies += [0.0] * (MAX_ROUND_COUNT - len(accuracies))  # diverged
-                break
+            result = trial.run_round(recipe, held_counts, design.sample_total)
             accuracies.append(round(float(result.recalls.mean()), 4))
             if min(accuracies[-3:]) >= final:
                 break

@@ -35,6 +35,8 @@ class Design(NamedTuple):
     satellite_count: int
     sample_total: int
     floor_count: int
+    has_slow_uplink: bool = False
+    """The recipes then round the broadcast to about 3 bits."""
 
 
 def draw_design(seed, sources, models, algorithms):
@@ -55,7 +57,17 @@ def draw_design(seed, sources, models, algorithms):
         max_count = 60 if is_one_gradient else 24
         max_samples = MAX_DEEP_ROUND_SAMPLES // (2 if is_one_gradient else 1)
         satellite_count = max(min(satellite_count, max_count, max_samples // sample_total), 8)
-    return Design(seed, source, model, algorithm, skew, satellite_count, sample_total, floor_count)
+    return Design(
+        seed,
+        source,
+        model,
+        algorithm,
+        skew,
+        satellite_count,
+        sample_total,
+        floor_count,
+        rng.random() < 0.3,
+    )
 
 
 def build_held_counts(design):

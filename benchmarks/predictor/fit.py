@@ -28,6 +28,7 @@ MODEL_TERMS = {"mlp": 0.5, "synthetic": 0.5, "deep": 0.5}
 SKEW_TERMS = {"1": 1.5, "target": 0.5, "batch_norm": 1.0} | MODEL_TERMS
 SCALE_TERMS = {"1": 2, "target": 0.5, "target*target": 0.1, "mlp": 1, "synthetic": 1, "deep": 1} | {
     "batch_norm": 0.3,
+    "narrow": 0.2,
     "mlp*synthetic": 0.5,
     "mlp*target": 0.2,
     "synthetic*target": 0.2,
@@ -60,7 +61,7 @@ LOCAL_STEP_DEVIATIONS = {
 def build_prior_table(algorithm):
     """Return the coefficients that the fit starts from."""
     table = {name: {"1": 0.0} for name in defaults.load_coefficients()[defaults.SGD_TABLE]}
-    scale = {"target": 0.9, "extrapolation": 1.0, "deep": 1.0}
+    scale = {"target": 0.9, "extrapolation": 1.0, "deep": 1.0, "pretrained": -0.8}
     table |= {
         "pair_exponent": {"1": 0.6},
         "sharing": {"1": -10.0},
