@@ -15,7 +15,7 @@ from orbital_rebalancer.prediction import defaults, formula
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
 from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
 from orbital_rebalancer.prediction.scope import EUROSAT_CLASS_NAMES
-from orbital_rebalancer.prediction.trials import count_rounds_to_target
+from orbital_rebalancer.prediction.trials import count_rounds_to_target, extrapolate_curve
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 from orbital_rebalancer.training.sampler import compute_expected_samples
@@ -24,7 +24,7 @@ from orbital_rebalancer.training.trainer import build_trainer
 TARGET_GAPS = (0.25, 0.16, 0.11, 0.08, 0.06, 0.05)
 """Each trial is observed at these distances below its model's ceiling."""
 FOLD_COUNT = 5
-MODEL_TERMS = {"mlp": 0.5, "synthetic": 0.5, "deep": 0.5}
+MODEL_TERMS = {"mlp": 0.5, "synthetic": 0.5, "deep": 1.0}
 SKEW_TERMS = {"1": 1.5, "target": 0.5, "batch_norm": 1.0} | MODEL_TERMS
 SCALE_TERMS = {"1": 2, "target": 0.5, "target*target": 0.1, "mlp": 1, "synthetic": 1, "deep": 1} | {
     "batch_norm": 0.3,
@@ -32,7 +32,8 @@ SCALE_TERMS = {"1": 2, "target": 0.5, "target*target": 0.1, "mlp": 1, "synthetic
     "mlp*synthetic": 0.5,
     "mlp*target": 0.2,
     "synthetic*target": 0.2,
-    "deep*target": 0.2,
+    "deep*target": 0.3,
+    "deep*narrow": 0.15,
 }
 SHARED_DEVIATIONS = {
     ("level", "floor"): SCALE_TERMS,
@@ -92,8 +93,23 @@ def build_layout(model):
     return build_trainer(Scenario(training=TrainingSettings(model=model)), spec).model.layout
 
 
-def list_observations(design, accuracies):
+def list_outcomes(trial, ceiling):
+    """Yield the target, the rounds, whether they are a lower bound, and the weight in the fit."""
+    # The few runs that took the PyTorch models to 0.90 were recorded without their curves.
+    for target, round_count in trial.get("round_counts", {}).items():
+        yield float(target), round_count, False, 1.5
+    accuracies = trial.get("accuracies")
+    for target in (ceiling - gap for gap in TARGET_GAPS if accuracies):
+        round_count = count_rounds_to_target(accuracies, target)
+        # A curve that is flat below the target would stay there for longer than it was trained.
+        lower_bound = extrapolate_curve(accuracies, target)[1] / 2
+        lower_bound = np.clip(lower_bound, len(accuracies), 3 * len(accuracies))
+        yield target, round_count or lower_bound, not round_count, 0.3
+
+
+def list_observations(trial):
     """Yield an Observation and its covariates for each target."""
+    design = Design(**trial["design"])
     held_counts, recipe = (
         build_held_counts(design).astype(float),
         Recipe(algorithm=design.algorithm),
@@ -103,16 +119,13 @@ def list_observations(design, accuracies):
     profile = defaults.get_profile(
         Scenario(data=data, training=TrainingSettings(model=design.model))
     )
-    for gap in TARGET_GAPS:
-        training = TrainingSettings(model=design.model, target_accuracy=profile.ceiling - gap)
+    for target, *outcome in list_outcomes(trial, profile.ceiling):
+        training = TrainingSettings(model=design.model, target_accuracy=target)
         scenario = Scenario(data=data, training=training)
         predictor = build_builtin_predictor(scenario, 10, recipe, layout, None)
         summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
-        round_count = count_rounds_to_target(accuracies, training.target_accuracy)
         yield (
-            Observation(
-                summary, predictor.constants, round_count or len(accuracies), not round_count, 0.3
-            ),
+            Observation(summary, predictor.constants, *outcome),
             defaults.compute_covariates(scenario, recipe, layout),
         )
 
@@ -120,9 +133,7 @@ def list_observations(design, accuracies):
 def fit_table(algorithm, trials):
     """Add the fitted coefficients to the algorithm's prior table, and print the errors."""
     table = defaults.load_coefficients()[algorithm] = build_prior_table(algorithm)
-    rows = [
-        (index, *row) for index, trial in enumerate(trials) for row in list_observations(*trial)
-    ]
+    rows = [(index, *row) for index, trial in enumerate(trials) for row in list_observations(trial)]
     trial_indices, observations, covariates = zip(*rows, strict=True)
     is_one_gradient = algorithm in defaults.ONE_GRADIENT_ALGORITHMS
     deviations = ONE_GRADIENT_DEVIATIONS if is_one_gradient else LOCAL_STEP_DEVIATIONS
@@ -162,7 +173,7 @@ def main():
     trials = defaultdict(list)
     for path in arguments.trials:
         for row in map(json.loads, path.read_text().splitlines()):
-            trials[row["design"]["algorithm"]].append((Design(**row["design"]), row["accuracies"]))
+            trials[row["design"]["algorithm"]].append(row)
     print("| Algorithm | Trials | Targets reached | Median error | 90th percentile | Missed |")
     for algorithm in sorted(trials):
         fit_table(algorithm, trials[algorithm])

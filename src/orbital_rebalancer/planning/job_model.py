@@ -71,6 +71,7 @@ class JobModel:
     options: Sequence[TrainingOption]
     current_index: int | None
     """The option of the last round, if there was one."""
+    switch_count: int
     reach: "Reach"
     tiles_per_s: FloatArray
     sample_wh: FloatArray
@@ -94,7 +95,19 @@ class JobModel:
         """Return the rounds to the target if strategy is used from the next round on."""
         is_switch = self.current_index not in (None, strategy.option_index)
         round_count = max(self.remaining_share * strategy.round_count, 1)
-        return add_switch_cost(strategy, round_count) if is_switch else round_count
+        return self.add_switch_cost(strategy, round_count) if is_switch else round_count
+
+    def add_switch_cost(self, strategy: Strategy, round_count: float) -> float:
+        """Return what round_count becomes if strategy follows another algorithm.
+
+        Earlier switches and changing contacts make an advantage less likely to last.
+        """
+        level = self.switch_count + (len(self._slices) > 1)
+        share = TUNING.switch_share * TUNING.switch_share_ratio**level
+        switched_count = (1 + share) * round_count + TUNING.switch_round_count
+        if level or round_count >= strategy.round_count:
+            return switched_count
+        return min(switched_count, strategy.round_count)  # At worst, it starts from scratch.
 
     def choose_strategy(self, held_counts: IntArray | FloatArray) -> Strategy:
         """Return the best algorithm, round size and trainer share for held_counts[N, C]."""
@@ -226,14 +239,6 @@ class JobModel:
         best, unrestricted = build_strategy(point), build_strategy((point[0], 0))
         is_tie = unrestricted.time_s <= (1 + TUNING.time_tolerance) * best.time_s
         return unrestricted if is_tie and self.remaining_wh == math.inf else best
-
-
-def add_switch_cost(strategy: Strategy, round_count: float) -> float:
-    """Return what round_count becomes after another algorithm: at worst, a run from scratch."""
-    switched_count = (1 + TUNING.switch_share) * round_count + TUNING.switch_round_count
-    if round_count >= strategy.round_count:
-        return switched_count
-    return min(switched_count, strategy.round_count)
 
 
 def search_local_minimum(

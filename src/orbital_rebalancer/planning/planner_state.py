@@ -1,5 +1,7 @@
 """What the planner carries from one epoch to the next, inside the commit log."""
 
+import math
+
 import msgspec
 
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -67,10 +69,14 @@ class PlannerState(msgspec.Struct, kw_only=True):
     choice: TrainingChoice = TrainingChoice()
     trained_index: int | None = None
     """The option of the last scheduled round."""
+    switch_count: int = 0
     overheads: tuple[tuple[float, float], ...] = ()
     """Per option: TrainingOption.overhead_s and trainer_wh."""
     turnover: float = 1.0
     """Reach.turnover at the last review of choice."""
+    typical_round_count: float = math.inf
+    typical_time_s: float = 0.0
+    """What the job model then predicted for a run from scratch, over the coming contacts."""
     reviewed_counts_hash: int = 0
     next_review_progress: float = 0.0
 
@@ -91,6 +97,10 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.mean_round_s += weight * (self.round_s - self.mean_round_s)
         self.mean_sample_total += weight * (sample_total - self.mean_sample_total)
 
+    def get_expected_rounds(self) -> float:
+        """Return the rounds of a run from scratch. One round is typical only without turnover."""
+        return self.typical_round_count if self.turnover > 1 else self.predicted_rounds
+
     def estimate_outlook(
         self, predictor: Predictor, max_remaining_s: float
     ) -> RemainingWorkEstimate:
@@ -98,7 +108,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
         if not self.round_s:
             return RemainingWorkEstimate(1.0, max_remaining_s, 0.0)
         share = estimate_remaining_progress(predictor, self.progress).median
-        remaining_s = max(share * self.predicted_rounds, 1.0) * self.round_s
+        remaining_s = max(share * self.get_expected_rounds(), 1.0) * self.round_s
         return RemainingWorkEstimate(
             self.mean_round_s, min(remaining_s, max_remaining_s), self.mean_sample_total
         )

@@ -21,7 +21,9 @@ class Reach(NamedTuple):
     ground_hop_counts: FloatArray
     """Hops from the nearest ground station in slice 0. Infinite without a path."""
     mesh: csr_array
-    """[target, source]: the share of the next round for which an inter-satellite link is open."""
+    """[target, source]: the open share of the next round, of links that a plan can reach."""
+    dwell_s: float
+    """Time until half of the satellites that can train now no longer can. May be infinite."""
 
     @property
     def turnover(self) -> float:
@@ -42,16 +44,22 @@ def sample_reach(
     round_s = min(round_s, period_s)
     span_s = max(min(remaining_s, period_s, world.contacts.end_s - start_s) - round_s, 0)
     is_station = np.arange(len(world.node_names))[:, None] >= count
+    # Slices are denser at first, since later decisions can still react to later contacts.
     graphs, hop_counts, can_train = [], [], []
-    for time_s in np.linspace(start_s, start_s + span_s, TUNING.slice_count).tolist():
+    offsets_s = span_s * np.linspace(0, 1, TUNING.slice_count) ** 2
+    for time_s in (start_s + offsets_s).tolist():
         graphs.append(_build_graph(world, time_s, time_s + round_s))
         hop_counts.append(_search_breadth_first(graphs[-1], is_station, count)[:count, 0])
         end_s = min(time_s + round_s, world.energy.end_s)
         has_energy = budget.compute_spare_energy(snapshot, end_s) > 0
         can_train.append(np.isfinite(hop_counts[-1]) & has_energy & ~snapshot.silent)
     if not np.any(can_train):
-        can_train = [np.ones(count, bool)]
-    return Reach(np.array(can_train), hop_counts[0], csr_array(graphs[0][:count, :count]))
+        can_train = [np.ones(count, bool)] * TUNING.slice_count
+    has_plan = np.isfinite(hop_counts[0])
+    mesh = csr_array(graphs[0][:count, :count] * has_plan[:, None])
+    staying_counts = (np.array(can_train) & can_train[0]).sum(1)
+    dwell_s = offsets_s[2 * staying_counts < staying_counts[0]].min(initial=np.inf)
+    return Reach(np.array(can_train), hop_counts[0], mesh, float(dwell_s))
 
 
 def _build_graph(world: World, start_s: float, end_s: float) -> csr_array:

@@ -43,7 +43,7 @@ class StrategySelector:
     ) -> None:
         self._training, self._world = scenario.training, world
         self._scenario, self._budget = scenario, budget
-        self.recipes = list_recipes(scenario, profile.layout)
+        self.recipes = list_recipes(scenario, profile.layout, world)
         self.costs = [
             compute_round_cost(recipe, profile.layout, scenario) for recipe in self.recipes
         ]
@@ -81,6 +81,7 @@ class StrategySelector:
                 )
             ],
             current_index=state.trained_index,
+            switch_count=state.switch_count,
             reach=sample_reach(self._world, self._budget, snapshot, round_s, remaining_s),
             tiles_per_s=self._world.tiles_per_s,
             sample_wh=self._budget.sample_wh,
@@ -99,7 +100,7 @@ class StrategySelector:
         def draft_choice(choice: TrainingChoice) -> Draft | None:
             return self._draft_choice(snapshot, state, choice, reservation)
 
-        round_s, round_count = state.mean_round_s, state.predicted_rounds
+        round_s, round_count = state.mean_round_s, state.get_expected_rounds()
         if state.trained_index is None:
             drafts = [draft_choice(TrainingChoice(index)) for index in range(len(self.predictors))]
             if not any(drafts):
@@ -124,12 +125,16 @@ class StrategySelector:
             state.reviewed_counts_hash = counts_hash
             if state.turnover != turnover:
                 draft_choice.cache_clear()
-        return draft_choice(state.choice) or draft_choice(TrainingChoice(state.choice.option_index))
+        draft = draft_choice(state.choice) or draft_choice(
+            TrainingChoice(state.choice.option_index)
+        )
+        return None if draft and self._is_harmful(snapshot, state, draft) else draft
 
     def record_round(self, snapshot: PlannerInput, state: PlannerState, draft: Draft) -> None:
         """Scale every option's overhead as that of the drafted option has changed."""
         if len(draft.training) == 0:
             return
+        state.switch_count += state.trained_index not in (None, state.choice.option_index)
         state.trained_index = state.choice.option_index
         ratios = np.divide(
             self._measure_overhead(snapshot, draft), state.overheads[state.trained_index]
@@ -139,6 +144,16 @@ class StrategySelector:
         state.overheads = tuple(
             (overhead_s * time_ratio, trainer_wh * energy_ratio)
             for overhead_s, trainer_wh in state.overheads
+        )
+
+    def _is_harmful(self, snapshot: PlannerInput, state: PlannerState, draft: Draft) -> bool:
+        """Return whether the round would undo progress, and better contacts are about to open."""
+        return (
+            self._training.min_participation == "auto"
+            and state.turnover > 1
+            and state.progress.progress > TUNING.min_losable_progress
+            and draft.predicted_rounds > TUNING.max_rounds_ratio * state.typical_round_count
+            and snapshot.time_s - state.busy_until_s < self._training.max_contact_wait_s
         )
 
     def _review_choice(
@@ -154,6 +169,7 @@ class StrategySelector:
             round(strategy.sample_total) if self._training.energy_budget_wh else None,
         )
         state.turnover = model.reach.turnover
+        state.typical_round_count, state.typical_time_s = strategy.round_count, strategy.time_s
         progress = state.progress.progress
         state.next_review_progress = progress + TUNING.review_share * max(progress, 1)
 
@@ -187,9 +203,6 @@ class StrategySelector:
                 reservation,
             )
 
-        def predict_time(draft: Draft) -> float:
-            return (draft.forest.deadline_s - snapshot.time_s) * draft.predicted_rounds
-
         draft = draft_within(training.max_contact_wait_s)
         usual_s = state.overheads[choice.option_index][0] if state.trained_index is not None else 0
         prompt_s = max(LOOKAHEAD_ROUND_COUNT * usual_s, MIN_LOOKAHEAD_S)
@@ -202,8 +215,9 @@ class StrategySelector:
             return draft
         if draft.hops["start_s"].min() > snapshot.time_s + prompt_s:
             return None  # An idle epoch waits for the uplink, so that the round stays short.
-        # The round waits for missing classes. Rounds without them may finish the job sooner.
-        return min(draft, draft_within(prompt_s) or draft, key=predict_time)
+        # The round waits for missing classes, which pays only if prompt rounds stay as poor.
+        time_s = (draft.forest.deadline_s - snapshot.time_s) * draft.predicted_rounds
+        return draft if time_s < state.typical_time_s else draft_within(prompt_s) or draft
 
     def _measure_overhead(self, snapshot: PlannerInput, draft: Draft | None) -> tuple[float, float]:
         """Return the round's time without its training, and its radio energy per trainer."""

@@ -15,12 +15,17 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     switch_round_count: float = 1.0
     switch_share: float = 0.05
     """A change of algorithm costs that many rounds, plus this share of the remaining ones."""
+    switch_share_ratio: float = 5.0
+    """Growth of switch_share with each change, so that two algorithms never alternate."""
     link_efficiency: float = 0.5
     """Share of the usable link time that routed flows achieve."""
     max_hop_count: int = 12
     """Longest route over which a tile is expected to reach a receiver."""
     slice_count: int = 6
     """Times in the remaining job at which the reachable satellites are determined."""
+    max_rounds_ratio: float = 4.0
+    min_losable_progress: float = 0.1
+    """From this progress on, a round that predicts that multiple of the usual rounds is skipped."""
     review_share: float = 0.1
     """Progress after which the training strategy is chosen again, if no tile moved before."""
     budget_margin: float = 1.25

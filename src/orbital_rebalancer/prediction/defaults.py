@@ -58,6 +58,7 @@ ONE_GRADIENT_ALGORITHMS = ("kfac", "soap")
 NUMPY_MODELS = ("patch_cnn", "mlp")
 REFERENCE_BATCH_SIZE = 32
 MIN_GRADIENT_SAMPLE_COUNT = 4
+MIN_WIDE_BITS = 6
 
 # The measured ranges of SGD_TABLE. A setting outside gets the constants of the nearer end.
 LEARNING_RATE_RANGE = (0.06, 0.5)
@@ -114,6 +115,8 @@ def compute_covariates(
         "mlp": float(model == "mlp"),
         "deep": float(is_deep(layout)),
         "batch_norm": float(layout.has_batch_statistics and not recipe.freezes_statistics),
+        "pretrained": float(layout.is_pretrained),
+        "narrow": float(recipe.broadcast_bits < MIN_WIDE_BITS),
         "synthetic": float(scenario.data.source == "synthetic"),
     }
 

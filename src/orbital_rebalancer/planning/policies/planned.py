@@ -11,7 +11,6 @@ from orbital_rebalancer.planning.demand import Demand, PlanningContext, PolicyCo
 from orbital_rebalancer.planning.job_model import (
     GridPoint,
     Strategy,
-    add_switch_cost,
     search_local_minimum,
 )
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
@@ -92,7 +91,7 @@ class _MoveSearch:
         start = min(((index, 0) for index in range(0, shape[0], 2)), key=self._rank_point)
         point = search_local_minimum(self._rank_point, start, shape)
         move = self._build_move(point)
-        if move.tile_count < 1 or self._score_point(point) > max_objective:
+        if self._rank_point(point) == math.inf or self._score_point(point) > max_objective:
             return None
         reason = MoveReason(
             time_s=self._context.time_s,
@@ -116,10 +115,10 @@ class _MoveSearch:
 
     def _rank_point(self, point: GridPoint) -> float:
         """Prefer the smaller of two moves that are about equally good, however cheap a hop is."""
-        hop_count = self._build_move(point).tile_hop_count
-        if hop_count < 1:
+        move = self._build_move(point)
+        if move.tile_hop_count < 1 or move.delivery_s > self._model.reach.dwell_s:
             return math.inf
-        return self._score_point(point) + TUNING.move_tolerance * math.log2(hop_count)
+        return self._score_point(point) + TUNING.move_tolerance * math.log2(move.tile_hop_count)
 
     def _score_point(self, point: GridPoint) -> float:
         time_s, energy_wh = self._predict_outcome(self._list_stages(point))
@@ -139,7 +138,7 @@ class _MoveSearch:
             later_share = (remaining_count - round_count) / strategy.round_count
             later_count = max(later_share * stage.strategy.round_count, 1)
             if stage.strategy.option_index != strategy.option_index:
-                later_count = add_switch_cost(stage.strategy, later_count)
+                later_count = self._model.add_switch_cost(stage.strategy, later_count)
             unchanged_s = (remaining_count - round_count) * strategy.round_s
             if later_count * stage.strategy.round_s < unchanged_s:
                 time_s += round_count * strategy.round_s
@@ -169,13 +168,16 @@ class _MoveSearch:
         counts = match_requests(held_counts, request_counts, offer_counts)
         received_counts = np.maximum(counts - held_counts, 0)
         tile_hop_counts = received_counts * np.where(is_requested, hop_counts, 0)
+        tile_hop_count = float(tile_hop_counts.sum())
+        delivery_s = self._estimate_delivery(received_counts.sum(1), tile_hop_count)
+        is_usable = 0 < delivery_s <= min(model.reach.dwell_s, self._predict_outcome([])[0])
         return Move(
             floor_counts,
             request_counts,
             float(received_counts.sum()),
-            float(tile_hop_counts.sum()),
-            self._estimate_delivery(received_counts.sum(1), float(tile_hop_counts.sum())),
-            model.choose_strategy(counts) if received_counts.any() else self._unmoved,
+            tile_hop_count,
+            delivery_s,
+            model.choose_strategy(counts) if is_usable else self._unmoved,
         )
 
     def _count_offers(self, floor_counts: IntArray) -> IntArray:
