@@ -55,7 +55,7 @@ def sample_reach(
         can_train.append(np.isfinite(hop_counts[-1]) & has_energy & ~snapshot.silent)
     if not np.any(can_train):
         can_train = [np.ones(count, bool)] * TUNING.slice_count
-    has_plan = np.isfinite(hop_counts[0])
+    has_plan = np.isfinite(hop_counts[0]) | can_train[0]
     mesh = csr_array(graphs[0][:count, :count] * has_plan[:, None])
     staying_counts = (np.array(can_train) & can_train[0]).sum(1)
     dwell_s = offsets_s[2 * staying_counts < staying_counts[0]].min(initial=np.inf)
