@@ -88,7 +88,7 @@ def test_absent_host_is_unverified(run):
     assert tile_count == run.records[0].initial_counts.sum()
 
 
-def test_repeated_execution_is_charged_once(run):
+def test_repeated_execution_is_a_violation(run):
     first, stop = (find_epoch_start(run.events, epoch) for epoch in (2, 3))
     repeated = [
         event
@@ -97,5 +97,4 @@ def test_repeated_execution_is_charged_once(run):
         or isinstance(event, Debited | Trained)
     ]
     run.events[stop:stop] = repeated
-    assert repeated
-    assert run.check().violations == []
+    assert get_codes(run.check()) == {"uncharged-repeat"}

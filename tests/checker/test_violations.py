@@ -88,6 +88,23 @@ def remove_debited_load(run, satellite, epoch, start_s):
     run.edit_event(debit, loads=loads)
 
 
+@expect_code("uncharged-repeat")
+def repeat_message_in_a_later_term(run):
+    index = next(index for index, event in enumerate(run.events) if isinstance(event, Sent))
+    run.events.insert(index, replace(run.events[index], term=2))
+
+
+@expect_code("unreported-knowledge")
+def mark_reporting_satellites_silent(run):
+    commit = find_round(run)
+    run.edit_record(commit, silent=commit.reported)
+
+
+@expect_code("unreported-knowledge")
+def avoid_link_without_a_report(run):
+    run.edit_record(find_round(run), failed_links=((0, 1, 1e6),))
+
+
 @expect_code("unplanned-handoff")
 def extend_handoff(run):
     find_handoff(run)[1].handoffs["stop"][0] += 1

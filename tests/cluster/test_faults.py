@@ -1,14 +1,20 @@
 """Faults on real processes. Every run must reach the target and pass `check`."""
 
+import json
 import signal
 from pathlib import Path
 
+import msgspec
 import pytest
-from cluster_support import SATELLITE_COUNT, get_outcome, write_faults
+from cluster_support import SATELLITE_COUNT, SCENARIO, build_options, write_faults
 
+from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import read_events
+from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.faults import FAULT_KINDS
+from orbital_rebalancer.scenario.faults import FAULT_KINDS, LIVE_DISK_FAULT_KINDS
 
 SATELLITES = [f"sat{index}" for index in range(SATELLITE_COUNT)]
 FAULT_ROWS = {
@@ -20,8 +26,10 @@ FAULT_ROWS = {
     "stale_disk": ["50,stale_disk,sat0;sat1,50"],
     "corrupt_disk": ["50,corrupt_disk,sat0,"],
     "full_disk": ["2.5,full_disk,sat0;sat4,40"],
+    "wipe_live_disk": ["50,wipe_live_disk,sat0,"],
+    "stale_live_disk": ["50,stale_live_disk,sat0;sat1,50"],
 }
-LOSSY_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk")
+LOSSY_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", *LIVE_DISK_FAULT_KINDS)
 
 
 def count_events(summary, name):
@@ -33,7 +41,7 @@ def count_events(summary, name):
 def test_cluster_recovers_from_fault(start_run, tmp_path, kind):
     summary = start_run(write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])).wait()
     assert summary["fault_count"] == len(FAULT_ROWS[kind])
-    assert summary["silenced_count"] > 0
+    assert (summary["silenced_count"] > 0) == (kind not in LIVE_DISK_FAULT_KINDS)
     assert (summary["restored_tile_count"] > 0) == (kind in LOSSY_KINDS)
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
 
@@ -52,7 +60,42 @@ def test_leader_crash_and_pause_on_sqlite_keep_the_model(
     settings = write_faults(tmp_path / "faults.csv", rows)
     summary = start_run(settings | {"cluster.standby_count": standby_count}).wait()
     assert summary["term_count"] >= 2 + standby_count
-    assert get_outcome(summary) == get_outcome(reference)
+    for key in ("model_sha256", "moved_tile_count", "round_count"):
+        assert summary[key] == reference[key]
+    assert count_events(summary, "Trained") == count_events(reference, "Trained")
+    assert summary["amendment_count"] == 2
+    assert summary["mission_time_s"] > reference["mission_time_s"]
+
+
+def list_commits(summary):
+    """Return the encoded commits, without what depends on the wall clock."""
+    with open_log(RunDirectory(Path(summary["directory"]))) as (entries, _):
+        records = [decode_log_record(payload) for _, _, payload in entries]
+    return [
+        encode(msgspec.structs.replace(record, previous_hash=b"", wall_s=0.0))
+        for record in records
+        if isinstance(record, Commit)
+    ]
+
+
+def test_concurrent_runs_with_all_fault_kinds_commit_the_same(start_launcher, tmp_path):
+    settings = {"faults.random_per_epoch": 3, "faults.random_max_duration_s": 20}
+    settings |= {"faults.random_kinds": json.dumps(FAULT_KINDS), "training.min_participation": 0.5}
+    launchers = [
+        start_launcher(directory, "run", SCENARIO, "--output", directory, *build_options(settings))
+        for directory in (tmp_path / "first", tmp_path / "second")
+    ]
+    first, second = (launcher.wait() for launcher in launchers)
+    assert first["fault_count"] >= 2 * len(FAULT_KINDS)
+    assert list_commits(first) == list_commits(second)
+
+
+def test_endless_coordinator_outage_ends_at_the_horizon(start_run, tmp_path):
+    launcher = start_run(write_faults(tmp_path / "faults.csv", ["30,crash,coordinator,1e9"]))
+    launcher.wait(exit_status=3)
+    summary = json.loads((launcher.directory / "summary.json").read_text())
+    assert summary["mission_time_s"] == 10000
+    assert check_run(launcher.directory).verdict == "passed"
 
 
 def test_processes_killed_from_outside_are_restarted(start_run):

@@ -81,8 +81,8 @@ def test_satellite_refuses_a_plan_whose_outbound_link_is_closed(cluster):
         return message
 
     rewrite_messages(cluster, PlanMessage, replace_contacts)
-    with pytest.raises(TimeoutError):
-        cluster.run_until_epoch(2)
+    cluster.run_until_epoch(2)
+    assert not cluster.read_records()[-1].reported.any()
     assert min(event.source for event in list_events(cluster, Sent, 2)) >= len(cluster.satellites)
 
 
@@ -128,7 +128,7 @@ def test_prepared_epoch_is_discarded_if_other_satellites_are_silent(cluster):
     job, before = cluster.job, cluster.leader.committed
     cluster.run_until_epoch(2)
     plan, after = cluster.read_records()[-2], cluster.leader.committed
-    lookahead = Lookahead(job.planner, job.world.energy, before, plan, frozenset())
+    lookahead = Lookahead(job.planner, job.world.energy, before, plan)
     lookahead.prepare(lambda: 0.0)
     assert lookahead.find_prepared(after) is not None
     assert lookahead.find_prepared(replace(after, silent=np.arange(len(after.silent)) == 0)) is None

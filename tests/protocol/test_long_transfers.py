@@ -91,7 +91,7 @@ def test_forecast_and_lookahead_predict_each_commit(tmp_path, has_outage):
         assert predicted.open_transfers == committed.ledger.transfers
         assert predicted.held_counts.tolist() == committed.ownership.counts[0].tolist()
         np.testing.assert_allclose(predicted.levels_wh, committed.levels_wh)
-        lookahead = Lookahead(job.planner, job.world.energy, previous, plan, frozenset())
+        lookahead = Lookahead(job.planner, job.world.energy, previous, plan)
         lookahead.prepare(lambda: 0.0)
         assert lookahead.find_prepared(committed)
 

@@ -17,7 +17,7 @@ SECURITY = Security(b"token")
 
 
 @pytest.mark.parametrize(
-    ("lost_host", "expected_action"), [(0, signal.SIGKILL), (1, NodeDown([2, 3], True))]
+    ("lost_host", "expected_action"), [(0, signal.SIGKILL), (1, NodeDown([2, 3]))]
 )
 def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action):
     async def lose_launcher():

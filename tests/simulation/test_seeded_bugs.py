@@ -12,13 +12,14 @@ from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.protocol import admission, effects, leader, model_server, satellite
+from orbital_rebalancer.protocol import admission, effects, epoch, leader, model_server, satellite
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
-from orbital_rebalancer.records.history import Appended
+from orbital_rebalancer.records.history import Appended, UnscheduledFault
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.store import TilesRemoved
 from orbital_rebalancer.simulation.results import run_seed
+from orbital_rebalancer.simulation.simulator import Simulation
 from orbital_rebalancer.storage.commit_log import LogEntry
 from orbital_rebalancer.storage.journal import Journal
 from orbital_rebalancer.storage.memory_log import MemoryLog
@@ -188,7 +189,38 @@ def send_on_closed_link(patch):
         return dataclasses.replace(original(*args), is_link_open=lambda hop: True)
 
 
+def execute_open_plan_again(patch):
+    @wrap_function(patch, Simulation, "begin_attempt")
+    def begin_attempt(original, *args):
+        return msgspec.structs.replace(original(*args), may_have_started=False)
+
+
+def execute_open_plan_again_without_rewind_event(patch):
+    execute_open_plan_again(patch)
+    patch.setattr(leader, "Rewound", lambda *tag: UnscheduledFault("coordinator", "restarted"))
+
+
+def suspect_every_silent_satellite(patch):
+    @wrap_function(patch, epoch, "infer_failures")
+    def infer_failures(original, *args):
+        known = original(*args)
+        return known._replace(suspects=known.silent)
+
+
+def learn_failures_from_the_harness(patch):
+    @wrap_function(patch, epoch.EpochOutcome, "add_missed_hops")
+    def add_missed_hops(original, self, missed_hops):
+        hops = self.plans[-1].schedule.hops
+        hops = hops[hops["kind"] == HopKind.REDUCE]
+        lost = hops[~self.get_reported()[hops["source"]]][["kind", "source", "target"]]
+        original(self, list({*missed_hops, *lost.tolist()}))
+
+
 EXPECTED_CODES = {
+    execute_open_plan_again: "uncharged-repeat",
+    execute_open_plan_again_without_rewind_event: "uncharged-repeat",
+    suspect_every_silent_satellite: "unreported-knowledge",
+    learn_failures_from_the_harness: "unreported-knowledge",
     issue_receipt_before_sync: "receipt-before-sync",
     omit_segment_sync: "tile-lost",
     delete_before_commit: "delete-before-commit",

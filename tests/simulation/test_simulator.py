@@ -6,10 +6,15 @@ from collections import Counter
 import pytest
 
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
-from orbital_rebalancer.protocol.attempt import Attempt
-from orbital_rebalancer.simulation.jobs import FIRST_LONG_TRANSFER_SEED, JOB_COUNT
+from orbital_rebalancer.execution.timeouts import TimeoutService
+from orbital_rebalancer.simulation.jobs import (
+    ALL_OVERRIDES,
+    FIRST_EXTENDED_SEED,
+    FIRST_LONG_TRANSFER_SEED,
+    JOB_COUNT,
+)
 from orbital_rebalancer.simulation.results import run_seed
-from orbital_rebalancer.simulation.simulator import FAULT_RATES
+from orbital_rebalancer.simulation.simulator import EXTENDED_FAULT_RATES, FAULT_RATES
 
 QUICK_SEEDS = range(4 * JOB_COUNT)
 COMMAND = [sys.executable, "-m", "orbital_rebalancer.simulation"]
@@ -35,7 +40,7 @@ def test_seed_replays_byte_for_byte_in_another_process():
 
 
 def test_deadlock_fails_the_seed(monkeypatch):
-    monkeypatch.setattr(Attempt, "_expire_hops", lambda *args: iter(()))
+    monkeypatch.setattr(TimeoutService, "_expire_link", lambda *args: None)
     assert any("deadlock" in (run_seed(seed).error or "") for seed in QUICK_SEEDS)
 
 
@@ -73,3 +78,11 @@ def test_seeds_with_long_transfers_pass():
         "later_handoffs",
         "rewinds",
     }
+
+
+def test_seeds_with_other_algorithms_and_stripes_pass():
+    results = [run_seed(FIRST_EXTENDED_SEED + index) for index in range(len(ALL_OVERRIDES))]
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+    coverage = sum((result.coverage for result in results), Counter())
+    assert coverage.keys() >= {"failovers", "rounds.kfac", "rounds.soap", "striped_rounds"}
+    assert coverage.keys() >= {f"fault.{kind}" for kind in EXTENDED_FAULT_RATES}

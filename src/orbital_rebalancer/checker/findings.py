@@ -17,9 +17,10 @@ _CODES = {
     "P3": "duplicate-contributor contribution-not-trained update-sum-mismatch tile-trained-twice "
     "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
     "contribution-not-sent",
-    "P4": "below-reserve energy-refunded action-before-debit uncharged-energy",
+    "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
-    "implausible-byte-count uncharged-ground-time causality traffic-across-fault",
+    "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
+    "unreported-knowledge",
     "records": "history-malformed history-incomplete unlogged-plan summary-mismatch",
 }
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}

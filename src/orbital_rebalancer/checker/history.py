@@ -8,6 +8,7 @@ from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.checker.event_tables import ROW_TYPES, EventFile
@@ -130,6 +131,9 @@ class History:
             elif isinstance(event, FaultInjected):
                 if event.kind in ("partition", "link_drop"):
                     self.link_faults.append(LinkFault(event, index, self.event_count))
+                elif stations := [node for node in event.targets if node >= self._satellite_count]:
+                    outage = replace(event, targets=tuple(stations), includes_coordinator=False)
+                    self.link_faults.append(LinkFault(outage, index, self.event_count))
             else:
                 self.leader_events.append(event)
         first_epoch = next((mark for _, mark in sorted(epoch_marks) if mark), None)
@@ -182,6 +186,17 @@ class History:
 
     def _find_attempts(self, indices: IntArray) -> IntArray:
         return np.asarray(self._attempts[0].searchsorted(indices) - 1)
+
+    def find_continued_attempts(self) -> set[tuple[int, int, int]]:
+        """Return each (epoch, attempt, term) whose plan the same launcher had begun before."""
+        continued, begun = set(), set[tuple[int, int]]()
+        for _, term, epoch, attempt, _ in self._attempt_rows:
+            if term == 0:  # the start of a file
+                begun.clear()
+            elif (epoch, attempt) in begun:
+                continued.add((epoch, attempt, term))
+            begun.add((epoch, attempt))
+        return continued
 
     def find_late_messages(self) -> BoolArray:
         """Return, per SENT row, whether the sender's launcher had already begun another attempt."""

@@ -49,7 +49,10 @@ def check_leadership(
                 "history-incomplete", message, history.has_gap(None, epoch)
             )
     for epoch, attempt in sorted(log.plans.keys() - published):
-        if epoch <= len(log.commits):
+        # A leader may fail before it publishes a plan, which its successor then only charges.
+        if epoch <= len(log.commits) and log.commits[epoch - 1].missed_hops[attempt:][:1] != (
+            None,
+        ):
             message = f"epoch {epoch} is committed, but attempt {attempt} has no Published event"
             findings.add_missing_evidence(
                 "history-incomplete", message, history.has_gap(None, epoch)

@@ -70,7 +70,7 @@ def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: 
     if not history.link_faults:
         return
     sent = history.sent
-    # A receiver drops the uplinks of a cut link, so stations do record those.
+    # In format version 1 the receiver dropped the uplinks of a cut link, so stations record them.
     is_bound = traffic.is_planned & (sent["source"] < log.satellite_count)
     is_bound &= ~history.find_late_messages()
     for epoch in log.epochs:
@@ -91,7 +91,7 @@ def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: 
         is_target[log.satellite_count :] = fault.includes_coordinator
         is_target[list(fault.targets)] = 1
         end_counts = is_target[during["source"]] + is_target[during["target"]]
-        is_cut = end_counts == (1 if fault.kind == "partition" else 2)
+        is_cut = end_counts == (2 if fault.kind == "link_drop" else 1)
         phrase = f"crosses the {fault.kind} {fault.fault_id}"
         report_rows(findings, "traffic-across-fault", during, is_cut, phrase)
     findings.counts["link_fault_count"] = len({item.fault.fault_id for item in history.link_faults})

@@ -14,12 +14,14 @@ from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
 from orbital_rebalancer.checker.custody import Custody
 from orbital_rebalancer.checker.energy import EnergyCheck
+from orbital_rebalancer.checker.failures import FailureCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.inventory import Stores
 from orbital_rebalancer.checker.leadership import check_leadership
 from orbital_rebalancer.checker.links import check_links
 from orbital_rebalancer.checker.ownership import Ownership
+from orbital_rebalancer.checker.repeats import check_repeats
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
@@ -69,6 +71,7 @@ class Replay:
                 findings.add_missing_evidence(
                     "tensor-file-lost", message, not history.is_single_host
                 )
+            check_repeats(log, history, findings)
             rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, quorum, findings)
             check_links(log, history, self._traffic, contacts, findings)
@@ -84,6 +87,7 @@ class Replay:
         causality = CausalityCheck(self._log, self._traffic, contacts, routes)
         causality.check_order(self._intervals, self._findings)
         routes.check_updates()
+        FailureCheck(self._log, self._traffic, routes, self._findings).check_commits()
         transfers = TransferCheck(self._log, self._history, self._traffic, routes, self._findings)
         transfers.check_routes(8 * self._scenario.data.tile_bytes)
         transfers.check_chunks(8 * self._scenario.data.tile_bytes)
@@ -110,7 +114,7 @@ class Replay:
 
 
 def _list_distinct_intervals(trainings: RecordArray) -> RecordArray:
-    """A repeated execution may train again in the same interval."""
+    """A rewound epoch trains again in the same interval. check_repeats reports other repeats."""
     names = list(_INTERVAL.names or ())
     order = np.lexsort([trainings[name] for name in reversed(names)])
     intervals = trainings[names].astype(_INTERVAL).take(order)

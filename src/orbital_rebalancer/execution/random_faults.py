@@ -4,7 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Plan
-from orbital_rebalancer.scenario.faults import Fault
+from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.schema import Scenario
 
 TRANSFER_SHARE = 0.75
@@ -39,7 +39,7 @@ def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[st
             # Log-uniform sizes: most partitions are small, and a few are large.
             size = int(max(MAX_PARTITION_SHARE * satellite_count, 1) ** rng.random())
             targets = sorted((targets[0] + offset) % satellite_count for offset in range(size))
-        elif kind == "stale_disk":
+        elif kind in OLD_COPY_FAULT_KINDS:
             time_s += duration_s  # the copy is taken now and restored later
         elif kind in ("crash", "pause") and rng.random() < COORDINATOR_SHARE:
             targets = []

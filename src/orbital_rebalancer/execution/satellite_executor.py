@@ -2,10 +2,13 @@
 
 from typing import Any, Protocol
 
+import msgspec
+
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.messages import (
     DeliveryFailure,
+    HopTimeout,
     Message,
     ModelChunk,
     Notification,
@@ -14,10 +17,12 @@ from orbital_rebalancer.protocol.messages import (
     SumChunk,
     Tag,
     Tick,
+    TickDone,
     TileChunk,
     Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
@@ -37,8 +42,10 @@ class Environment(Protocol):
     def record_event(self, event: HistoryEvent) -> None:
         """Append to the history."""
 
+
+class SatelliteEnvironment(Environment, Protocol):
     def admit_effect(self, effect: effects.Effect) -> bool:
-        """Inject the faults that are due. False means that the link of a Send is cut."""
+        """Return whether effect takes place, or else a scheduled fault prevents it."""
 
 
 def _count_tensor_bytes(message: Message) -> int:
@@ -50,8 +57,29 @@ def _count_tensor_bytes(message: Message) -> int:
     return 0
 
 
-def execute_send(environment: Environment, endpoint: int, send: effects.Send) -> None:
-    """Encode, record and queue a message."""
+def _build_timeout(send: effects.Send) -> Message | None:
+    """Return what ends the receiver's wait for the message of send."""
+    message = send.message
+    stream_end: TileChunk | ModelChunk | None = None
+    if isinstance(message, SumChunk):
+        return None  # the report that ends the stream times out
+    if isinstance(message, TileChunk):
+        if message.transfer == ALL_TRANSFERS:
+            return message  # stands for timeouts already
+        stream_end = msgspec.structs.replace(message, fragments=None)
+    elif isinstance(message, ModelChunk):
+        stream_end = msgspec.structs.replace(message, data=None)
+    return HopTimeout(message.tag, message.source, message.time_s, send.kind, stream_end)
+
+
+def execute_send(
+    environment: Environment, endpoint: int, send: effects.Send, is_admitted: bool
+) -> None:
+    """Encode, record and queue a message, or else its timeout."""
+    if not is_admitted:
+        if (timeout := _build_timeout(send)) is not None:
+            environment.send_frame(endpoint, encode(timeout))
+        return
     message, frame = send.message, encode(send.message)
     if send.bits:
         transfer = message.transfer if isinstance(message, TileChunk | ModelChunk) else -1
@@ -72,15 +100,18 @@ class SatelliteExecutor:
         self,
         machine: SatelliteMachine,
         store: TileStore,
-        environment: Environment,
+        environment: SatelliteEnvironment,
         satellite: int,
         satellite_count: int,
+        has_barrier: bool,
     ) -> None:
         self.machine = machine
         self._store = store
         self._environment = environment
         self._satellite = satellite
         self._satellite_count = satellite_count
+        self._has_barrier = has_barrier
+        """See LeaderExecutor."""
         self._last_tags: dict[int, Tag] = {}
         """Per endpoint, the tag of the last message to it."""
 
@@ -117,10 +148,15 @@ class SatelliteExecutor:
                 if endpoint >= self._satellite_count:
                     endpoint = self._satellite_count + self.machine.coordinator_slot
                 self._last_tags[endpoint] = effect.message.tag
-                if is_admitted:
-                    execute_send(environment, endpoint, effect)
-                else:
-                    self.handle_link_failure(endpoint)
+                execute_send(environment, endpoint, effect, is_admitted)
+                if self._has_barrier and isinstance(effect.message, ReportMessage):
+                    environment.send_notification(TickDone(effect.message.tag, self._satellite))
+            case effects.AdvanceTime():
+                return is_admitted
+            case effects.SaveAccount() | effects.StageTiles() | effects.SyncTiles() if (
+                not is_admitted
+            ):
+                return False
             case effects.Record():
                 environment.record_event(effect.event)
             case effects.ReadTiles():

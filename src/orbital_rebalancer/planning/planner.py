@@ -3,7 +3,7 @@
 import copy
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 import msgspec
 import numpy as np
@@ -52,6 +52,18 @@ SAMPLE_COUNT_STREAM = 0x5C4ED
 
 MIN_AMENDMENT_HOP_COUNT = 20
 """An amendment may last this many model hops, however short the round was."""
+
+MAX_UNCONFIRMED_SHARE = 0.05
+MIN_ROUND_TO_POLL_RATIO = 4
+"""A poll replaces a round if more satellites are unconfirmed, and rounds are this much longer."""
+
+
+def _exclude_unconfirmed(snapshot: PlannerInput, draft: Draft, min_share: float) -> BoolArray:
+    """Return the eligible satellites without the unconfirmed ones, if the rest can commit."""
+    eligible = draft.eligible.copy()
+    eligible[list(snapshot.unconfirmed)] = False
+    trainer_count = np.count_nonzero(draft.sample_totals[eligible])
+    return eligible if trainer_count >= max(min_share * eligible.sum(), 1) else draft.eligible
 
 
 class PreparedEpoch(NamedTuple):
@@ -169,7 +181,7 @@ class Planner:
             sample_counts=compute_sample_counts(
                 snapshot.held_counts, draft.sample_totals, self._training.sampler, rng
             ),
-            eligible=draft.eligible,
+            eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
             transfers=transfers,
             spans=spans[: len(transfers)],
             recipe=self.selector.recipes[state.choice.option_index]
@@ -187,26 +199,41 @@ class Planner:
     ) -> Draft:
         """Draft a round, or else an epoch without one."""
         training, world = self._training, self._world
-        # Silent satellites rejoin one hop per epoch. While many do, a short epoch of probes
-        # costs less than a round without them.
-        tolerated_count = (1 - training.min_contributor_share) * world.satellite_count
-        if tolerated_count < snapshot.silent.sum() < state.silent_count:
+        # A failed relay hides the failures behind it. While each epoch reveals more suspects, a
+        # short poll finds the rest sooner than long rounds do.
+        if (
+            len(snapshot.unconfirmed) > MAX_UNCONFIRMED_SHARE * world.satellite_count
+            and snapshot.silent.sum() > state.silent_count
+            and state.mean_round_s > MIN_ROUND_TO_POLL_RATIO * MIN_WAIT_S
+        ):
             return draft_control_epoch(world, self.budget, snapshot, MIN_WAIT_S)
         draft = self.selector.draft_round(snapshot, state, reservation)
         duration_s = draft.forest.deadline_s - snapshot.time_s if draft else math.inf
-        if snapshot.failed_links and 0 < TUNING.link_retry_ratio * state.mean_round_s < duration_s:
-            # If a link is still down, the satellites behind it become silent and ineligible.
+        idle_s, ratio = snapshot.time_s - state.busy_until_s, TUNING.link_retry_ratio
+
+        def is_much_shorter(other: Draft | None) -> TypeGuard[Draft]:
+            return (
+                other is not None
+                and ratio * (other.forest.deadline_s - snapshot.time_s) < duration_s
+            )
+
+        if 0 < ratio * state.mean_round_s < duration_s:
+            # If a link is still down, the satellites behind it become suspects.
             healed = msgspec.structs.replace(snapshot, failed_links=())
-            retry = self.selector.draft_round(healed, state, reservation)
-            if (
-                retry
-                and TUNING.link_retry_ratio * (retry.forest.deadline_s - snapshot.time_s)
-                < duration_s
-            ):
-                return retry
+            if snapshot.failed_links:
+                retry = self.selector.draft_round(healed, state, reservation)
+                if is_much_shorter(retry):
+                    return retry
+            if draft and snapshot.silent.any() and idle_s < duration_s:
+                # Probe the suspects that a short round needs, at most as long as the round lasts.
+                healed = msgspec.structs.replace(healed, silent=np.zeros_like(snapshot.silent))
+                if is_much_shorter(
+                    self.selector.draft_round(healed, copy.copy(state), reservation)
+                ):
+                    draft = None
         if draft is not None:
             return draft
-        wait_s = choose_wait(training, world, snapshot, snapshot.time_s - state.busy_until_s)
+        wait_s = choose_wait(training, world, snapshot, idle_s)
         return draft_control_epoch(world, self.budget, snapshot, wait_s)
 
     def estimate_outlook(

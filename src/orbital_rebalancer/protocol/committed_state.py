@@ -21,6 +21,7 @@ class CommittedState:
     ownership: Ownership
     levels_wh: FloatArray
     silent: BoolArray
+    suspects: BoolArray
     failed_links: tuple[tuple[int, int, float], ...]
     files: TensorFiles
     """Of the newest model version."""
@@ -40,6 +41,7 @@ class CommittedState:
             ownership=Ownership.from_counts(genesis.initial_counts),
             levels_wh=genesis.levels_wh,
             silent=np.zeros(len(genesis.levels_wh), bool),
+            suspects=np.zeros(len(genesis.levels_wh), bool),
             failed_links=(),
             files=genesis.files,
         )
@@ -63,6 +65,7 @@ class CommittedState:
             ledger=ledger.apply_commit(commit),
             levels_wh=commit.levels_wh,
             silent=commit.silent,
+            suspects=commit.get_suspects(),
             failed_links=commit.failed_links,
             moved_tile_count=self.moved_tile_count + moved_tile_count,
             spent_wh=self.spent_wh + commit.energy_wh,
@@ -87,7 +90,8 @@ class CommittedState:
             missing_counts=self.ownership.counts[1],
             range_counts=self.ownership.ranges_by_owner[1],
             levels_wh=self.levels_wh,
-            silent=self.silent,
+            silent=self.suspects,
+            unconfirmed=tuple(np.flatnonzero(self.silent & ~self.suspects).tolist()),
             failed_links=tuple(link[:2] for link in self.failed_links),
             accuracies=self.accuracies[:-1],
             planner_state=self.planner_state,

@@ -10,11 +10,15 @@ from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.protocol.messages import (
+    Conflict,
     Message,
     Notification,
+    ReportMessage,
+    SumChunk,
     Tag,
+    Tick,
 )
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import HistoryEvent
@@ -52,6 +56,12 @@ class Record(Effect, frozen=True):
     """Append event to the history."""
 
     event: HistoryEvent
+
+
+class AdvanceTime(Effect, frozen=True):
+    """Result: whether the node runs until time_s, or is stopped earlier by a scheduled fault."""
+
+    time_s: float
 
 
 class SaveAccount(Effect, frozen=True):
@@ -130,7 +140,6 @@ class AppendEntry(Effect, frozen=True):
 
     index: int
     payload: bytes
-    time_s: float
 
 
 class BeginAttempt(Effect, frozen=True):
@@ -143,15 +152,31 @@ class BeginAttempt(Effect, frozen=True):
 class AttemptConditions(msgspec.Struct, frozen=True):
     """The state of the hosts when an attempt begins."""
 
-    down_satellites: frozenset[int]
     outage_s: float
     """Coordinator outage to charge to this epoch."""
-    lost_satellites: frozenset[int] = frozenset()
-    """Those of down_satellites whose whole host is unreachable."""
+    may_have_started: bool
+    """Whether a host that is still running may have begun this plan under an earlier term."""
+
+
+class StartTimeouts(Effect, frozen=True):
+    """Let mission time run: deliver ticks, and a Timeout for each of hops that cannot arrive."""
+
+    hops: RecordArray
+    ticks: list[Tick]
+
+
+class DeadlinePassed(msgspec.Struct, frozen=True):
+    """No further report of the attempt will arrive."""
+
+    is_observed: bool
+    """False if the leader was paused, and so has no reports."""
+
+
+LeaderEvent = ReportMessage | SumChunk | Conflict | DeadlinePassed
 
 
 class ReceiveEvent(Effect, frozen=True):
-    """Result: the next ReportMessage, DeliveryFailure, Conflict or NodeDown."""
+    """Result: the next LeaderEvent of the present attempt."""
 
 
 class RunInBackground(Effect, frozen=True):

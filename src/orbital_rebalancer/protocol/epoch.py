@@ -1,6 +1,7 @@
 """Everything that the leader collects during an epoch, and the commit that follows from it."""
 
 from functools import cached_property
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -9,9 +10,9 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.attempt import Attempt
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger, convert_to_handoffs
 from orbital_rebalancer.records.arrays import (
     CONTRIBUTION,
@@ -20,11 +21,8 @@ from orbital_rebalancer.records.arrays import (
     TRAINING,
     HopKind,
 )
-from orbital_rebalancer.records.log import Admission, Commit, ModelVersion, Plan
+from orbital_rebalancer.records.log import Admission, Commit, MissedHop, ModelVersion, Plan
 from orbital_rebalancer.records.schedule import PlannerInput
-
-LINK_AVOIDANCE_S = 120.0
-"""Mission time for which plans avoid a link that failed."""
 
 
 class Charge(NamedTuple):
@@ -49,9 +47,9 @@ class EpochOutcome:
         self.plans: list[Plan] = []
         self.total = PartialSum()
         self.outage_s = 0.0
-        self._failed_nodes: set[int] = set()
-        self._unreachable: set[int] = set()
-        self._failed_links: set[tuple[int, int]] = set()
+        """The coordinator outage that follows the last plan's deadline."""
+        self._missed_hops: dict[int, tuple[MissedHop, ...]] = {}
+        self._failures = KnownFailures(committed.silent, committed.suspects, committed.failed_links)
 
     @property
     def deadline_s(self) -> float:
@@ -62,19 +60,18 @@ class EpochOutcome:
         """The open transfers, including those of the epoch's first plan."""
         return self._committed.ledger.add_plan(self.plans[0])
 
-    def add_failures(self, attempt: Attempt) -> None:
-        """Take over what attempt has observed."""
-        self._failed_nodes |= attempt.find_failed_nodes()
-        for hop in attempt.find_failed_hops():
-            ends = (min(hop.source, hop.target), max(hop.source, hop.target))
-            if not any(
-                end < len(self._committed.silent) and self._committed.silent[end] for end in ends
-            ):
-                self._failed_links.add(ends)
-            if hop.kind != HopKind.TILES:
-                self._unreachable.add(hop.target if hop.kind == HopKind.BROADCAST else hop.source)
+    def set_total_outage(self, outage_s: float, horizon_s: float) -> None:
+        """Charge the part of the epoch's outage_s that delayed no amendment, up to horizon_s."""
+        for previous, plan in pairwise(self.plans):
+            outage_s -= plan.schedule.start_s - previous.schedule.deadline_s
+        self.outage_s = max(min(outage_s, horizon_s - self.deadline_s), 0.0)
 
-    def _build_mask(self, satellites: set[int] | list[int]) -> BoolArray:
+    def add_missed_hops(self, missed_hops: list[MissedHop]) -> None:
+        """Infer failures from the hops of the last plan that are known to have timed out."""
+        self._missed_hops[len(self.plans) - 1] = tuple(sorted(missed_hops))
+        self._failures = infer_failures(self._failures, self.plans[-1].schedule, missed_hops)
+
+    def _build_mask(self, satellites: list[int]) -> BoolArray:
         mask = np.zeros(len(self._committed.silent), bool)
         mask[list(satellites)] = True
         return mask
@@ -104,25 +101,25 @@ class EpochOutcome:
         is_covered = sampled.any(axis=0) >= schedule.sample_counts.any(axis=0)
         return bool(contributor_count >= max(required_count - 1e-9, 1) and is_covered.all())
 
-    def find_amendment_targets(self, last_attempt: Attempt) -> BoolArray:
+    def find_amendment_targets(self) -> BoolArray:
         """Return the unreported satellites that may still hold an update or a receipt."""
         schedule = self.plans[0].schedule
         targets = schedule.sample_counts.sum(axis=1) > 0
         targets[schedule.transfers["target"]] = True
-        excluded = self._failed_nodes | (last_attempt.absent if len(self.plans) == 1 else set())
-        return np.asarray(targets & ~self.get_collected() & ~self._build_mask(excluded))
+        return np.asarray(targets & ~self.get_collected() & ~self._failures.suspects)
 
     def build_amendment_snapshot(self) -> PlannerInput:
-        """Return the state at the last deadline, for planning an amendment."""
-        snapshot, charge = self._committed.build_snapshot(), self.compute_charge(self.deadline_s)
+        """Return the state after the last deadline and the outage, for planning an amendment."""
+        time_s = self.deadline_s + self.outage_s
+        snapshot, charge = self._committed.build_snapshot(), self.compute_charge(time_s)
         return msgspec.structs.replace(
             snapshot,
-            time_s=self.deadline_s,
+            time_s=time_s,
             levels_wh=charge.levels_wh,
             spent_wh=snapshot.spent_wh + charge.energy_wh,
             planner_state=self.plans[0].schedule.planner_state,
-            silent=snapshot.silent | self._build_mask(self._failed_nodes),
-            failed_links=(*snapshot.failed_links, *sorted(self._failed_links)),
+            silent=self._failures.suspects,
+            failed_links=tuple(link[:2] for link in self._failures.failed_links),
         )
 
     def _list_refusals(self) -> list[tuple[int, int, Admission]]:
@@ -178,9 +175,6 @@ class EpochOutcome:
             for report in self.total.reports.values()
             for lost in report.lost
         )
-        failed_links = [link for link in committed.failed_links if link[2] > time_s]
-        failed_links += [(*ends, time_s + LINK_AVOIDANCE_S) for ends in sorted(self._failed_links)]
-        missed = self._build_mask(self._failed_nodes | self._unreachable)
         tiles, rewinds = self.ledger.evaluate_receipts(
             self.total.reports.values(), merge_ranges(row[1:] for row in lost)
         )
@@ -198,6 +192,8 @@ class EpochOutcome:
             **self.compute_charge(time_s)._asdict(),
             refusals=tuple(self._list_refusals()),
             reported=reported,
-            silent=(committed.silent | missed) & ~reported,
-            failed_links=tuple(failed_links),
+            missed_hops=tuple(map(self._missed_hops.get, range(len(self.plans)))),
+            silent=self._failures.silent,
+            suspects=self._failures.suspects,
+            failed_links=tuple(link for link in self._failures.failed_links if link[2] > time_s),
         )

@@ -11,33 +11,30 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.attempt import Attempt
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import (
     AppendEntry,
     AttemptConditions,
     BeginAttempt,
+    DeadlinePassed,
     Effects,
     JoinBackground,
-    Notify,
     ReceiveEvent,
     Record,
     RunInBackground,
+    StartTimeouts,
 )
 from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.lookahead import EpochPlanner, Lookahead, prepare_epoch
 from orbital_rebalancer.protocol.messages import (
     HASH_PREFIX_BYTES,
     Conflict,
-    DeliveryFailure,
-    NodeDown,
     PlanHeader,
     PlanParts,
     ReportMessage,
     RoundHeader,
     SumChunk,
     Tag,
-    TickDone,
 )
 from orbital_rebalancer.protocol.model_server import ModelConfig, ModelServer
 from orbital_rebalancer.protocol.model_stream import WHOLE_MODEL, send_broadcast, slice_piece
@@ -54,13 +51,14 @@ from orbital_rebalancer.protocol.tile_stream import (
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import SHIPMENT, HopKind
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import Appended, Elected, Published
+from orbital_rebalancer.records.history import Appended, Elected, Published, Rewound
 from orbital_rebalancer.records.log import (
     Commit,
     Continuation,
     Finish,
     Genesis,
     LogRecord,
+    MissedHop,
     Plan,
     decode_log_record,
     upgrade_plan,
@@ -109,18 +107,20 @@ class Leader:
         """Per epoch, the hash prefix of the entry before its plan."""
         self._open_plans: list[tuple[Plan, bytes]] = []
         """The logged plans without a commit, and their ids."""
+        self._inherited_plan_ids: set[bytes] = set()
         self._commit_clock_s = config.read_clock_s()
         self._finish: Finish | None = None
         self._lookahead: Lookahead | None = None
 
     def run(self, payloads: Iterable[bytes]) -> Effects[Finish]:
-        """Replay the log's payloads, execute its open plan again, and run to the end."""
+        """Replay the log's payloads, complete its open epoch, and run to the end."""
         for payload in payloads:
             self._apply_entry(decode_log_record(payload), payload)
+        self._inherited_plan_ids = {plan_id for _, plan_id in self._open_plans}
         yield Record(Elected(self._term, self._entry_count))
         if self._entry_count == 0:
             files = yield from self.server.store_initial_state()
-            yield from self._append(msgspec.structs.replace(self._config.genesis, files=files), 0.0)
+            yield from self._append(msgspec.structs.replace(self._config.genesis, files=files))
         elif self._finish is None:
             yield from self.server.recover_state()
         while self._finish is None:
@@ -161,9 +161,9 @@ class Leader:
                     )
                 self._open_plans = []
 
-    def _append(self, record: LogRecord, time_s: float) -> Effects[None]:
+    def _append(self, record: LogRecord) -> Effects[None]:
         payload = encode(record)
-        yield AppendEntry(self._entry_count, payload, time_s)
+        yield AppendEntry(self._entry_count, payload)
         yield Record(Appended(self._term, self._entry_count))
         self._apply_entry(record, payload)
 
@@ -171,7 +171,7 @@ class Leader:
         status, reason = stop
         yield from self.server.complete_storage()
         finish = Finish(previous_hash=self._head_hash, status=status, reason=reason)
-        yield from self._append(finish, self.committed.time_s)
+        yield from self._append(finish)
 
     def _run_epoch(self) -> Effects[None]:
         config, committed, parts = self._config, self.committed, None
@@ -190,15 +190,15 @@ class Leader:
                 return
             spec = self.server.describe_round(prepared.plan.schedule, config.scenario)
             plan = msgspec.structs.replace(prepared.plan, previous_hash=self._head_hash, round=spec)
-            yield from self._append(plan, committed.time_s)
+            yield from self._append(plan)
             parts = prepared.parts
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
         has_min_participation = False
         while len(outcome.plans) < len(self._open_plans):
-            attempt = yield from self._execute_plan(outcome, None if outcome.plans else parts)
+            yield from self._execute_plan(outcome, None if outcome.plans else parts)
             has_min_participation = outcome.has_min_participation(settings.min_contributor_share)
             if not has_min_participation and len(outcome.plans) == len(self._open_plans):
-                yield from self._amend_if_useful(outcome, attempt)
+                yield from self._amend_if_useful(outcome)
         model, update_sum = None, outcome.total.update_sum
         diverged_count = sum(report.has_diverged for report in outcome.total.reports.values())
         if has_min_participation and not diverged_count:
@@ -211,7 +211,7 @@ class Leader:
         commit = outcome.build_commit(self._head_hash, model)
         previous_s, self._commit_clock_s = self._commit_clock_s, config.read_clock_s()
         commit = msgspec.structs.replace(commit, wall_s=self._commit_clock_s - previous_s)
-        yield from self._append(commit, commit.time_s)
+        yield from self._append(commit)
         if diverged_count:
             reason = (
                 f"local training diverged on {diverged_count} satellites; lower "
@@ -219,18 +219,20 @@ class Leader:
             )
             yield from self._append_finish(("diverged", reason))
 
-    def _amend_if_useful(self, outcome: EpochOutcome, attempt: Attempt) -> Effects[None]:
-        """Log an amendment if updates that a failed relay cut off can complete the quorum."""
+    def _amend_if_useful(self, outcome: EpochOutcome) -> Effects[None]:
+        """Log an amendment if updates that a failed relay or leader lost can complete the round."""
         min_participation = self._config.scenario.training.min_contributor_share
-        if len(outcome.plans) > MAX_AMENDMENT_COUNT:
+        horizon_s = self._config.scenario.training.horizon_s
+        is_too_late = outcome.deadline_s + outcome.outage_s >= horizon_s
+        if len(outcome.plans) > MAX_AMENDMENT_COUNT or is_too_late:
             return
-        targets = outcome.find_amendment_targets(attempt)
+        targets = outcome.find_amendment_targets()
         if not outcome.has_min_participation(min_participation, targets):
             return
         yield JoinBackground()
         snapshot = outcome.build_amendment_snapshot()
         schedule = self._config.planner.schedule_amendment(snapshot, targets)
-        if schedule is None:
+        if schedule is None or schedule.deadline_s > horizon_s:
             return
         reduce_hops = schedule.hops[schedule.hops["kind"] == HopKind.REDUCE]
         is_reached = np.zeros_like(targets)
@@ -245,21 +247,25 @@ class Leader:
                 targets=targets & is_reached,
                 planning_wall_s=0.0,
             )
-            yield from self._append(amendment, schedule.start_s)
+            yield from self._append(amendment)
 
-    def _execute_plan(self, outcome: EpochOutcome, parts: PlanParts | None) -> Effects[Attempt]:
+    def _execute_plan(self, outcome: EpochOutcome, parts: PlanParts | None) -> Effects[None]:
         config, committed = self._config, self.committed
         plan, plan_id = self._open_plans[len(outcome.plans)]
         schedule, tag = plan.schedule, Tag(self._term, plan.epoch, plan.attempt)
         if parts is None:
-            # A repeated execution may already have some reports that the logged one lacked.
+            # A rewound epoch may already have some reports that the logged one lacked.
             pending = msgspec.structs.replace(plan, targets=plan.targets & ~outcome.get_collected())
             levels_wh = outcome.compute_charge(schedule.start_s).levels_wh
             ledger = committed.ledger.add_plan(self._open_plans[0][0])
             parts = build_parts(pending, committed.ownership, ledger, levels_wh)
         outcome.plans.append(plan)
         conditions: AttemptConditions = yield BeginAttempt(tag, plan)
-        outcome.outage_s = max(outcome.outage_s, conditions.outage_s)
+        outcome.set_total_outage(conditions.outage_s, config.scenario.training.horizon_s)
+        if plan_id in self._inherited_plan_ids:
+            if conditions.may_have_started:
+                return  # the plan is charged, and an amendment collects what was computed
+            yield Record(Rewound(*tag))
         yield Record(Published(*tag, committed.model_version))
         header = PlanHeader(
             plan_id,
@@ -273,34 +279,11 @@ class Leader:
         yield from self._send_uplinks(tag, plan, header, parts)
         yield from self._send_restorations(tag, plan, outcome.ledger)
         reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers)
-        attempt = Attempt(
-            tag, np.concatenate((schedule.hops, reserved_hops)), len(committed.silent)
-        )
-        attempt.awaited_ticks = {tick.satellite for tick in ticks if not tick.has_plan}
-        yield from (
-            Notify(tick) for tick in ticks if tick.satellite not in conditions.down_satellites
-        )
-        attempt.lost |= conditions.lost_satellites
-        yield from attempt.handle_down(conditions.down_satellites, is_initial=True)
-        if plan.attempt == 0:
-            down = conditions.down_satellites
-            self._lookahead = Lookahead(config.planner, config.energy, committed, plan, down)
-            yield from self._plan_ahead(attempt)
-        while attempt.awaited_roots or attempt.awaited_ticks:
-            event = yield ReceiveEvent()
-            yield from self._handle_event(outcome, attempt, header.round, event)
-            if isinstance(event, NodeDown) and plan.attempt == 0:
-                yield from self._plan_ahead(attempt)
-        outcome.add_failures(attempt)
-        return attempt
-
-    def _plan_ahead(self, attempt: Attempt) -> Effects[None]:
-        assert self._lookahead is not None
-        if self._stopping.is_restoring:
-            return
-        if (failed := attempt.find_failed_nodes()) != self._lookahead.failed_satellites:
-            self._lookahead.failed_satellites = failed
-        yield RunInBackground(partial(self._lookahead.prepare, self._config.read_clock_s))
+        yield StartTimeouts(np.concatenate((schedule.hops, reserved_hops)), ticks)
+        if plan.attempt == 0 and not self._stopping.is_restoring:
+            self._lookahead = Lookahead(config.planner, config.energy, committed, plan)
+            yield RunInBackground(partial(self._lookahead.prepare, config.read_clock_s))
+        yield from self._receive_reports(outcome, header.round)
 
     def _send_uplinks(
         self, tag: Tag, plan: Plan, header: PlanHeader, parts: PlanParts
@@ -328,32 +311,31 @@ class Leader:
                 records = config.read_archive(*get_tile_range(fragments))
                 yield stream.send_fragments(tag, fill_fragments(fragments, records))
 
-    def _handle_event(
-        self,
-        outcome: EpochOutcome,
-        attempt: Attempt,
-        header: RoundHeader,
-        event: ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown | TickDone,
-    ) -> Effects[None]:
-        if isinstance(event, NodeDown):
-            attempt.lost.update(event.satellites if event.is_host_lost else ())
-            yield from attempt.handle_down(frozenset(event.satellites), is_initial=False)
-        elif event.tag != attempt.tag:
-            return
-        elif isinstance(event, Conflict):
-            raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
-        elif isinstance(event, TickDone):
-            attempt.awaited_ticks.discard(event.satellite)
-        elif isinstance(event, DeliveryFailure):
-            yield from attempt.handle_delivery_failure(event)
-        elif isinstance(event, SumChunk):
-            outcome.total.add_chunk(event)
-        elif event.source in attempt.awaited_roots:
-            attempt.awaited_roots.remove(event.source)
-            for report in event.reports:
-                if report.previous_base_hash != self._base_hashes[report.previous_epoch]:
-                    raise ConflictError(
-                        f"satellite {report.satellite} has seen another commit than the log's "
-                        f"before epoch {report.previous_epoch}"
-                    )
+    def _receive_reports(self, outcome: EpochOutcome, header: RoundHeader) -> Effects[None]:
+        """Add what reaches the stations until the deadline of the last plan to outcome."""
+        hops = outcome.plans[-1].schedule.hops
+        is_root = (hops["kind"] == HopKind.REDUCE) & (hops["target"] >= len(self.committed.silent))
+        awaited = {
+            hop.source: (hop.kind, hop.source, hop.target) for hop in list_hops(hops[is_root])
+        }
+        missed_hops: list[MissedHop] = []
+        while not isinstance(event := (yield ReceiveEvent()), DeadlinePassed):
+            if isinstance(event, Conflict):
+                raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
+            if isinstance(event, SumChunk):
+                outcome.total.add_chunk(event)
+                continue
+            self._verify_base_hashes(event)
+            del awaited[event.source]
+            missed_hops += event.missed_hops
             outcome.total.add_report(event, header.sum_piece_count)
+        if event.is_observed:
+            outcome.add_missed_hops([*missed_hops, *awaited.values()])
+
+    def _verify_base_hashes(self, message: ReportMessage) -> None:
+        for report in message.reports:
+            if report.previous_base_hash != self._base_hashes[report.previous_epoch]:
+                raise ConflictError(
+                    f"satellite {report.satellite} has seen another commit than the log's "
+                    f"before epoch {report.previous_epoch}"
+                )

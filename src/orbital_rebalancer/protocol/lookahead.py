@@ -72,35 +72,27 @@ class Lookahead:
         energy: EnergyModel,
         committed: CommittedState,
         plan: Plan,
-        down_satellites: frozenset[int],
     ) -> None:
         self._planner, self._energy, self._committed, self._plan = planner, energy, committed, plan
-        self._down_satellites = down_satellites
-        self.failed_satellites: set[int] = set()
-        """Expected to become silent. Replace the set and call prepare again when it grows."""
-        self._assumed_failures: set[int] | None = None
         self._prepared: PreparedEpoch | None = None
 
     def prepare(self, read_clock_s: Callable[[], float]) -> None:
-        """Assume that every satellite that is neither down nor failed completes its part."""
-        if self._assumed_failures is self.failed_satellites:
-            return
-        failures = self._assumed_failures = self.failed_satellites
+        """Assume that the suspects miss their probes, and that all others complete their parts."""
         committed, plan, hops = self._committed, self._plan, self._plan.schedule.hops
         outcome = EpochOutcome(committed, self._energy)
         outcome.plans.append(plan)
         answers = np.zeros_like(committed.silent)
         answers[hops["target"][hops["kind"] == HopKind.BROADCAST]] = True
-        answers[list(self._down_satellites)] = False
-        silent = committed.silent & ~answers
-        silent[list(failures)] = True
+        answers &= ~committed.suspects
+        probes = hops[hops["kind"] == HopKind.REDUCE]
+        probes = probes[committed.suspects[probes["source"]]]
+        outcome.add_missed_hops(probes[["kind", "source", "target"]].tolist())
         handoffs, epochs = convert_to_handoffs(outcome.ledger.list_due_tiles(answers))
         commit = msgspec.structs.replace(
             outcome.build_commit(b"", None),
             handoffs=handoffs,
             handoff_epochs=epochs,
             reported=answers,
-            silent=silent,
         )
         committed = committed.apply_commit(plan, commit)
         if len(plan.schedule.training):
@@ -123,6 +115,7 @@ class Lookahead:
             and np.array_equal(assumed.levels_wh, committed.levels_wh)
             and assumed.ledger.transfers == committed.ledger.transfers
             and np.array_equal(assumed.silent, committed.silent)
+            and np.array_equal(assumed.suspects, committed.suspects)
             and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)
             and np.array_equal(assumed.ownership.owners, committed.ownership.owners)
             and np.array_equal(assumed.ownership.is_missing, committed.ownership.is_missing)

@@ -5,9 +5,9 @@ from typing import NamedTuple
 import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
-from orbital_rebalancer.records.arrays import CHUNK_COUNT
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 from orbital_rebalancer.records.codec import build_decoder
-from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.log import Admission, MissedHop
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.store import Fragments
 from orbital_rebalancer.records.updates import PackedUpdate
@@ -131,15 +131,28 @@ class ReportMessage(LinkMessage, frozen=True):
 
     reports: list[NodeReport]
     last_piece: PackedUpdate | None
+    missed_hops: tuple[MissedHop, ...] = ()
+    """The hops for which the subtree's satellites have waited in vain."""
 
 
-StreamMessage = TileChunk | ModelChunk | SumChunk | ReportMessage
+class HopTimeout(LinkMessage, frozen=True):
+    """From the harness, instead of a message that a scheduled fault prevents: time_s has passed.
+
+    It follows the stream's earlier messages on their connection, so it cannot overtake them.
+    """
+
+    kind: HopKind
+    stream_end: TileChunk | ModelChunk | None
+    """A chunk without data, which identifies the stream. None for a plan or a report."""
+
+
+StreamMessage = TileChunk | ModelChunk | SumChunk | ReportMessage | HopTimeout
 Message = PlanMessage | StreamMessage
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = build_decoder(Message)
 
 
 class DeliveryFailure(msgspec.Struct, frozen=True, tag=True):
-    """To the leader: source delivers nothing more to target under tag. None means to any node."""
+    """To the time service: source delivers nothing more to target, or if None to any node."""
 
     tag: Tag
     source: int
@@ -147,7 +160,7 @@ class DeliveryFailure(msgspec.Struct, frozen=True, tag=True):
 
 
 class Timeout(msgspec.Struct, frozen=True, tag=True):
-    """From the leader: for satellite, the deadline of everything awaited from peer has passed."""
+    """From the time service: the deadline of all that satellite awaits from peer has passed."""
 
     tag: Tag
     satellite: int
@@ -169,7 +182,7 @@ class Tick(msgspec.Struct, frozen=True, tag=True):
 
 
 class TickDone(msgspec.Struct, frozen=True, tag=True):
-    """Mission time may advance past the Tick of satellite. The ground learns nothing from it."""
+    """To the time service: satellite has completed its Tick or its plan."""
 
     tag: Tag
     satellite: int
@@ -183,10 +196,9 @@ class Conflict(msgspec.Struct, frozen=True, tag=True):
 
 
 class NodeDown(msgspec.Struct, frozen=True, tag=True):
-    """To the leader: these satellites' processes have ended, stopped or become unreachable."""
+    """To the time service: these satellites have ended, stopped or become unreachable."""
 
     satellites: list[int]
-    is_host_lost: bool = False
 
 
 Notification = DeliveryFailure | Conflict | Timeout | Tick | TickDone

@@ -12,6 +12,7 @@ from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import add_reservation, admit_actions, describe_debit
 from orbital_rebalancer.protocol.effects import (
+    AdvanceTime,
     Effects,
     GetHeldRanges,
     GetTransferBuffer,
@@ -24,6 +25,7 @@ from orbital_rebalancer.protocol.local_round import Contribution, train_round
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
+    HopTimeout,
     Message,
     ModelChunk,
     NodeReport,
@@ -140,6 +142,9 @@ class SatelliteMachine:
         plan, (start_s, end_s), execution.training = execution.plan, execution.training, None
         broadcast, execution.model_relay.broadcast = execution.model_relay.broadcast, None
         assert broadcast is not None
+        if not (yield AdvanceTime(end_s)):
+            yield from self._report_if_complete()
+            return
         version = plan.header.model_version
         rng = np.random.default_rng([config.seed, config.satellite, version])
         quotas = plan.parts.sample_counts[0].tolist()
@@ -174,7 +179,8 @@ class SatelliteMachine:
         yield from self._report_if_complete()
 
     def _buffer_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
-        if isinstance(event, Timeout) and event.is_parent:
+        is_plan_timeout = isinstance(event, HopTimeout) and event.kind == HopKind.BROADCAST
+        if is_plan_timeout or (isinstance(event, Timeout) and event.is_parent):
             self._advance_tag(event.tag)
             yield Notify(DeliveryFailure(event.tag, self._config.satellite, None))
         elif not self._early_events or event.tag > self._early_events[0].tag:
@@ -319,6 +325,8 @@ class SatelliteMachine:
                     yield send_stream_end(event.tag, *link, epoch, ALL_TRANSFERS, event.start_s)
         elif self._execution is not None:
             yield from self._apply_event(self._execution, event)
+        elif isinstance(event, HopTimeout) and event.stream_end is not None:
+            yield from self._dispatch_event(event.stream_end)
         elif relay is not None and isinstance(event, TileChunk):
             yield from relay.receive_chunk(event)
         elif relay is not None and isinstance(event, Timeout):
@@ -335,8 +343,23 @@ class SatelliteMachine:
             execution.sum_relay.remove_child(event.peer)
             yield from execution.model_relay.abort_streams(event.peer)
             yield from execution.tile_relay.abort_streams(event.peer)
+        elif isinstance(event, HopTimeout):
+            yield from self._handle_hop_timeout(execution, event)
         else:
             execution.sum_relay.add_report(event)
+
+    def _handle_hop_timeout(self, execution: Execution, timeout: HopTimeout) -> Effects[None]:
+        chunk = timeout.stream_end
+        if chunk is None:
+            execution.sum_relay.remove_child(timeout.source)
+            return
+        if isinstance(chunk, TileChunk):
+            is_awaited = (chunk.plan_epoch, chunk.transfer) in execution.tile_relay.inbound
+        else:
+            is_awaited = chunk.transfer in execution.model_relay.inbound
+        if is_awaited and timeout.time_s <= execution.reduce_hop.start_s:
+            execution.sum_relay.add_missed_hop(timeout.kind, timeout.source)
+        yield from self._apply_event(execution, chunk)
 
     def _report_if_complete(self) -> Effects[None]:
         execution, relay = self._execution, self._unplanned_relay

@@ -20,6 +20,7 @@ from orbital_rebalancer.protocol.partial_sum import InboundSum, withdraw_updates
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import MissedHop
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.update_pieces import slice_update
@@ -54,6 +55,7 @@ class SumRelay:
         self._reports: list[NodeReport] = []
         self._chunk_count = self._tensor_byte_count = 0
         self._is_broken = False
+        self._missed_hops: set[MissedHop] = set()
 
     def add_chunk(self, chunk: SumChunk) -> None:
         if chunk.source in self.children and chunk.source in self._streams:
@@ -62,21 +64,30 @@ class SumRelay:
     def add_report(self, message: ReportMessage) -> None:
         if message.source not in self.children:
             return
+        self._missed_hops.update(message.missed_hops)
         stream = self._streams.get(message.source)
         if stream and stream.add_last_piece(message.last_piece, self._header.sum_piece_count):
             del self.children[message.source]
             self._reports += message.reports
         else:
-            self.remove_child(message.source)
+            self._drop_sum(message.source)
             self._reports += withdraw_updates(message.reports)
 
+    def add_missed_hop(self, kind: HopKind, source: int) -> None:
+        """Name source in the report, because its hop of kind has timed out."""
+        self._missed_hops.add((kind, source, self._hop.source))
+
     def remove_child(self, child: int) -> None:
-        """Stop waiting for child, and go on without its sum."""
+        """Stop waiting for child, and name it in the report."""
         if child in self.children:
-            if child in self._streams and self._is_streaming(child):
-                self._is_broken, self._streams = True, {}
-            del self.children[child]
-            self._streams.pop(child, None)
+            self.add_missed_hop(HopKind.REDUCE, child)
+            self._drop_sum(child)
+
+    def _drop_sum(self, child: int) -> None:
+        if child in self._streams and self._is_streaming(child):
+            self._is_broken, self._streams = True, {}
+        del self.children[child]
+        self._streams.pop(child, None)
 
     def send_chunks(self, update: PackedUpdate | None) -> Iterator[Send]:
         """Send what can be added so far. update is this satellite's own term."""
@@ -106,11 +117,13 @@ class SumRelay:
             piece = self._add_next_pieces(update)
         else:
             reports = withdraw_updates(reports)
+        missed_hops = tuple(sorted(self._missed_hops))
         byte_count = hop.bits / 8 - self._header.nominal_ratio * self._tensor_byte_count
         if byte_count > 0:  # a hop of format version 1 reserves nothing beside its tensor
-            reports = truncate_reports(reports, byte_count - MESSAGE_HEADER_BYTES)
+            byte_count -= MESSAGE_HEADER_BYTES + len(encode(missed_hops))
+            reports = truncate_reports(reports, byte_count)
         start_s, end_s, bits = hop.slice_interval(self._get_share(self._chunk_count), 1)
-        message = ReportMessage(self._tag, hop.source, end_s, reports, piece)
+        message = ReportMessage(self._tag, hop.source, end_s, reports, piece, missed_hops)
         return Send(hop.target, message, HopKind.REDUCE, start_s, bits)
 
     def _is_streaming(self, child: int) -> bool:

@@ -37,7 +37,7 @@ class Recovered(SatelliteEvent, frozen=True):
 
 
 class Debited(SatelliteEvent, frozen=True):
-    """The debit for a plan is durable. A repeated execution records the same event again."""
+    """The debit for a plan is durable. An execution after a rewind records the same event again."""
 
     epoch: int
     attempt: int
@@ -71,7 +71,7 @@ class Sent(HistoryEvent, frozen=True, omit_defaults=True):
 
 
 class Trained(SatelliteEvent, frozen=True):
-    """A satellite computed its update. A repeated execution may train again."""
+    """A satellite computed its update."""
 
     epoch: int
     start_s: float
@@ -135,6 +135,14 @@ class Published(HistoryEvent, frozen=True):
     model_version: int
 
 
+class Rewound(HistoryEvent, frozen=True):
+    """No running host has begun this inherited plan, so its events of earlier terms are void."""
+
+    term: int
+    epoch: int
+    attempt: int
+
+
 class FaultInjected(HistoryEvent, frozen=True):
     """A fault began. Every host records every fault, so fault_id repeats across files."""
 
@@ -187,6 +195,7 @@ AnyEvent = (
     | Elected
     | Appended
     | Published
+    | Rewound
     | FaultInjected
     | UnscheduledFault
     | HostStarted

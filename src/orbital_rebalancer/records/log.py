@@ -104,6 +104,10 @@ class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the server reacted to a divergence or a stall."""
 
 
+MissedHop = tuple[int, int, int]
+"""(HopKind, source, target) of a hop whose receiver timed out."""
+
+
 class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The outcome of an epoch. lost applies before handoffs, and both after the round."""
 
@@ -132,7 +136,12 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     refusals: tuple[tuple[int, int, Admission], ...]
     """(attempt, satellite, admission) for each reported admission other than ALL."""
     reported: BoolArray
+    missed_hops: tuple[tuple[MissedHop, ...] | None, ...] = ()
+    """Per attempt, what the stations and the delivered reports name. None if the leader failed."""
     silent: BoolArray
+    """Satellites from which no report has arrived since their last plan."""
+    suspects: BoolArray | None = None
+    """The silent satellites that may have failed, as opposed to being behind a failed relay."""
     failed_links: tuple[tuple[int, int, float], ...]
     """(node, node, mission time until which the planner avoids the link)."""
     wall_s: float = 0.0
@@ -143,6 +152,10 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
         epochs = self.epoch if self.handoff_epochs is None else self.handoff_epochs
         ids: IntArray = (epochs << ROW_BITS) + self.handoffs["transfer"].astype("int64")
         return ids
+
+    def get_suspects(self) -> BoolArray:
+        """Return suspects, which format version 1 did not distinguish from silent."""
+        return self.silent if self.suspects is None else self.suspects
 
 
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]

@@ -27,7 +27,9 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Id ranges that each satellite owns. They set the size of its part of a plan."""
     levels_wh: FloatArray
     silent: BoolArray
-    """Satellites that missed their last plan. They are offered a leaf position only."""
+    """The suspects among the silent satellites. They only receive probes."""
+    unconfirmed: tuple[int, ...] = ()
+    """The other silent satellites. They take part, but no round depends on their updates."""
     failed_links: tuple[tuple[int, int], ...]
     """Node pairs whose link failed recently, in either direction."""
     accuracies: tuple[float, ...]

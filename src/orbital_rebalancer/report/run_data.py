@@ -20,6 +20,7 @@ from orbital_rebalancer.runs.time_series import (
     compute_satellite_columns,
     sum_link_columns,
 )
+from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
 from orbital_rebalancer.scenario.schema import Scenario
 
 PHASE_NAMES = ("distribution", "training", "collection", "recovery", "uncommitted")
@@ -122,7 +123,7 @@ def read_run(directory: RunDirectory) -> RunData:
 
 def get_active_duration(fault: FaultInjected) -> float:
     """Return the seconds for which fault stays active."""
-    return 0.0 if fault.kind == "stale_disk" else fault.duration_s  # the age of the restored copy
+    return 0.0 if fault.kind in OLD_COPY_FAULT_KINDS else fault.duration_s
 
 
 def _get_end_time(epochs: list[EpochData]) -> float:

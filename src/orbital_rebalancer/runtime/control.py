@@ -55,8 +55,11 @@ class EpochReady(msgspec.Struct, frozen=True, tag=True):
 
     tag: Tag
     down_satellites: list[int]
-    outage_s: float
-    leader_fault: Fault | None
+    is_repeat: bool
+    """Whether this launcher has begun the same plan before, under an earlier term."""
+    armed_faults: list[Fault] = []
+    leader_fault: Fault | None = None
+    outage_s: float = 0.0
 
 
 class HostStatus(msgspec.Struct, frozen=True, tag=True):
@@ -112,7 +115,7 @@ class StopRun(msgspec.Struct, frozen=True, tag=True):
 
 
 class FaultFired(msgspec.Struct, frozen=True, tag=True):
-    """A process has reached a scheduled fault's time, and stops or kills itself."""
+    """A coordinator stops or kills itself for a scheduled fault."""
 
     fault_id: str
 
@@ -121,7 +124,7 @@ class ArmedFaults(msgspec.Struct, frozen=True):
     """The file that tells a host's satellites which faults can strike under tag."""
 
     tag: Tag
-    faults: dict[str, Fault]
+    faults: list[Fault]
 
 
 class FetchHistory(msgspec.Struct, frozen=True, tag=True):

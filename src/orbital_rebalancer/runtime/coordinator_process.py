@@ -6,26 +6,20 @@ import os
 import signal
 import socket
 import sys
-from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.random_faults import draw_faults
-from orbital_rebalancer.execution.satellite_executor import execute_send
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
-    Conflict,
-    DeliveryFailure,
-    NodeDown,
     Notification,
-    ReportMessage,
-    SumChunk,
     Tag,
     Tick,
-    TickDone,
     Timeout,
 )
 from orbital_rebalancer.records.codec import encode
@@ -33,7 +27,6 @@ from orbital_rebalancer.runtime.activity import TICK_S, set_parity
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
 from orbital_rebalancer.runtime.election import Election
-from orbital_rebalancer.runtime.fault_gate import get_effect_time_s
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
@@ -46,8 +39,6 @@ from orbital_rebalancer.storage.commit_log import (
 )
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
-
-LeaderEvent = ReportMessage | SumChunk | DeliveryFailure | Conflict | NodeDown | TickDone
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
@@ -73,13 +64,19 @@ class CoordinatorProcess:
             loop, topology.routes, self._handle_link_failure, host.get_exclusion_count
         )
         self.send_frame = self._links.queue_frame
-        self._events: deque[LeaderEvent] = deque()
         self._thread = ThreadPoolExecutor(1)
         self._background: asyncio.Future[None] | None = None
         self._leader: Leader | None = None
-        self._tag = Tag(0, 0, 0)
-        self._used_links: set[int] = set()
+        self._executor = self._build_executor(0)
         self._fault: Fault | None = None
+
+    def _build_executor(self, term: int) -> LeaderExecutor:
+        satellite_count = self._host.topology.satellite_count
+        return LeaderExecutor(self, self._log, term, satellite_count, self._host.job.has_faults)
+
+    @property
+    def _tag(self) -> Tag:
+        return self._executor.tag
 
     async def serve(self, coordinator_id: str, is_first_start: bool) -> None:
         """Lead whenever nobody else does, and tell every launcher when the run is over."""
@@ -103,7 +100,7 @@ class CoordinatorProcess:
 
     async def _lead(self, term: int) -> bool:
         """Run a term. Return whether the job has finished."""
-        self._tag = Tag(term, 0, 0)
+        self._executor = self._build_executor(term)
         transitions, endpoint = (
             self._host.counters.transitions,
             self._host.topology.satellite_count + self._slot,
@@ -144,18 +141,10 @@ class CoordinatorProcess:
         self._control.send(encode(LogFailure(str(error))))
 
     async def _execute_effect(self, effect: effects.Effect) -> Any:
-        self.admit_effect(effect)
         match effect:
-            case effects.Send():
-                self._used_links.add(effect.target)
-                execute_send(self, effect.target, effect)
-            case effects.Record():
-                self.record_event(effect.event)
-            case effects.Notify():
-                self.send_notification(effect.notification)
             case effects.AppendEntry():
                 self._history.flush()
-                self._log.append(self._tag.term, effect.index, effect.payload)
+                self._executor.execute_effect(effect)
             case effects.StoreTensors():
                 await self._tensors.store_files(effect)
             case effects.LoadTensors():
@@ -173,15 +162,12 @@ class CoordinatorProcess:
             case effects.JoinBackground():
                 await self._join_background()
             case _:
-                raise TypeError(f"a coordinator cannot execute {type(effect).__name__}")
+                self._executor.execute_effect(effect)
         return None
 
-    def admit_effect(self, effect: effects.Effect) -> bool:
-        self._inject_fault(get_effect_time_s(effect))
-        return True
-
-    def _inject_fault(self, time_s: float | None) -> None:
-        if self._fault is not None and time_s is not None and self._fault.time_s <= time_s:
+    def _inject_fault(self) -> None:
+        """Stop or kill this process, whose messages the gate has held back since the fault."""
+        if self._fault is not None:
             kind, self._fault = self._fault.kind, None
             self._flush()
             self._control.send(encode(FaultFired(kind)))
@@ -202,19 +188,16 @@ class CoordinatorProcess:
             await background
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        if isinstance(message := MESSAGE_DECODER.decode(frame), ReportMessage | SumChunk):
-            self._queue_event(message)
+        self._queue_event(MESSAGE_DECODER.decode(frame))
 
-    def _queue_event(self, event: LeaderEvent) -> None:
+    def _queue_event(self, event: HarnessEvent) -> None:
         if self._leader is not None:
-            self._events.append(event)
+            self._executor.add_event(event)
             self._hosts.changed.set()
 
     def _handle_link_failure(self, satellite: int) -> None:
-        if satellite in self._used_links:
-            self._queue_event(
-                DeliveryFailure(self._tag, self._host.topology.satellite_count, satellite)
-            )
+        self._executor.handle_link_failure(satellite)
+        self._hosts.changed.set()
 
     def _verify_term(self) -> None:
         if (
@@ -230,9 +213,7 @@ class CoordinatorProcess:
         host_satellites = map(topology.get_satellites, range(topology.host_count))
         loads = [float(sample_counts[item.start : item.stop].sum()) for item in host_satellites]
         await hosts.select_members(effect.tag, loads)
-        self._tag = effect.tag
-        self._events.clear()
-        self._used_links.clear()
+        self._executor.begin_attempt(effect.tag)
         self._links.close_idle()
         job.world.contacts.get_overlapping(schedule.start_s, schedule.deadline_s)
         contacts = job.world.contacts.rows
@@ -264,19 +245,29 @@ class CoordinatorProcess:
             hosts.verify_quorum()
         self._verify_term()
         assert own_link.ready is not None
-        self._fault = self._fault or own_link.ready.leader_fault
-        lost, down, outage_s = set(range(topology.satellite_count)), set(), 0.0
-        for index, link in hosts.members.items():
-            if link.ready is not None:
-                lost.difference_update(topology.get_satellites(index))
-                down.update(link.ready.down_satellites)
-                outage_s = max(outage_s, link.ready.outage_s)
-        return effects.AttemptConditions(frozenset(down | lost), outage_s, frozenset(lost))
+        replies = {index: link.ready for index, link in hosts.members.items() if link.ready}
+        for index in range(topology.host_count):
+            reply = replies.get(index)
+            down = reply.down_satellites if reply else topology.get_satellites(index)
+            self._executor.down_satellites.update(down)
+        self._executor.gate = FaultGate(own_link.ready.armed_faults, None, topology.satellite_count)
+        self._fault = own_link.ready.leader_fault
+        if is_repeat := any(reply.is_repeat for reply in replies.values()):
+            self._inject_fault()
+        outage_s = max((reply.outage_s for reply in replies.values()), default=0.0)
+        return effects.AttemptConditions(outage_s, is_repeat or len(replies) < topology.host_count)
 
-    async def _receive_event(self) -> LeaderEvent:
+    async def _receive_event(self) -> effects.LeaderEvent:
         self._flush()
+        while (event := self._executor.poll_event()) is None:
+            await self._wait_for_events()
+        if isinstance(event, effects.DeadlinePassed):
+            self._inject_fault()
+        return event
+
+    async def _wait_for_events(self) -> None:
         idle_tick_count = 0
-        while not await self._hosts.wait_until(lambda: bool(self._events), TICK_S):
+        while not await self._hosts.wait_until(self._executor.has_queued_events, TICK_S):
             self._verify_term()
             is_busy = any(status.is_busy for status in self._hosts.get_statuses().values())
             has_quorum = self._hosts.verify_quorum()
@@ -286,10 +277,6 @@ class CoordinatorProcess:
                     f"epoch {self._tag.epoch} stalled: no satellite reported or worked for "
                     f"cluster.stall_timeout_s = {self._stall_timeout_s:g}"
                 )
-        event = self._events.popleft()
-        if isinstance(event, ReportMessage) and event.tag == self._tag:
-            self._inject_fault(event.time_s)
-        return event
 
 
 def run_coordinator(

@@ -1,4 +1,4 @@
-"""Damage to a satellite's directory, while its process is dead."""
+"""Damage to a satellite's directory."""
 
 import os
 import shutil
@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.records.store import get_segment_name
+from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
 
 CORRUPT_BYTE_COUNT = 8
 """Bytes that corrupt_disk inverts in each file."""
@@ -26,10 +27,10 @@ def copy_directory(directory: Path, destination: Path) -> None:
 
 
 def damage_directory(kind: str, directory: Path, old_copy: Path, fault_id: str) -> None:
-    """Apply a wipe_disk, stale_disk (restoring old_copy) or corrupt_disk fault."""
+    """Apply a fault that empties directory, replaces it with old_copy or corrupts it."""
     if kind != "corrupt_disk":
         shutil.rmtree(directory)
-        if kind == "stale_disk":
+        if kind in OLD_COPY_FAULT_KINDS:
             old_copy.rename(directory)
         else:
             directory.mkdir()

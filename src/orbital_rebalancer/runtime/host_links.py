@@ -149,7 +149,7 @@ class HostLinks:
             if health.has_quorum() and (index in health.problems or link.status is None):
                 del self.members[index]
                 self._exclude_host(index)
-                self._on_event(NodeDown(list(self._topology.get_satellites(index)), True))
+                self._on_event(NodeDown(list(self._topology.get_satellites(index))))
         self._send_warnings()
         self.changed.set()
 

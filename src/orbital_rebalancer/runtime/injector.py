@@ -7,15 +7,15 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.files import replace_file
+from orbital_rebalancer.execution.fault_schedule import Boundary, FaultSchedule
 from orbital_rebalancer.protocol.messages import Tag
-from orbital_rebalancer.records.history import DiskDamaged, FaultInjected
+from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
 from orbital_rebalancer.runtime.disk_faults import copy_directory, damage_directory
-from orbital_rebalancer.runtime.fault_schedule import FaultSchedule
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.supervisor import Supervisor
-from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, Fault
+from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 
 LEADER_PAUSE_S = 0.2
 """Wall-clock length of a leader's pause if there is no standby to take over."""
@@ -23,7 +23,7 @@ MAX_LEADER_PAUSE_S = 10.0
 
 
 class Injector:
-    """Fires faults that satellites reach or miss, and ends them at epoch boundaries."""
+    """Carries out what FaultSchedule decides at each boundary between attempts."""
 
     def __init__(self, host: Host, supervisor: Supervisor, history: HistoryWriter) -> None:
         self._host = host
@@ -33,7 +33,7 @@ class Injector:
         self.paused: set[int] = set()
         self._paused_term: int | None = None
         host.fault_directory.mkdir(exist_ok=True)
-        self._write_armed(ArmedFaults(Tag(0, 0, 0), {}))
+        self._write_armed(ArmedFaults(Tag(0, 0, 0), []))
 
     def _write_armed(self, armed: ArmedFaults) -> None:
         with replace_file(self._host.armed_faults_path, is_durable=False) as temporary_path:
@@ -42,53 +42,38 @@ class Injector:
     def _get_copy_path(self, fault_id: str, satellite: int) -> Path:
         return self._host.fault_directory / f"{fault_id}-{satellite}"
 
-    def handle_fired(self, fault_id: str, satellite: int) -> None:
-        """Complete a fault at which satellite has stopped itself."""
-        self.paused.add(satellite)
-        if self._schedule.mark_fired(fault_id, satellite):
-            self._fire(fault_id, self._schedule.faults[fault_id], satellite)
-
-    def _fire(self, fault_id: str, fault: Fault, satellite: int) -> None:
-        if fault.kind == "pause":
-            return
-        self._supervisor.kill_child(satellite)
-        self.paused.discard(satellite)
+    def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
+        if fault.kind in PROCESS_FAULT_KINDS:
+            self._supervisor.kill_child(satellite)
+            self.paused.discard(satellite)
         if fault.kind in DISK_FAULT_KINDS:
             self._history.write(DiskDamaged(satellite, fault.kind))
             directory = self._host.directory.get_satellite_directory(satellite)
             old_copy = self._get_copy_path(fault_id, satellite)
             damage_directory(fault.kind, directory, old_copy, fault_id)
 
-    def begin_attempt(self, begin: BeginEpoch) -> tuple[Fault | None, float]:
-        """Bring the processes to their state at begin.start_s, and arm the next faults.
-
-        Return the leader's fault and the outage to charge.
-        """
-        schedule = self._schedule
+    def begin_attempt(self, begin: BeginEpoch) -> Boundary:
+        """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
         if self._paused_term is not None and begin.tag.term > self._paused_term:
             self.resume_coordinators()
-        schedule.add_faults(begin.random_faults)
-        for key, fault in schedule.pop_begun(begin.deadline_s).items():
-            targets = (fault.targets, fault.includes_coordinator)
-            interval = (fault.time_s, fault.duration_s)
-            self._history.write(FaultInjected(key, fault.kind, *targets, *interval))
-        for key, satellite in schedule.pop_snapshots(begin.deadline_s):
-            directory = self._host.directory.get_satellite_directory(satellite)
-            copy_directory(directory, self._get_copy_path(key, satellite))
-        for key, fault, satellite in schedule.pop_overdue(begin.start_s):
-            self._fire(key, fault, satellite)
-        schedule.remove_ended(begin.start_s)
-        self._write_armed(ArmedFaults(begin.tag, schedule.find_armed(begin.deadline_s)))
-        self._apply_process_states()
-        leader_fault, outage_s = schedule.pop_leader_fault(begin.tag.epoch, begin.deadline_s)
-        if leader_fault is not None and leader_fault.kind == "pause":
+        boundary = self._schedule.begin_attempt(
+            begin.tag.epoch, begin.start_s, begin.deadline_s, begin.random_faults
+        )
+        for event in boundary.begun:
+            self._history.write(event)
+        for key, satellite in boundary.snapshots:
+            if not (copy_path := self._get_copy_path(key, satellite)).exists():  # kept on resume
+                copy_directory(self._host.directory.get_satellite_directory(satellite), copy_path)
+        for key, fault, satellite in boundary.fired:
+            self._apply_fault(key, fault, satellite)
+        self._write_armed(ArmedFaults(begin.tag, boundary.armed))
+        self._apply_process_states(boundary.dead, boundary.paused)
+        if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":
             self._paused_term = begin.tag.term
-        return leader_fault, outage_s
+        return boundary
 
-    def _apply_process_states(self) -> None:
+    def _apply_process_states(self, dead: set[int], paused: set[int]) -> None:
         supervisor = self._supervisor
-        dead = self._schedule.find_faulted_satellites(is_paused=False)
-        paused = self._schedule.find_faulted_satellites(is_paused=True) - dead
         expected = [item for item in self._host.satellites if item not in dead]
         supervisor.start_children([item for item in expected if item not in supervisor.children])
         for satellite in self._host.satellites:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from orbital_rebalancer.protocol.messages import NodeDown, Tick, Timeout
+from orbital_rebalancer.protocol.messages import Tick, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import EpochStarted, HostStopped, UnscheduledFault
@@ -19,7 +19,6 @@ from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
     BeginEpoch,
     EpochReady,
-    FaultFired,
     FetchHistory,
     FetchTensors,
     Heartbeat,
@@ -72,6 +71,7 @@ class Launcher:
         self._subscribers: set[Connection] = set()
         self._tensors = TensorService(host)
         self._term = 0
+        self._begun_plans: set[tuple[int, int]] = set()
         self._stalled_s = 0.0
         self._progress = Progress(0, 0.0, 0, None, 0, 0)
         self._warnings: list[str] = []
@@ -206,10 +206,6 @@ class Launcher:
         elif isinstance(event, LogFailure):
             self._log_failure = f"the commit log is unavailable: {event.reason}"
             self._report_progress()
-        elif isinstance(event, FaultFired):
-            assert self._injector is not None, "only an injector arms faults"
-            self._broadcast(NodeDown([endpoint]))
-            self._injector.handle_fired(event.fault_id, endpoint)
         else:
             self._broadcast(event)
 
@@ -245,7 +241,7 @@ class Launcher:
     def _begin_attempt(self, connection: Connection, begin: BeginEpoch) -> None:
         if begin.tag.term < self._term:
             self._send_status()  # tells the sender that it is deposed
-            connection.send_frame(encode(EpochReady(begin.tag, [], 0.0, None)))
+            connection.send_frame(encode(EpochReady(begin.tag, [], is_repeat=True)))
             return
         self._term, self._stalled_s, self._log_failure = begin.tag.term, 0.0, None
         counters = self._host.counters
@@ -264,9 +260,13 @@ class Launcher:
             )
         self._history.write(EpochStarted(begin.tag.term, begin.tag.epoch))
         injector, is_running = self._injector, self._supervisor.is_running
-        leader_fault, outage_s = injector.begin_attempt(begin) if injector else (None, 0.0)
+        boundary = injector.begin_attempt(begin) if injector else None
         paused = injector.paused if injector else ()
         down = [item for item in self._host.satellites if not is_running(item) or item in paused]
-        connection.send_frame(encode(EpochReady(begin.tag, down, outage_s, leader_fault)))
+        _, epoch, attempt = begin.tag
+        faults = (boundary.armed, boundary.leader_fault, boundary.outage_s) if boundary else ()
+        ready = EpochReady(begin.tag, down, (epoch, attempt) in self._begun_plans, *faults)
+        self._begun_plans.update((epoch, earlier) for earlier in range(attempt + 1))
+        connection.send_frame(encode(ready))
         self._progress, self._warnings = begin.progress, list(begin.progress.warnings)
         self._report_progress()

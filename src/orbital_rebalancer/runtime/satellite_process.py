@@ -1,7 +1,6 @@
 """A satellite's process: its sockets, store and event loop."""
 
 import os
-import signal
 import socket
 import sys
 import time
@@ -11,14 +10,15 @@ from functools import partial
 import msgspec
 
 from orbital_rebalancer.base.scratch import trim_heap
+from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
-from orbital_rebalancer.protocol.effects import Effect, Send
+from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
-    DeliveryFailure,
     Message,
     Notification,
     PlanMessage,
+    Tag,
     Tick,
     Timeout,
 )
@@ -28,8 +28,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import DiskDamaged, UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
-from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, FaultFired, Probe
-from orbital_rebalancer.runtime.fault_gate import FaultGate, get_effect_time_s
+from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.trainer_slots import (
@@ -49,6 +48,7 @@ SEND_WAIT_S = 0.5
 """The same for the pieces of a large model that are still to be forwarded."""
 
 _CONTROL_DECODER = msgspec.msgpack.Decoder(Timeout | Tick | Probe)
+_FAULT_DECODER = msgspec.msgpack.Decoder(ArmedFaults)
 
 
 class SatelliteProcess:
@@ -68,7 +68,7 @@ class SatelliteProcess:
         )
         machine = SatelliteMachine(config, self._store.account)
         self._executor = SatelliteExecutor(
-            machine, self._store, self, satellite, topology.satellite_count
+            machine, self._store, self, satellite, topology.satellite_count, job.has_faults
         )
         self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
         self._links = OutboundLinks(
@@ -79,9 +79,8 @@ class SatelliteProcess:
         )
         self.send_frame = self._links.queue_frame
         self._slot_count = count_trainer_slots(job.trainer.parameter_count)
-        self._gate = None
-        if job.has_faults:
-            self._gate = FaultGate(host.armed_faults_path, satellite, topology.satellite_count)
+        self._gate: FaultGate | None = None
+        self._armed_tag = Tag(0, 0, 0)
 
     def _recover_store(self, is_fresh: bool) -> tuple[DirectoryDisk, TileStore]:
         job, satellite = self._host.job, self._satellite
@@ -133,29 +132,17 @@ class SatelliteProcess:
             self._poller.dispatch_events(deadline_s - now_s)
 
     def send_notification(self, notification: Notification) -> None:
+        self._history.flush()  # the notification may end the attempt, and then this process
         self._control.send(encode(notification))
 
     def admit_effect(self, effect: Effect) -> bool:
-        if self._gate is None or (time_s := get_effect_time_s(effect)) is None:
+        if self._gate is None:
             return True
-        if fault_id := self._gate.pop_due_fault(time_s):
-            # The launcher turns this stop into the fault: it kills the process, or leaves it.
-            self._flush()
-            self._control.send(encode(FaultFired(fault_id)))
-            os.kill(os.getpid(), signal.SIGSTOP)
-        self._disk.is_full = self._gate.is_disk_full(time_s)
-        if isinstance(effect, Send) and self._gate.is_link_cut(effect.target, time_s):
-            self._history.flush()
-            self._links.cut_link(effect.target)
-            return False
-        return True
+        self._disk.is_full = self._gate.is_disk_full(effect)
+        return self._gate.admit_effect(effect)
 
     def _read_control(self) -> None:
         message = _CONTROL_DECODER.decode(self._control.recv(CHILD_MESSAGE_BYTES))
-        if isinstance(message, Tick) and self._gate is not None:
-            self._gate.reload()
-            if message.tag < self._gate.tag:
-                return
         if not isinstance(message, Probe):
             self._process_event(message)
         elif message.action == "sync_disk":
@@ -168,21 +155,20 @@ class SatelliteProcess:
         message = MESSAGE_DECODER.decode(frame)
         if isinstance(message, PlanMessage) and message.tag > self._executor.machine.tag:
             self._links.close_idle()
-        if self._gate is None or self._is_delivered(self._gate, message):
-            self._process_event(message)
+        self._process_event(message)
 
-    def _is_delivered(self, gate: FaultGate, message: Message) -> bool:
-        if isinstance(message, PlanMessage) or message.tag > gate.tag:
-            gate.reload()
-        if message.tag < gate.tag:
-            return False  # it waited in the socket while this satellite was down
-        is_uplink = message.source >= self._host.topology.satellite_count
-        if is_uplink and gate.is_link_cut(message.source, message.time_s):
-            self.send_notification(DeliveryFailure(message.tag, message.source, self._satellite))
-            return False
-        return True
+    def _load_faults(self) -> None:
+        """Read the faults that the launcher has armed for its latest attempt."""
+        host = self._host
+        armed = _FAULT_DECODER.decode(host.armed_faults_path.read_bytes())
+        self._gate = FaultGate(armed.faults, self._satellite, host.topology.satellite_count)
+        self._armed_tag = armed.tag
 
     def _process_event(self, event: Message | Timeout | Tick) -> None:
+        if event.tag > self._armed_tag and self._host.job.has_faults:
+            self._load_faults()
+        if event.tag < self._armed_tag:
+            return  # it waited in the socket while this satellite was down
         self._executor.handle_event(event)
         self._flush()
 

@@ -13,8 +13,13 @@ from orbital_rebalancer.scenario.tables import CsvTable, find_names, normalize_n
 
 FAULT_KINDS: tuple[str, ...] = typing.get_args(FaultKind)
 FAULT_COLUMNS = ("time_s", "kind", "target", "duration_s")
-DISK_FAULT_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", "full_disk")
-INSTANT_FAULT_KINDS = ("crash", "wipe_disk", "corrupt_disk")
+LIVE_DISK_FAULT_KINDS = ("wipe_live_disk", "stale_live_disk")
+"""Kinds that replace the directory of a satellite whose process runs on."""
+DISK_FAULT_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", "full_disk", *LIVE_DISK_FAULT_KINDS)
+PROCESS_FAULT_KINDS = ("crash", "pause", "wipe_disk", "stale_disk", "corrupt_disk")
+"""Kinds that stop their targets."""
+OLD_COPY_FAULT_KINDS = ("stale_disk", "stale_live_disk")
+INSTANT_FAULT_KINDS = ("crash", "wipe_disk", "corrupt_disk", "wipe_live_disk")
 """Kinds for which an empty duration_s means 0."""
 
 
@@ -24,10 +29,15 @@ class Fault(msgspec.Struct, frozen=True):
     time_s: float
     kind: str
     targets: tuple[int, ...]
-    """Node indices, sorted. Only link_drop and partition may name a ground station."""
+    """Node indices, sorted. A disk fault names no ground station."""
     includes_coordinator: bool
     duration_s: float
-    """For stale_disk, the age of the restored copy."""
+    """For OLD_COPY_FAULT_KINDS, the age of the restored copy."""
+
+    @property
+    def end_s(self) -> float:
+        """The time after which the next boundary between attempts ends the fault."""
+        return self.time_s + (0.0 if self.kind in OLD_COPY_FAULT_KINDS else self.duration_s)
 
 
 def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: int) -> list[Fault]:
@@ -78,5 +88,5 @@ def _validate_targets(table: CsvTable, row_index: int, fault: Fault, satellite_c
     if fault.kind in DISK_FAULT_KINDS and fault.includes_coordinator:
         table.reject_row(row_index, f"{fault.kind} applies to satellites, not to the coordinator.")
     has_station = any(target >= satellite_count for target in fault.targets)
-    if has_station and fault.kind not in ("link_drop", "partition"):
+    if has_station and fault.kind in DISK_FAULT_KINDS:
         table.reject_row(row_index, f"{fault.kind} does not apply to a ground station.")

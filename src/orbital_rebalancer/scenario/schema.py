@@ -23,6 +23,7 @@ Longitude: TypeAlias = Annotated[float, Meta(ge=-180, le=360)]
 FaultKind: TypeAlias = Literal[
     "crash", "pause", "partition", "link_drop",
     "wipe_disk", "stale_disk", "corrupt_disk", "full_disk",
+    "wipe_live_disk", "stale_live_disk",
 ]  # fmt: skip
 
 

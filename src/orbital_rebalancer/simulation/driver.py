@@ -1,4 +1,7 @@
-"""The production state machines, executors and stores in one thread, without faults."""
+"""The production state machines, executors and stores in one thread.
+
+Only the job's scheduled faults occur, so the log equals that of a run on real processes.
+"""
 
 from collections import deque
 from collections.abc import Callable
@@ -7,16 +10,34 @@ from random import Random
 from typing import Any
 
 from orbital_rebalancer.checker.check import CheckResult, check_history
+from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor, execute_send
+from orbital_rebalancer.execution.leader_executor import LeaderExecutor
+from orbital_rebalancer.execution.random_faults import draw_faults
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import Leader
-from orbital_rebalancer.protocol.messages import MESSAGE_DECODER, Message, Tick, TickDone
+from orbital_rebalancer.protocol.messages import (
+    MESSAGE_DECODER,
+    Message,
+    Notification,
+    Tick,
+    TickDone,
+    Timeout,
+)
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.history import EpochStarted, HistoryEvent, HostStarted, HostStopped
+from orbital_rebalancer.records.history import (
+    DiskDamaged,
+    EpochStarted,
+    HistoryEvent,
+    HostStarted,
+    HostStopped,
+)
 from orbital_rebalancer.records.log import LogRecord, decode_log_record
 from orbital_rebalancer.records.store import get_segment_name
+from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 from orbital_rebalancer.simulation.jobs import render_initial_segments
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
@@ -24,8 +45,26 @@ from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.tile_store import TileStore
 
 
+class _Satellite:
+    """The SatelliteEnvironment of one satellite."""
+
+    def __init__(self, cluster: "InProcessCluster", segment: bytes) -> None:
+        self.send_frame, self.record_event = cluster.send_frame, cluster.record_event
+        self.send_notification = cluster.send_notification
+        self.gate = FaultGate((), None, 0)
+        self._is_disk_full = False
+        self.disk = MemoryDisk(
+            Random(0), draw_fault=lambda kind: kind == "short_write" and self._is_disk_full
+        )
+        self.disk.replace_files({get_segment_name(0): segment})
+
+    def admit_effect(self, effect: effects.Effect) -> bool:
+        self._is_disk_full = self.gate.is_disk_full(effect)
+        return self.gate.admit_effect(effect)
+
+
 class InProcessCluster:
-    """Implements Environment for every node, and delivers all frames in sending order.
+    """Delivers all frames and timeouts in sending order.
 
     leader_overrides replaces fields of the job's LeaderConfig.
     """
@@ -37,15 +76,17 @@ class InProcessCluster:
         self.events: list[HistoryEvent] = [
             HostStarted(FORMAT_VERSION, 0, 0, len(segments), checksum_sums)
         ]
-        self.notifications: list[Any] = []
-        """Recorded and not delivered: a run without faults has none."""
+        self.notifications: list[Notification] = []
+        """The conflicts and delivery failures so far."""
         self.rewrite_message: Callable[[int, Message], Message] = lambda _, message: message
         """Applied to each (endpoint, message) before its delivery."""
-        self._completed_ticks: list[TickDone] = []
-        self._frames: deque[tuple[int, bytes]] = deque()
-        self.disks = [MemoryDisk(Random(0)) for _ in segments]
-        for disk, segment in zip(self.disks, segments, strict=True):
-            disk.replace_files({get_segment_name(0): segment})
+        self._deliveries: deque[tuple[int, bytes | Timeout | Tick]] = deque()
+        self._schedule = FaultSchedule(job.faults, range(len(segments)))
+        self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
+        self._killed: set[int] = set()
+        self._begun_plans: set[tuple[int, int]] = set()
+        self._nodes = [_Satellite(self, segment) for segment in segments]
+        self.disks = [node.disk for node in self._nodes]
         self.satellites = [self.start_satellite(index) for index in range(len(segments))]
         self.start_leader()
 
@@ -58,14 +99,17 @@ class InProcessCluster:
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )
         machine = SatelliteMachine(config, store.account)
-        return SatelliteExecutor(machine, store, self, satellite, job.world.satellite_count)
+        node, count = self._nodes[satellite], len(self._nodes)
+        return SatelliteExecutor(machine, store, node, satellite, count, job.has_faults)
 
     def start_leader(self) -> None:
         """Replace the leader with one of the next term, which replays the log."""
         term = self.log.acquire_term(self.log.get_leadership().term, "driver")
         assert term is not None
         self.leader = Leader(self._leader_config, term)
-        self._term, self._effect_result = term, None
+        self._executor = LeaderExecutor(self, self.log, term, len(self._nodes), self.job.has_faults)
+        self._effect_result: Any = None
+        self._leader_fault: Fault | None = None
         self._handler = self.leader.run(entry.payload for entry in self.log.read_entries())
 
     def run_until_epoch(self, epoch: int) -> None:
@@ -75,7 +119,11 @@ class InProcessCluster:
                 effect = self._handler.send(self._effect_result)
             except StopIteration:
                 return
-            self._effect_result = self._execute_leader_effect(effect)
+            self._effect_result = result = self._execute_leader_effect(effect)
+            is_repeat = isinstance(result, effects.AttemptConditions) and result.may_have_started
+            is_due = is_repeat or isinstance(result, effects.DeadlinePassed)
+            if is_due and self._leader_fault is not None and self._leader_fault.kind == "crash":
+                self.start_leader()
 
     def read_records(self) -> list[LogRecord]:
         """Return the decoded log."""
@@ -97,48 +145,86 @@ class InProcessCluster:
 
     def _execute_leader_effect(self, effect: effects.Effect) -> Any:
         match effect:
-            case effects.Send():
-                execute_send(self, effect.target, effect)
-            case effects.Record():
-                self.record_event(effect.event)
-            case effects.Notify(notification=Tick() as tick):
-                self.satellites[tick.satellite].handle_event(tick)
-            case effects.AppendEntry():
-                self.log.append(self._term, effect.index, effect.payload)
             case effects.StoreTensors():
                 self.tensors.store_files(effect)
             case effects.LoadTensors():
                 return self.tensors.files.get(effect.name)
             case effects.BeginAttempt():
-                self.record_event(EpochStarted(effect.tag.term, effect.tag.epoch))
-                return effects.AttemptConditions(frozenset(), 0.0)
+                return self._begin_attempt(effect)
             case effects.ReceiveEvent():
-                return self._deliver_frames()
+                while (event := self._executor.poll_event()) is None:
+                    self._deliver_next()
+                return event
+            case effects.RunInBackground() | effects.JoinBackground():
+                pass
+            case _:
+                self._executor.execute_effect(effect)
         return None
 
-    def _deliver_frames(self) -> Message | TickDone:
-        """Deliver frames to satellites, and return the first message to the leader."""
-        while self._frames:
-            endpoint, frame = self._frames.popleft()
-            message = self.rewrite_message(endpoint, MESSAGE_DECODER.decode(frame))
-            if endpoint >= len(self.satellites):
-                return message
-            self.satellites[endpoint].handle_event(message)
-            if self.satellites[endpoint].machine.needs_training:
-                self.satellites[endpoint].train()
-        if self._completed_ticks:
-            return self._completed_ticks.pop()
-        raise TimeoutError(f"the leader awaits a report; notifications: {self.notifications}")
+    def _begin_attempt(self, effect: effects.BeginAttempt) -> effects.AttemptConditions:
+        (term, epoch, attempt), schedule, count = effect.tag, effect.plan.schedule, len(self._nodes)
+        faults = draw_faults(self.job.scenario, effect.plan, count)
+        boundary = self._schedule.begin_attempt(
+            epoch, schedule.start_s, schedule.deadline_s, faults
+        )
+        self.events += [EpochStarted(term, epoch), *boundary.begun]
+        for key, satellite in boundary.snapshots:
+            self._old_copies[key, satellite] = self.disks[satellite].copy_files()
+        for key, fault, satellite in boundary.fired:
+            self._apply_fault(key, fault, satellite)
+        for satellite in sorted(self._killed - boundary.dead):
+            self._killed.remove(satellite)
+            self.satellites[satellite] = self.start_satellite(satellite)
+        for satellite, node in enumerate(self._nodes):
+            node.gate = FaultGate(boundary.armed, satellite, count)
+        self._executor.begin_attempt(effect.tag)
+        self._executor.gate = FaultGate(boundary.armed, None, count)
+        self._executor.down_satellites = boundary.dead | boundary.paused
+        self._leader_fault, is_repeat = boundary.leader_fault, (epoch, attempt) in self._begun_plans
+        self._begun_plans.add((epoch, attempt))
+        return effects.AttemptConditions(boundary.outage_s, is_repeat)
+
+    def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
+        if fault.kind in PROCESS_FAULT_KINDS:
+            self._killed.add(satellite)
+        if fault.kind not in DISK_FAULT_KINDS:
+            return
+        self.record_event(DiskDamaged(satellite, fault.kind))
+        if fault.kind == "corrupt_disk":
+            self.disks[satellite].corrupt_files()
+        else:
+            self.disks[satellite].replace_files(self._old_copies.pop((fault_id, satellite), {}))
+
+    def _deliver_next(self) -> None:
+        if not self._deliveries:
+            raise TimeoutError(f"the leader awaits a report; notifications: {self.notifications}")
+        endpoint, delivery = self._deliveries.popleft()
+        if endpoint in self._executor.down_satellites:
+            return
+        if not isinstance(delivery, bytes):
+            self._deliver_event(endpoint, delivery)
+            return
+        message = self.rewrite_message(endpoint, MESSAGE_DECODER.decode(delivery))
+        if endpoint < len(self.satellites):
+            self._deliver_event(endpoint, message)
+        else:
+            self._executor.add_event(message)
+
+    def _deliver_event(self, satellite: int, event: Message | Timeout | Tick) -> None:
+        self.satellites[satellite].handle_event(event)
+        if self.satellites[satellite].machine.needs_training:
+            self.satellites[satellite].train()
 
     def send_frame(self, endpoint: int, frame: bytes) -> None:
-        self._frames.append((endpoint, frame))
+        self._deliveries.append((endpoint, frame))
 
-    def send_notification(self, notification: Any) -> None:
-        is_tick = isinstance(notification, TickDone)
-        (self._completed_ticks if is_tick else self.notifications).append(notification)
+    def send_notification(self, notification: Notification) -> None:
+        if isinstance(notification, Timeout | Tick):
+            self._deliveries.append((notification.satellite, notification))
+            return
+        self._executor.add_event(notification)
+        if not isinstance(notification, TickDone):
+            self.notifications.append(notification)
 
     def record_event(self, event: HistoryEvent) -> None:
         self.events.append(event)
-
-    def admit_effect(self, effect: effects.Effect) -> bool:
-        return True

@@ -105,11 +105,32 @@ LONG_TRANSFER_OVERRIDES: tuple[dict[str, Any], ...] = (
 FIRST_LONG_TRANSFER_SEED = 1_000_000
 """Seeds from here on run the jobs whose transfers outlive their epochs."""
 
+_PLANNED = {"planner.policy": "planned", "planner.pilot": False}
+_AUTOMATIC = _PLANNED | {"training.min_participation": "auto", "training.samples_per_round": "auto"}
+_SLOW_UPLINK = {"ground.uplink_rate_bps": 5e6, "data.tile_bytes": 1e4}
+"""The model is striped over the uplinks."""
+ALGORITHM_OVERRIDES: tuple[dict[str, Any], ...] = (
+    _LARGE | _PLANNED | {"data.skew": "shards"},
+    _LARGE | _AUTOMATIC | {"training.algorithm": "auto"},
+    _LARGE | _STRICT | {"training.algorithm": "kfac"},
+    _STRICT | {"training.algorithm": "soap"},
+    _LARGE | {"training.algorithm": "scaffold"},
+    _LARGE | _LOW_ENERGY | {"training.algorithm": "fedadam"},
+    _LARGE | _SLOW_UPLINK | {"training.algorithm": "local_kfac"},
+    _LARGE | _SLOW_UPLINK | _AUTOMATIC | {"training.algorithm": "auto"},
+)
+"""The policy "planned", the other algorithms and striped models."""
+ALL_OVERRIDES = JOB_OVERRIDES + LONG_TRANSFER_OVERRIDES + ALGORITHM_OVERRIDES
+FIRST_EXTENDED_SEED = 2_000_000
+"""Seeds from here on run all jobs, and add live disk faults, scheduled faults and rewinds."""
+
 
 def get_job_index(seed: int) -> int:
     if seed < FIRST_LONG_TRANSFER_SEED:
         return seed % JOB_COUNT
-    return JOB_COUNT + seed % len(LONG_TRANSFER_OVERRIDES)
+    if seed < FIRST_EXTENDED_SEED:
+        return JOB_COUNT + seed % len(LONG_TRANSFER_OVERRIDES)
+    return seed % len(ALL_OVERRIDES)
 
 
 class ShuttlePolicy:
@@ -154,7 +175,7 @@ class OverestimatingPlanner:
 @cache
 def build_small_job(index: int) -> Job:
     """Return a job of 6 or 9 satellites with relays. Its target is out of reach."""
-    return build_custom_job({"seed": index} | (JOB_OVERRIDES + LONG_TRANSFER_OVERRIDES)[index])
+    return build_custom_job({"seed": index} | ALL_OVERRIDES[index])
 
 
 def build_custom_job(overrides: dict[str, Any]) -> Job:

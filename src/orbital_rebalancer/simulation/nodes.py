@@ -1,22 +1,17 @@
 """A satellite and a coordinator inside the simulator."""
 
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor, execute_send
+from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
+from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
-    Conflict,
-    DeliveryFailure,
-    NodeDown,
     Notification,
-    Tag,
     Tick,
-    TickDone,
     Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
@@ -47,10 +42,6 @@ class SimulatedNode:
 
     def record_event(self, event: HistoryEvent) -> None:
         self.simulation.events.append(event)
-
-    def admit_effect(self, effect: effects.Effect) -> bool:
-        self.reach_crash_point()
-        return True
 
     def reach_crash_point(self) -> None:
         if self.simulation.draw_fault("crash"):
@@ -103,9 +94,15 @@ class SimulatedSatellite(SimulatedNode):
         )
         machine = SatelliteMachine(config, store.account)
         self._executor = SatelliteExecutor(
-            machine, store, self, satellite, job.world.satellite_count
+            machine, store, self, satellite, job.world.satellite_count, self.simulation.has_barrier
         )
         self.is_alive, self.is_paused = True, False
+
+    def admit_effect(self, effect: effects.Effect) -> bool:
+        self.reach_crash_point()
+        return self.simulation.build_gate(self._executor.machine.tag, self.endpoint).admit_effect(
+            effect
+        )
 
     def send_notification(self, notification: Notification) -> None:
         assert not isinstance(notification, Timeout | Tick)
@@ -131,12 +128,11 @@ class SimulatedCoordinator(SimulatedNode):
         super().__init__(simulation, job.world.satellite_count + slot)
         term = log.acquire_term(log.get_leadership().term, str(slot))
         assert term is not None
-        self.tag = Tag(term, 0, 0)
+        self._term, count = term, job.world.satellite_count
+        self._executor = LeaderExecutor(self, log, term, count, simulation.has_barrier)
         self.leader = Leader(simulation.build_leader_config(slot), term)
         self._handler = self.leader.run(entry.payload for entry in log.read_entries())
-        self._events: deque[Any] = deque()
         self._is_waiting = False
-        self._used_links: set[int] = set()
         self.is_alive = True
         self.post_call("step", partial(self._advance, None))
 
@@ -146,7 +142,7 @@ class SimulatedCoordinator(SimulatedNode):
         except StopIteration as stop:
             raise AssertionError(f"the job ended: {stop.value.reason}") from None
         except ConflictError:
-            if self.simulation.log.get_leadership().term == self.tag.term:
+            if self.simulation.log.get_leadership().term == self._term:
                 raise
             raise SimulatedCrashError from None
         self.post_call("step", partial(self._execute_effect, effect))
@@ -157,63 +153,53 @@ class SimulatedCoordinator(SimulatedNode):
         if simulation.draw_fault("leader_crash"):
             raise SimulatedCrashError
         match effect:
-            case effects.Send():
-                self._used_links.add(effect.target)
-                execute_send(self, effect.target, effect)
-            case effects.Record():
-                self.record_event(effect.event)
-            case effects.Notify(notification=Timeout() | Tick() as expiry):
-                self.send_notification(expiry)
-            case effects.AppendEntry():
-                self.append_entry(effect)
             case effects.StoreTensors():
                 simulation.tensors.store_files(effect)
             case effects.LoadTensors():
                 result = simulation.tensors.files.get(effect.name)
-                if result is None and simulation.log.get_leadership().term != self.tag.term:
+                if result is None and simulation.log.get_leadership().term != self._term:
                     raise SimulatedCrashError
             case effects.BeginAttempt():
-                self.tag, self._used_links = effect.tag, set()
-                self._events.clear()
-                result = simulation.begin_attempt(self.tag)
+                result = simulation.begin_attempt(effect)
+                self._executor.begin_attempt(effect.tag)
+                self._executor.down_satellites = simulation.find_down_satellites()
+                self._executor.gate = simulation.build_gate(effect.tag, None)
             case effects.RunInBackground() if simulation.rng.random() < 0.2:
                 effect.task()
+            case effects.RunInBackground() | effects.JoinBackground():
+                pass
             case effects.ReceiveEvent():
-                if not self._events:
-                    self._is_waiting = True
-                    return
-                result = self._events.popleft()
+                self._is_waiting = True
+                self._poll_event()
+                return
+            case _:
+                try:
+                    self._executor.execute_effect(effect)
+                except FencedError:
+                    raise SimulatedCrashError from None
         self._advance(result)
-
-    def append_entry(self, effect: effects.AppendEntry) -> None:
-        """Append to the log. A fenced leader exits."""
-        try:
-            self.simulation.log.append(self.tag.term, effect.index, effect.payload)
-        except FencedError:
-            raise SimulatedCrashError from None
 
     def send_notification(self, notification: Notification) -> None:
         assert isinstance(notification, Timeout | Tick)
         satellite = self.simulation.satellites[notification.satellite]
         satellite.post_call("expiry", partial(satellite.receive_expiry, notification))
 
-    def receive_event(self, event: Any) -> None:
-        """Take a report, DeliveryFailure, Conflict or NodeDown."""
-        if self._is_waiting:
+    def _poll_event(self) -> None:
+        if self._is_waiting and (event := self._executor.poll_event()) is not None:
             self._is_waiting = False
             self._advance(event)
-        else:
-            self._events.append(event)
+
+    def receive_event(self, event: HarnessEvent) -> None:
+        self._executor.add_event(event)
+        self._poll_event()
 
     def receive_frame(self, frame: bytes) -> None:
         self.receive_event(MESSAGE_DECODER.decode(frame))
 
     def handle_link_failure(self, endpoint: int) -> None:
-        if endpoint in self._used_links:
-            self.receive_event(DeliveryFailure(self.tag, len(self.simulation.satellites), endpoint))
+        self._executor.handle_link_failure(endpoint)
+        self._poll_event()
 
-    def post_notification(
-        self, notification: DeliveryFailure | Conflict | NodeDown | TickDone
-    ) -> None:
+    def post_notification(self, notification: HarnessEvent) -> None:
         """Deliver notification later, as a launcher does."""
         self.post_call("launcher", partial(self.receive_event, notification))

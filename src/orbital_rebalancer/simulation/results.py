@@ -4,11 +4,13 @@ import hashlib
 import traceback
 from collections import Counter
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
 from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.history import HostStarted, Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.transfers import get_spans
 from orbital_rebalancer.simulation.simulator import Simulation
@@ -48,8 +50,10 @@ def run_seed(seed: int) -> SeedResult:
     stores = {node.endpoint: node.disk.copy_files() for node in simulation.satellites}
     world, contacts = job.build_world_record(), job.world.contacts.rows
     tensors = simulation.tensors.archive
+    starts = [index for index, event in enumerate(events) if isinstance(event, HostStarted)]
+    files = [events[first:stop] for first, stop in pairwise([*starts, len(events)])]
     check = check_history(
-        job.scenario, entries, log.read_terms(), [events], world, contacts, stores, tensors
+        job.scenario, entries, log.read_terms(), files, world, contacts, stores, tensors
     )
     coverage = _count_coverage(simulation)
     coverage["examined_events"] = check.event_count
@@ -60,6 +64,7 @@ def run_seed(seed: int) -> SeedResult:
 def _count_coverage(simulation: Simulation) -> Counter[str]:
     coverage = Counter({f"fault.{kind}": count for kind, count in simulation.fault_counts.items()})
     coverage["failovers"] = len(simulation.coordinators) - 1
+    coverage["rewound_plans"] = sum(isinstance(event, Rewound) for event in simulation.events)
     satellite_count = len(simulation.satellites)
     restoration_ids: list[int] = []
     for entry in simulation.log.read_entries():
@@ -68,12 +73,15 @@ def _count_coverage(simulation: Simulation) -> Counter[str]:
             schedule, ids = record.schedule, get_spans(record.schedule, record.epoch)["transfer_id"]
             restoration_ids += ids[schedule.transfers["source"] >= satellite_count].tolist()
             coverage.update(
+                striped_rounds=int(bool(schedule.stripe_bounds)),
                 continued_tiles=int((schedule.transfers["tile_count"] == 0).sum()),
                 hops_after_deadline=int((schedule.hops["end_s"] > schedule.deadline_s).sum()),
             )
         elif isinstance(record, Plan):
             coverage["amendments"] += 1
         elif isinstance(record, Commit):
+            if record.model is not None:
+                coverage[f"rounds.{schedule.get_recipe().algorithm}"] += 1
             sizes = record.handoffs["stop"] - record.handoffs["first"]
             is_restored = np.isin(record.get_handoff_ids(), restoration_ids)
             coverage.update(
@@ -81,6 +89,7 @@ def _count_coverage(simulation: Simulation) -> Counter[str]:
                 rounds=int(record.model is not None),
                 rewinds=sum(count > 0 for _, count in record.rewinds),
                 later_handoffs=int(np.sum(record.handoff_epochs != record.epoch)),
+                missed_hops=sum(len(hops or ()) for hops in record.missed_hops),
                 refusals=len(record.refusals),
                 moved_tiles=int(sizes[~is_restored].sum()),
                 restored_tiles=int(sizes[is_restored].sum()),

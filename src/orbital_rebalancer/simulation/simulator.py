@@ -7,7 +7,11 @@ from functools import cache, partial
 from random import Random
 from typing import cast
 
-from orbital_rebalancer.protocol.effects import AttemptConditions
+import msgspec
+
+from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.random_faults import draw_faults
+from orbital_rebalancer.protocol.effects import AttemptConditions, BeginAttempt
 from orbital_rebalancer.protocol.leader import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     Conflict,
@@ -25,7 +29,9 @@ from orbital_rebalancer.records.history import (
     HostStopped,
 )
 from orbital_rebalancer.records.store import get_segment_name
+from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.simulation.jobs import (
+    FIRST_EXTENDED_SEED,
     JOB_COUNT,
     OverestimatingPlanner,
     build_small_job,
@@ -36,6 +42,7 @@ from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
 from orbital_rebalancer.simulation.network import Network
 from orbital_rebalancer.simulation.nodes import (
     SimulatedCoordinator,
+    SimulatedCrashError,
     SimulatedNode,
     SimulatedSatellite,
 )
@@ -67,6 +74,12 @@ FAULT_RATES = {
     "energy_overestimate": 0.3,  # per epoch
 }
 """Each seed scales each rate by a factor of its own, which may be 0."""
+EXTENDED_FAULT_RATES = FAULT_RATES | {
+    "wipe_live_disk": 0.0003,  # this and the next: per step
+    "stale_live_disk": 0.0005,
+    "scheduled": 0.15,  # per attempt
+    "launcher_crash": 0.5,  # per crash_all
+}
 
 MAX_OUTAGE_S = 30.0
 PIECE_BYTE_COUNTS = (2**18, 2**12)
@@ -89,15 +102,17 @@ class Simulation:
         self.log = MemoryLog()
         self.tensors = MemoryTensors()
         self.fault_counts: Counter[str] = Counter()
-        self._rates = {
-            kind: rate * self.rng.choice([0, 0.3, 1, 3]) for kind, rate in FAULT_RATES.items()
-        }
+        rates = FAULT_RATES if seed < FIRST_EXTENDED_SEED else EXTENDED_FAULT_RATES
+        self._rates = {kind: rate * self.rng.choice([0, 0.3, 1, 3]) for kind, rate in rates.items()}
         self._cut_links: set[tuple[int, int]] = set()
         self._links: dict[tuple[int, int], None] = {}
         """The established connections, as an ordered set."""
         self._piece_byte_count = PIECE_BYTE_COUNTS[seed // JOB_COUNT % len(PIECE_BYTE_COUNTS)]
         self._announced_term = 0
         self._outages_s: dict[int, float] = {}
+        self._begun_plans: set[tuple[int, int]] = set()
+        self._scheduled_faults: dict[Tag, list[Fault]] = {}
+        self.has_barrier = self._rates.get("scheduled", 0) > 0
         epochs = range(1, FAULT_EPOCH_COUNT + 1)
         self._planner = OverestimatingPlanner(
             self.job.planner, [epoch for epoch in epochs if self.draw_fault("energy_overestimate")]
@@ -211,8 +226,29 @@ class Simulation:
             return
         self.events.append(DiskDamaged(node.endpoint, kind))
 
-    def begin_attempt(self, tag: Tag) -> AttemptConditions:
-        """End some faults, as launchers do at a boundary. A deposed leader is not stopped here."""
+    def build_gate(self, tag: Tag, satellite: int | None) -> FaultGate:
+        """Return the scheduled faults of the attempt tag, for satellite or the leader."""
+        return FaultGate(self._scheduled_faults.get(tag, ()), satellite, len(self.satellites))
+
+    def find_down_satellites(self) -> set[int]:
+        return {node.endpoint for node in self.satellites if node.is_paused or not node.is_alive}
+
+    def _draw_scheduled_faults(self, effect: BeginAttempt) -> list[Fault]:
+        """Return faults that a gate applies in mission time, as on the cluster, for one attempt."""
+        scenario, kinds = self.job.scenario, ("pause", "partition", "link_drop")
+        settings = msgspec.structs.replace(scenario.faults, random_per_epoch=2, random_kinds=kinds)
+        scenario = msgspec.structs.replace(scenario, seed=self.rng.getrandbits(32), faults=settings)
+        return list(draw_faults(scenario, effect.plan, len(self.satellites)).values())
+
+    def begin_attempt(self, effect: BeginAttempt) -> AttemptConditions:
+        """End some faults, as launchers do at a boundary."""
+        tag = effect.tag
+        is_repeat = tag[1:] in self._begun_plans
+        if is_repeat and tag.term < self._announced_term:
+            raise SimulatedCrashError  # a launcher lets one term execute a plan
+        self._begun_plans.add(tag[1:])
+        if self.draw_fault("scheduled"):
+            self._scheduled_faults[tag] = self._draw_scheduled_faults(effect)
         if tag.term > self._announced_term > 0:
             self._outages_s[tag.epoch] = self.rng.choice([0, self.rng.uniform(0, MAX_OUTAGE_S)])
         if tag.term >= self._announced_term:
@@ -229,14 +265,17 @@ class Simulation:
                     node.start()
         for other in self.coordinators:
             other.is_paused &= self.rng.random() < 0.5
-        down = (node.endpoint for node in self.satellites if node.is_paused or not node.is_alive)
-        return AttemptConditions(frozenset(down), self._outages_s.get(tag.epoch, 0.0))
+        return AttemptConditions(self._outages_s.get(tag.epoch, 0.0), is_repeat)
 
     def _inject_step_faults(self) -> None:
         if self.draw_fault("pause") and (node := self.rng.choice(self.satellites)).is_alive:
             node.is_paused = True
-            is_host_lost = node.endpoint % 2 == 0  # the others stand for a stopped process
-            self.notify_coordinators(NodeDown([node.endpoint], is_host_lost))
+            self.notify_coordinators(NodeDown([node.endpoint]))
+        for kind in filter(self.draw_fault, ("wipe_live_disk", "stale_live_disk")):
+            node = self.rng.choice(self.satellites)
+            is_stale = kind == "stale_live_disk" and node.old_copies
+            self.events.append(DiskDamaged(node.endpoint, kind))
+            node.disk.replace_files(self.rng.choice(node.old_copies) if is_stale else {})
         if self.draw_fault("leader_pause"):
             # A deposed leader may also keep running beside its successor.
             self.coordinators[-1].is_paused = self.rng.random() < 0.5
@@ -246,6 +285,10 @@ class Simulation:
                 item for item in (*self.satellites, *self.coordinators) if item.is_alive
             ]:
                 self.crash_node(running)
+            if self.draw_fault("launcher_crash"):  # the open epoch is rewound
+                count = len(self.satellites)
+                self.events += [HostStopped(), HostStarted(FORMAT_VERSION, 0, 0, count, None)]
+                self._begun_plans.clear()
         if self._links and self.draw_fault("reset"):
             self._reset_link(*self.rng.choice(list(self._links)))
         if self.draw_fault("partition"):

@@ -1,12 +1,12 @@
-"""Control-only leaf positions that let silent satellites rejoin."""
+"""Control-only positions in the forests, which let suspects rejoin."""
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.forest import Forest
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import ROUNDING_MARGIN_S, Links, get_links
 from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -14,17 +14,42 @@ from orbital_rebalancer.records.schedule import PlannerInput
 def build_probe_hops(
     world: World, snapshot: PlannerInput, forest: Forest, spare_wh: FloatArray
 ) -> RecordArray:
-    """Attach each silent satellite to the forest without moving the deadline.
+    """Attach the suspects to the forest, and further suspects to those, within the deadline.
 
-    The parent rotates with the epoch, because the previous one may be across a partition. Failed
-    links are used too. No satellite spends more than spare_wh on the probes.
+    Only suspects depend on a suspect. No satellite spends more than spare_wh on the probes.
     """
+    levels = [np.zeros(0, HOP)]
     if not snapshot.silent.any():
-        return np.zeros(0, HOP)
+        return levels[0]
     is_silent = np.zeros(len(world.node_names), bool)
     is_silent[: world.satellite_count] = snapshot.silent
     links = get_links(world, snapshot.time_s, forest.deadline_s)
+    arrivals_s, departures_s = forest.arrivals_s.copy(), forest.departures_s.copy()
+    forest = forest._replace(arrivals_s=arrivals_s, departures_s=departures_s)
+    while len(hops := _attach_leaves(world, links, forest, is_silent, spare_wh, snapshot.epoch)):
+        levels.append(hops)
+        plans, reports = np.split(hops, 2)
+        light_s = world.contacts.rows["light_s"][plans["contact"]]
+        arrivals_s[plans["target"]] = plans["end_s"] + light_s + ROUNDING_MARGIN_S
+        departures_s[reports["source"]] = reports["start_s"]
+        is_silent[plans["target"]] = False
+        spare_wh = spare_wh - compute_radio_energy(world, hops)
+    return np.concatenate(levels)
 
+
+def _attach_leaves(
+    world: World,
+    links: Links,
+    forest: Forest,
+    is_silent: BoolArray,
+    spare_wh: FloatArray,
+    epoch: int,
+) -> RecordArray:
+    """Return the BROADCAST hops, and then the REDUCE hops, of the suspects next to forest.
+
+    The parent rotates with epoch, because the previous one may be across a partition. Failed links
+    are used too.
+    """
     plan_bits, report_bits = forest.sizes.plans.shared_bits, forest.sizes.reports.shared_bits
     up = links.select(is_silent[links.source])
     up_start_s = np.minimum(up.end_s, forest.departures_s[up.target] - up.light_s)
@@ -37,7 +62,7 @@ def build_probe_hops(
     down_start_s = np.maximum(down.start_s, forest.arrivals_s[down.source])
     down_end_s = down_start_s + down.compute_durations(plan_bits) + down.light_s
     is_feasible = down_end_s <= np.minimum(down.end_s, departures_s[down.target])
-    down_rows = _rotate_choices(down.target, is_feasible.nonzero()[0], snapshot.epoch)
+    down_rows = _rotate_choices(down.target, is_feasible.nonzero()[0], epoch)
     down = down.select(down_rows)
 
     arrivals_s, parents = np.full(len(is_silent), np.inf), np.full(len(is_silent), -1)
@@ -45,7 +70,7 @@ def build_probe_hops(
     is_feasible = up_start_s >= arrivals_s[up.source]
     returns_to_parent = is_feasible & (up.target == parents[up.source])
     is_feasible &= returns_to_parent | ~np.isin(up.source, up.source[returns_to_parent])
-    up_rows = _rotate_choices(up.source, is_feasible.nonzero()[0], snapshot.epoch)
+    up_rows = _rotate_choices(up.source, is_feasible.nonzero()[0], epoch)
     up = up.select(up_rows)
 
     no_model = np.zeros(len(down_rows), bool)

@@ -1,0 +1,121 @@
+"""Checks that the commits know only the failures that delivered reports revealed."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.routes import RouteCheck
+from orbital_rebalancer.checker.traffic import Traffic
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.log import MissedHop, Plan
+
+LINK_AVOIDANCE_S = 120.0
+
+
+def _build_parents(hops: RecordArray, kind: HopKind, node_count: int) -> IntArray:
+    """A station, and a satellite outside the forest of kind, is its own parent."""
+    hops, parents = hops[hops["kind"] == kind], np.arange(node_count)
+    child, parent = ("source", "target") if kind == HopKind.REDUCE else ("target", "source")
+    parents[hops[child]] = hops[parent]
+    return parents
+
+
+def _add_descendants(is_marked: BoolArray, parents: IntArray) -> BoolArray:
+    for _ in range(len(parents).bit_length()):  # pointer doubling
+        is_marked, parents = is_marked | is_marked[parents], parents[parents]
+    return is_marked
+
+
+def _add_ancestors(is_marked: BoolArray, parents: IntArray) -> BoolArray:
+    is_marked = is_marked.copy()
+    for _ in range(len(parents).bit_length()):
+        is_marked[parents[is_marked]] = True
+        parents = parents[parents]
+    return is_marked
+
+
+def _list_links(is_child: BoolArray, parents: IntArray) -> list[tuple[int, ...]]:
+    return [tuple(sorted((child, int(parents[child])))) for child in is_child.nonzero()[0].tolist()]
+
+
+class FailureCheck:
+    """Recomputes silent, suspects and failed_links from the plans and Commit.missed_hops."""
+
+    def __init__(
+        self, log: LogReplay, traffic: Traffic, routes: RouteCheck, findings: Findings
+    ) -> None:
+        self._log, self._traffic, self._routes, self._findings = log, traffic, routes, findings
+        self._silent, self._suspects = np.zeros((2, traffic.node_count), bool)
+        self._expiries_s: dict[tuple[int, ...], float] = {}
+
+    def check_commits(self) -> None:
+        count = self._log.satellite_count
+        for epoch, commit in zip(self._log.epochs, self._log.commits, strict=False):
+            logged_expiries_s = {tuple(link[:2]): link[2] for link in commit.failed_links}
+            if commit.format_version > 1:
+                has_responded = np.zeros(count, bool)
+                for plan, missed_hops in zip(epoch.plans, commit.missed_hops, strict=False):
+                    if missed_hops is not None:
+                        has_responded |= self._add_attempt(plan, missed_hops)[:count]
+                expiries_s = {
+                    link: end_s for link, end_s in self._expiries_s.items() if end_s > commit.time_s
+                }
+                for field, is_implied in (
+                    ("reported", not (commit.reported & ~has_responded).any()),
+                    ("silent", np.array_equal(commit.silent, self._silent[:count])),
+                    ("suspects", np.array_equal(commit.get_suspects(), self._suspects[:count])),
+                    ("failed_links", logged_expiries_s == expiries_s),
+                ):
+                    if not is_implied:
+                        message = f"epoch {commit.epoch}: {field} does not follow from the reports"
+                        self._findings.add_violation("unreported-knowledge", message)
+            self._silent[:count], self._suspects[:count] = commit.silent, commit.get_suspects()
+            self._expiries_s = logged_expiries_s
+
+    def _add_attempt(self, plan: Plan, missed_hops: tuple[MissedHop, ...]) -> BoolArray:
+        """Apply what one attempt revealed, and return the nodes that the ground heard from."""
+        nodes = np.arange(self._traffic.node_count)
+        plan_parents = _build_parents(plan.schedule.hops, HopKind.BROADCAST, len(nodes))
+        reduce_parents = _build_parents(plan.schedule.hops, HopKind.REDUCE, len(nodes))
+        is_member = reduce_parents != nodes
+        is_missing = np.isin(nodes, [hop[1] for hop in missed_hops if hop[0] == HopKind.REDUCE])
+        has_responded = is_member & ~_add_descendants(is_missing, reduce_parents)
+        self._check_evidence(plan, missed_hops, has_responded)
+
+        has_plan = _add_ancestors(has_responded, plan_parents)
+        is_unconfirmed = is_member & ~has_plan
+        relays = np.where(is_unconfirmed[plan_parents], plan_parents, nodes)
+        follows_missing = (relays != nodes) & is_missing[relays]
+        is_unexplained = is_missing & ~_add_descendants(self._suspects | follows_missing, relays)
+        is_new_suspect = _add_ancestors(is_unexplained, relays)
+        self._silent = (self._silent | is_member) & ~has_responded
+        self._suspects = (self._suspects | is_new_suspect) & ~has_responded
+        if self._expiries_s:
+            for is_child, parents in (has_responded, reduce_parents), (has_plan, plan_parents):
+                for link in _list_links(is_child, parents):
+                    self._expiries_s.pop(link, None)
+        links = [tuple(sorted(hop[1:])) for hop in missed_hops if hop[0] != HopKind.REDUCE]
+        links += _list_links(is_unexplained, reduce_parents)
+        links += _list_links(is_new_suspect & is_unconfirmed, plan_parents)
+        self._expiries_s |= dict.fromkeys(links, plan.schedule.deadline_s + LINK_AVOIDANCE_S)
+        return np.asarray(has_responded)
+
+    def _check_evidence(
+        self, plan: Plan, missed_hops: tuple[MissedHop, ...], has_responded: BoolArray
+    ) -> None:
+        witnesses = {*has_responded.nonzero()[0].tolist()} if missed_hops else set()
+        for _, source, target in missed_hops:
+            if target < self._log.satellite_count and target not in witnesses:
+                self._findings.add_violation(
+                    "unreported-knowledge",
+                    f"epoch {plan.epoch}: the commit knows that satellite {target} missed a hop "
+                    f"from node {source}, but no report of that satellite reached the ground",
+                )
+        plan_index = self._log.plans[plan.epoch, plan.attempt].plan_index
+        indices = self._routes.reduce_hops[plan_index, has_responded]
+        self._routes.report_unsent(
+            "unreported-knowledge",
+            indices[~self._traffic.is_complete[indices]],
+            "counts as a delivered report, but was not sent",
+        )

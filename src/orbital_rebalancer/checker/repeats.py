@@ -1,0 +1,45 @@
+"""Checks that no plan is executed twice, since it is debited once (P4).
+
+The exception is a rewind: if no host that began a plan is still running, the simulation itself
+was stopped, and the plan's earlier events are void.
+"""
+
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.records.history import Published, Rewound
+
+
+def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
+    """Report the sends and training steps that repeat others without a valid Rewound event."""
+
+    def report_repeat(epoch: int, attempt: int, phrase: str) -> None:
+        if (logged := log.plans.get((epoch, attempt))) and logged.plan.format_version > 1:
+            findings.add_violation("uncharged-repeat", f"epoch {epoch} attempt {attempt}: {phrase}")
+
+    events, sent = history.leader_events, history.sent
+    rewinds = {(item.epoch, item.attempt, item.term) for item in events if type(item) is Rewound}
+    for epoch, attempt, term in sorted(rewinds & history.find_continued_attempts()):
+        report_repeat(epoch, attempt, f"term {term} rewinds it, but a host that began it ran on")
+
+    tags = {(item.epoch, item.attempt, item.term) for item in events if type(item) is Published}
+    is_first = np.ones(len(sent), bool)
+    is_first[1:] = np.diff(sent["epoch"]) | np.diff(sent["attempt"]) | np.diff(sent["term"])
+    tags.update(sent[is_first][["epoch", "attempt", "term"]].tolist())
+    terms = defaultdict(list)
+    for epoch, attempt, term in sorted(tags):
+        terms[epoch, attempt].append(term)
+        if len(terms[epoch, attempt]) > 1 and (epoch, attempt, term) not in rewinds:
+            report_repeat(epoch, attempt, f"the terms {terms[epoch, attempt]} all executed it")
+
+    rewind_counts = Counter(epoch for epoch, attempt, _ in rewinds if attempt == 0)
+    keys = history.trainings["epoch"] * log.satellite_count + history.trainings["satellite"]
+    keys, counts = np.unique(keys, return_counts=True)
+    for key, count in zip(keys[counts > 1].tolist(), counts[counts > 1].tolist(), strict=True):
+        epoch, satellite = divmod(key, log.satellite_count)
+        if count > 1 + rewind_counts[epoch]:
+            report_repeat(epoch, 0, f"satellite {satellite} trained {count} times")

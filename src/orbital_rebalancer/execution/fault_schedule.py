@@ -1,0 +1,131 @@
+"""The scheduled faults from attempt to attempt: which are armed, have fired and are over.
+
+FaultGate stops a node's effects at a fault's time. Its process is killed or stopped, and its disk
+damaged, at the next boundary between attempts, when all its earlier effects are complete.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
+
+
+class Boundary(NamedTuple):
+    """What a host does before an attempt, in the order of the fields."""
+
+    begun: list[FaultInjected]
+    """The faults whose time this attempt is the first to reach."""
+    snapshots: list[tuple[str, int]]
+    """(fault id, satellite) of each directory to copy."""
+    fired: list[tuple[str, Fault, int]]
+    """(fault id, fault, satellite) of each kill and each damaged disk."""
+    dead: set[int]
+    paused: set[int]
+    armed: list[Fault]
+    """For the FaultGate of every node."""
+    leader_fault: Fault | None
+    outage_s: float
+    """The coordinator outage of the epoch so far."""
+
+
+def _get_activation_s(fault: Fault) -> float:
+    return fault.time_s - (fault.duration_s if fault.kind in OLD_COPY_FAULT_KINDS else 0.0)
+
+
+class FaultSchedule:
+    """Pure bookkeeping for the host that runs satellites."""
+
+    def __init__(self, faults: Sequence[Fault], satellites: range) -> None:
+        self._rows, self._satellites = faults, satellites
+        self._future_indices = sorted(
+            range(len(faults)), key=lambda index: (_get_activation_s(faults[index]), index)
+        )[::-1]
+        self._active: dict[str, Fault] = {}
+        self._known_ids: set[str] = set()
+        self._begun_ids: set[str] = set()
+        self._fired_ids: set[str] = set()
+        self._leader_fault_ids: set[str] = set()
+        self._outages_s: dict[int, float] = defaultdict(float)
+        self._is_started = False
+
+    def begin_attempt(
+        self, epoch: int, start_s: float, deadline_s: float, random_faults: dict[str, Fault]
+    ) -> Boundary:
+        """Advance to the attempt of epoch that spans start_s to deadline_s."""
+        new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
+        indices = self._future_indices
+        while indices and _get_activation_s(fault := self._rows[indices[-1]]) <= deadline_s:
+            new[f"row-{indices.pop()}"] = fault
+        self._known_ids.update(new)
+        if not self._is_started:
+            # A restarted host does not repeat earlier faults, but keeps their targets down.
+            self._fired_ids = {key for key, fault in new.items() if fault.time_s < start_s}
+            self._leader_fault_ids, self._is_started = set(self._fired_ids), True
+        snapshots = [
+            (key, satellite)
+            for key, fault in new.items()
+            if fault.kind in OLD_COPY_FAULT_KINDS and key not in self._fired_ids
+            for satellite in self._list_local_targets(fault)
+        ]
+        self._active |= new
+        due = sorted(
+            (fault.time_s, key) for key, fault in self._active.items() if fault.time_s <= deadline_s
+        )
+        boundary = Boundary([], snapshots, [], set(), set(), [], None, 0.0)
+        for _, key in due:
+            self._advance_fault(key, start_s, boundary)
+        leader_fault = self._pop_leader_fault([key for _, key in due])
+        if leader_fault is not None:
+            boundary.armed.append(msgspec.structs.replace(leader_fault, targets=()))
+            self._outages_s[epoch] += leader_fault.duration_s
+        self._active = {
+            key: fault
+            for key, fault in self._active.items()
+            if key not in self._fired_ids or fault.end_s > start_s or self._is_leader_fault(key)
+        }
+        return boundary._replace(
+            paused=boundary.paused - boundary.dead,
+            leader_fault=leader_fault,
+            outage_s=self._outages_s.get(epoch, 0.0),
+        )
+
+    def _list_local_targets(self, fault: Fault) -> list[int]:
+        return [target for target in fault.targets if target in self._satellites]
+
+    def _advance_fault(self, key: str, start_s: float, boundary: Boundary) -> None:
+        fault = self._active[key]
+        satellites = self._list_local_targets(fault)
+        if key not in self._begun_ids:
+            self._begun_ids.add(key)
+            targets = (fault.targets, fault.includes_coordinator)
+            interval = (fault.time_s, fault.duration_s)
+            boundary.begun.append(FaultInjected(key, fault.kind, *targets, *interval))
+        if fault.time_s < start_s and key not in self._fired_ids:
+            self._fired_ids.add(key)
+            if fault.kind not in ("pause", "partition", "link_drop", "full_disk"):
+                boundary.fired.extend((key, fault, satellite) for satellite in satellites)
+        if key in self._fired_ids and fault.end_s <= start_s:
+            return
+        if fault.kind not in PROCESS_FAULT_KINDS:
+            boundary.armed.append(fault)
+            return
+        boundary.armed.append(msgspec.structs.replace(fault, includes_coordinator=False))
+        if key in self._fired_ids:
+            (boundary.paused if fault.kind == "pause" else boundary.dead).update(satellites)
+
+    def _is_leader_fault(self, key: str) -> bool:
+        """Whether the fault has yet to stop a leader."""
+        fault = self._active[key]
+        is_pending = key not in self._leader_fault_ids
+        return is_pending and fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS
+
+    def _pop_leader_fault(self, keys: list[str]) -> Fault | None:
+        key = next(filter(self._is_leader_fault, keys), None)
+        if key is None:
+            return None
+        self._leader_fault_ids.add(key)
+        return self._active[key]

@@ -1,0 +1,79 @@
+"""What the leader infers about failures, from a plan and the reports that reached the ground."""
+
+from collections import defaultdict
+from collections.abc import Collection
+from typing import NamedTuple
+
+from orbital_rebalancer.base.arrays import BoolArray, RecordArray
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.log import MissedHop
+from orbital_rebalancer.records.schedule import Schedule
+
+LINK_AVOIDANCE_S = 120.0
+"""Mission time for which plans avoid a link that may have failed."""
+
+
+class KnownFailures(NamedTuple):
+    """The fields of Commit with the same names."""
+
+    silent: BoolArray
+    suspects: BoolArray
+    failed_links: tuple[tuple[int, int, float], ...]
+
+
+def _map_parents(hops: RecordArray, kind: HopKind) -> dict[int, int]:
+    child, parent = ("source", "target") if kind == HopKind.REDUCE else ("target", "source")
+    hops = hops[hops["kind"] == kind]
+    return dict(zip(hops[child].tolist(), hops[parent].tolist(), strict=True))
+
+
+def _find_responders(reduce_parents: dict[int, int], missing: set[int]) -> set[int]:
+    """Return the satellites whose REDUCE path to the ground includes none of missing."""
+    children = defaultdict(list)
+    for child, parent in reduce_parents.items():
+        children[parent].append(child)
+    lost = list(missing)
+    for satellite in lost:
+        lost += children.pop(satellite, ())
+    return reduce_parents.keys() - lost
+
+
+def _order_ends(first: int, second: int) -> tuple[int, int]:
+    return min(first, second), max(first, second)
+
+
+def infer_failures(
+    known: KnownFailures, schedule: Schedule, missed_hops: Collection[MissedHop]
+) -> KnownFailures:
+    """Return known after an execution of schedule, whose delivered reports name missed_hops."""
+    if not (missed_hops or known.failed_links or known.silent.any()):
+        return known
+    plan_parents = _map_parents(schedule.hops, HopKind.BROADCAST)
+    reduce_parents = _map_parents(schedule.hops, HopKind.REDUCE)
+    missing = {source for kind, source, _ in missed_hops if kind == HopKind.REDUCE}
+    responders = _find_responders(reduce_parents, missing)
+    working_links = {_order_ends(item, reduce_parents[item]) for item in responders}
+    unconfirmed = dict(plan_parents)  # the BROADCAST hops that no report proves delivered
+    for satellite in responders:
+        node = satellite
+        while (parent := unconfirmed.pop(node, None)) is not None:
+            working_links.add(_order_ends(node, parent))
+            node = parent
+
+    silent, suspects = known.silent.copy(), known.suspects.copy()
+    silent[list(reduce_parents)] = True
+    silent[list(responders)] = suspects[list(responders)] = False
+    new_links = [hop[1:] for hop in missed_hops if hop[0] != HopKind.REDUCE]
+    for satellite in missing:
+        path = [satellite]
+        while unconfirmed.get(path[-1]) in unconfirmed:
+            path.append(unconfirmed[path[-1]])
+        # A relay of its plan that is missing or already a suspect explains the missed report.
+        if missing.isdisjoint(path[1:]) and not known.suspects[path].any():
+            suspects[path] = True
+            new_links.append((satellite, reduce_parents[satellite]))
+            new_links += [(node, unconfirmed[node]) for node in path if node in unconfirmed]
+    expiries_s = {link[:2]: link[2] for link in known.failed_links if link[:2] not in working_links}
+    expiries_s |= {_order_ends(*link): schedule.deadline_s + LINK_AVOIDANCE_S for link in new_links}
+    failed_links = tuple((*link, expiry_s) for link, expiry_s in sorted(expiries_s.items()))
+    return KnownFailures(silent, suspects, failed_links)
