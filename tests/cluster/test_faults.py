@@ -24,7 +24,8 @@ FAULT_ROWS = {
     "link_drop": [f"2.5,link_drop,sat0;{peer},40" for peer in [*SATELLITES[1:], "coordinator"]],
     "wipe_disk": ["50,wipe_disk,sat0,"],
     "stale_disk": ["50,stale_disk,sat0;sat1,50"],
-    "corrupt_disk": ["50,corrupt_disk,sat0,"],
+    # By 50 s the damaged tiles may have reached their next owner, which needs no restoration.
+    "corrupt_disk": ["0,corrupt_disk,sat1,", "50,corrupt_disk,sat0,"],
     "full_disk": ["2.5,full_disk,sat0;sat4,40"],
     "wipe_live_disk": ["50,wipe_live_disk,sat0,"],
     "stale_live_disk": ["50,stale_live_disk,sat0;sat1,50"],

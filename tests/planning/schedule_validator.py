@@ -17,7 +17,7 @@ def validate_schedule(scenario, world, snapshot, schedule, collected=None):
     validate_hops(scenario, world, schedule)
     down, up = validate_forests(world, schedule)
     validate_windows(world, schedule, down, up)
-    validate_silent_leaves(world, snapshot, schedule)
+    validate_probes(world, snapshot, schedule)
     validate_transfers(scenario, world, snapshot, schedule)
     validate_round(scenario, world, snapshot, schedule, down, up)
     for satellite in collected or ():
@@ -124,20 +124,17 @@ def validate_model_hops(world, schedule):
     return arrivals_s
 
 
-def validate_silent_leaves(world, snapshot, schedule):
+def validate_probes(world, snapshot, schedule):
     silent = set(snapshot.silent.nonzero()[0].tolist())
     may_retry_links = len(schedule.training) > 0 and snapshot.round_count > 0
     failed = {frozenset(pair) for pair in snapshot.failed_links}
     for hop in schedule.hops:
         source, target = int(hop["source"]), int(hop["target"])
-        if source in silent:
-            assert (hop["kind"], hop["has_model"], target in silent) == (
-                HopKind.REDUCE,
-                False,
-                False,
-            )
-        elif target in silent:
-            assert (hop["kind"], hop["has_model"]) == (HopKind.BROADCAST, False)
+        if source in silent or target in silent:
+            assert hop["kind"] in (HopKind.BROADCAST, HopKind.REDUCE)
+            assert not hop["has_model"]
+            child = source if hop["kind"] == HopKind.REDUCE else target
+            assert child in silent, "only a suspect may depend on a suspect"
         elif hop["kind"] == HopKind.TILES or not may_retry_links:
             assert frozenset((source, target)) not in failed
     assert not (schedule.eligible & snapshot.silent).any()

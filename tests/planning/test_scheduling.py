@@ -180,14 +180,13 @@ def test_probe_parent_rotates_and_may_use_a_failed_link():
     assert {get_parents(schedule, HopKind.BROADCAST)[2] for schedule in schedules} == {0, 1}
 
 
-def test_silent_fleet_rejoins_in_short_epochs():
+def test_silent_fleet_rejoins_in_one_short_epoch():
     scenario, world = build_table_world(4, connect_pairs([(4, 0), (0, 1), (1, 2), (2, 3)]))
     planner = build_planner(scenario, world, np.full((4, 2), 1000))
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), silent=np.ones(4, bool))
-    for _ in range(4):
-        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
     assert not snapshot.silent.any()
-    assert snapshot.time_s <= 4
+    assert snapshot.time_s <= 1
 
 
 def test_idle_epoch_ends_at_the_next_uplink():

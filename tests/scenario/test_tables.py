@@ -128,7 +128,7 @@ def test_faults_are_sorted_and_targets_resolved(write_csv):
         ("1,pause,sat0,", "needs a duration"),
         ("1,link_drop,sat0,1", "two ends"),
         ("1,wipe_disk,coordinator,1", "not to the coordinator"),
-        ("1,crash,gs0,1", "ground station"),
+        ("1,wipe_disk,gs0,1", "ground station"),
     ],
 )
 def test_bad_fault_names_row_and_cause(write_csv, row, expected):

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
-from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, get_segment_name
+from orbital_rebalancer.records.tiles import get_stored_checksums
 
 CORRUPT_BYTE_COUNT = 8
 """Bytes that corrupt_disk inverts in each file."""
@@ -26,19 +27,38 @@ def copy_directory(directory: Path, destination: Path) -> None:
             continue  # the running satellite has just deleted it
 
 
-def damage_directory(kind: str, directory: Path, old_copy: Path, fault_id: str) -> None:
-    """Apply a fault that empties directory, replaces it with old_copy or corrupts it."""
-    if kind != "corrupt_disk":
-        shutil.rmtree(directory)
-        if kind in OLD_COPY_FAULT_KINDS:
-            old_copy.rename(directory)
-        else:
-            directory.mkdir()
-        return
-    rng = np.random.default_rng(zlib.crc32(fault_id.encode()))
+def replace_directory(directory: Path, old_copy: Path | None) -> None:
+    """Replace directory with old_copy, or if that is None with an empty one."""
+    shutil.rmtree(directory)
+    if old_copy is None:
+        directory.mkdir()
+    else:
+        old_copy.rename(directory)
+
+
+def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) -> None:
+    """Invert bytes of each file. The order in which tiles arrived does not affect which are hit."""
     for path in sorted(directory.iterdir()):
         data = np.fromfile(path, np.uint8)
-        if len(data):
-            data[rng.integers(len(data), size=CORRUPT_BYTE_COUNT)] ^= 0xFF
+        if path.name == JOURNAL_NAME:
+            firsts, stops = _list_frames(data)
+        else:
+            records = data[: len(data) - len(data) % record_byte_count]
+            checksums = get_stored_checksums(records.reshape(-1, record_byte_count))
+            firsts = record_byte_count * checksums.argsort()
+            stops = firsts + record_byte_count
+        if len(firsts):
+            rng = np.random.default_rng(zlib.crc32(f"{fault_id} {path.name}".encode()))
+            indices = rng.integers(len(firsts), size=CORRUPT_BYTE_COUNT)
+            data[rng.integers(firsts[indices], stops[indices])] ^= 0xFF
             path.unlink()  # never write through a hard link into the cache
             data.tofile(path)
+
+
+def _list_frames(journal: ByteArray) -> tuple[IntArray, IntArray]:
+    """Return the first and the stop offset of each frame."""
+    bounds = [0]
+    while bounds[-1] + FRAME_HEADER.size <= len(journal):
+        payload_byte_count, _ = FRAME_HEADER.unpack_from(journal.data, bounds[-1])
+        bounds.append(min(bounds[-1] + FRAME_HEADER.size + payload_byte_count, len(journal)))
+    return np.array(bounds[:-1]), np.array(bounds[1:])

@@ -11,11 +11,20 @@ from orbital_rebalancer.execution.fault_schedule import Boundary, FaultSchedule
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
-from orbital_rebalancer.runtime.disk_faults import copy_directory, damage_directory
+from orbital_rebalancer.runtime.disk_faults import (
+    copy_directory,
+    corrupt_directory,
+    replace_directory,
+)
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.supervisor import Supervisor
-from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
+from orbital_rebalancer.scenario.faults import (
+    DISK_FAULT_KINDS,
+    OLD_COPY_FAULT_KINDS,
+    PROCESS_FAULT_KINDS,
+    Fault,
+)
 
 LEADER_PAUSE_S = 0.2
 """Wall-clock length of a leader's pause if there is no standby to take over."""
@@ -49,8 +58,14 @@ class Injector:
         if fault.kind in DISK_FAULT_KINDS:
             self._history.write(DiskDamaged(satellite, fault.kind))
             directory = self._host.directory.get_satellite_directory(satellite)
-            old_copy = self._get_copy_path(fault_id, satellite)
-            damage_directory(fault.kind, directory, old_copy, fault_id)
+            if fault.kind == "corrupt_disk":
+                corrupt_directory(
+                    directory, self._host.job.dataset.spec.record_byte_count, fault_id
+                )
+            elif fault.kind in OLD_COPY_FAULT_KINDS:
+                replace_directory(directory, self._get_copy_path(fault_id, satellite))
+            else:
+                replace_directory(directory, None)
 
     def begin_attempt(self, begin: BeginEpoch) -> Boundary:
         """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
