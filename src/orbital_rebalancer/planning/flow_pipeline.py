@@ -124,8 +124,8 @@ class FlowPipeline:
         self, start_s: float, outlook: RemainingWorkEstimate, round_s: float
     ) -> float:
         interval_s = min(self.interval_s, outlook.remaining_s / TUNING.min_solve_count)
-        # Short first intervals deliver the first tiles of every class before they fill up any.
-        interval_s = min(interval_s, max(start_s, TUNING.first_interval_share * self.interval_s))
+        # Short intervals follow the contacts, and deliver the first tiles of every class early.
+        interval_s = min(interval_s, TUNING.first_interval_share * self.interval_s)
         # Capacities are whole tiles, so a link needs time for several.
         tiles_s = MIN_INTERVAL_TILE_COUNT * self._redistributor.tile_s
         interval_s = max(interval_s, min(tiles_s, self.interval_s))

@@ -7,9 +7,8 @@ import numpy as np
 
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.messages import PlanHeader, Tag
-from orbital_rebalancer.protocol.plan_parts import Hop, list_hops
+from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.records.arrays import LOAD, HopKind
-from orbital_rebalancer.records.history import Debited
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account, Reservation
 
@@ -53,7 +52,8 @@ def _integrate(
 ) -> tuple[float, float]:
     """Return the level at the end of interval_s, without what loads draw later, and the margin."""
     table = np.array([(0, *load) for load in loads], LOAD)
-    prepaid = np.array([(0, *load) for load in account.prepaid_loads] if account else [], LOAD)
+    reservations = account.reservations if account else []
+    prepaid = np.array([(0, *load) for item in reservations for load in item.loads], LOAD)
     trajectory = energy.debit_loads(np.array([level_wh]), *interval_s, table, prepaid)
     return trajectory.end_levels_wh.item(), trajectory.margins_wh.item()
 
@@ -101,7 +101,6 @@ def admit_actions(
                 # A later amendment is already debited, from a bound that included this plan.
                 end_s, end_level_wh = account.time_s, account.level_wh
             debits = {**debits, header.plan_id: (level_wh, admission)}
-            prepaid_loads = (account.prepaid_loads if account else []) + loads
             account = Account(
                 tag.term,
                 tag.epoch,
@@ -110,7 +109,6 @@ def admit_actions(
                 end_level_wh,
                 debits,
                 account.reservations if account else [],
-                [load for load in prepaid_loads if load[1] > end_s],
             )
             return Debit(account, level_wh, admission, loads)
     return None
@@ -126,9 +124,3 @@ def add_reservation(account: Account, reservation: Reservation, header: PlanHead
     if len(hops := reservation.hops[reservation.hops["end_s"] > header.deadline_s]):
         reservations.append(msgspec.structs.replace(reservation, hops=hops))
     return msgspec.structs.replace(account, reservations=reservations)
-
-
-def describe_debit(energy: EnergyModel, satellite: int, reservation: Reservation) -> Debited:
-    """Return the history event for the hops of reservation."""
-    loads = _list_loads(energy, satellite, list_hops(reservation.hops), None, Admission.ALL)
-    return Debited(satellite, reservation.epoch, 0, reservation.level_wh, Admission.ALL, loads)

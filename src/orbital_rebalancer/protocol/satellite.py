@@ -10,7 +10,7 @@ from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.admission import add_reservation, admit_actions, describe_debit
+from orbital_rebalancer.protocol.admission import add_reservation, admit_actions
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
     Effects,
@@ -122,8 +122,10 @@ class SatelliteMachine:
     def handle_event(self, event: Message | Timeout | Tick) -> Effects[None]:
         """Process a message or an expired deadline."""
         if self._recovered:
-            config = self._config
-            yield Record(describe_debit(config.energy, config.satellite, self._recovered.pop()))
+            debit, satellite = self._recovered.pop(), self._config.satellite
+            yield Record(
+                Debited(satellite, debit.epoch, 0, debit.level_wh, Admission.ALL, debit.loads)
+            )
         if isinstance(event, PlanMessage):
             yield from self._handle_plan(event)
         elif event.tag > self.tag and isinstance(event, Tick) and not event.has_plan:
@@ -273,7 +275,9 @@ class SatelliteMachine:
             return None
         account, level_wh, admission, loads = debit
         is_reserved = (part.hops["kind"] == HopKind.TILES) & (admission == Admission.ALL)
-        reservation = Reservation(tag.epoch, level_wh, part.hops[is_reserved], part.dispatches)
+        reservation = Reservation(
+            tag.epoch, level_wh, loads, part.hops[is_reserved], part.dispatches
+        )
         if tag.attempt == 0:
             account = add_reservation(account, reservation, plan.header)
         if not (yield SaveAccount(account, plan.time_s)):

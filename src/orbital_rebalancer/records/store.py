@@ -42,7 +42,8 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
 
     epoch: int
     level_wh: float
-    """The level from which the plan was debited."""
+    loads: list[tuple[float, float, float]]
+    """The plan's whole debit, as in the Debited event."""
     hops: RecordArray
     dispatches: RecordArray
     """DISPATCH rows of the spans that start at this satellite."""
@@ -86,8 +87,6 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     """Per plan id of epoch: the level at its start and the admission."""
     reservations: list[Reservation] = []
     """The debited hops that reach into the epoch from earlier ones, or beyond it."""
-    prepaid_loads: list[tuple[float, float, float]] = []
-    """(start_s, end_s, power_w) of debited loads that end after time_s."""
 
 
 JournalRecord = SegmentAdded | TilesRemoved | TransferBuffer | Account
