@@ -18,7 +18,12 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.records.arrays import HopKind
 
-FIXED_SAMPLES = {"training.samples_per_round": 500, "training.model_bytes": 400e6}
+FIXED_SAMPLES = {
+    "training.samples_per_round": 500,
+    "training.model_bytes": 400e6,
+    "training.broadcast_bits": 8,
+    "training.update_bits": 8,
+}
 """At 8 bits a value, the model and an update each take HOP_S at 1 Gbit/s."""
 HOP_S = 0.8
 OVERHEAD_S = 0.3
@@ -104,9 +109,8 @@ def test_chosen_participants_leave_out_late_satellites_until_their_contact():
     contacts = connect_star(10, range(6), 200) + connect_star(10, range(6, 10))
     assert schedule_first_epoch(10, contacts, overrides).deadline_s < 100
     label_counts = np.array([[0, 1000]] * 6 + [[1000, 0]] * 4)
-    schedules, _ = run_epochs(*build_table_world(10, contacts, overrides), label_counts, 60)
-    first_in_contact = next(schedule for schedule in schedules if schedule.start_s >= 200)
-    assert first_in_contact.sample_counts.any(0).all()
+    in_contact = schedule_first_epoch(10, contacts, overrides, label_counts, time_s=199.0)
+    assert in_contact.sample_counts.any(0).all()
 
 
 def test_one_way_ring_trains_every_satellite():

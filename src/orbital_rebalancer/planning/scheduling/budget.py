@@ -16,7 +16,7 @@ from orbital_rebalancer.training.cost import RoundCost
 SLACK_WH = 1e-6
 """The least margin of a satellite that acts. It absorbs rounding in the satellite's own check."""
 
-RELAY_INCOME_SHARE = 0.15
+RELAY_INCOME_SHARE = 0.25
 """Share of the mean net income that training leaves for relaying through the next eclipse."""
 
 RELAY_HOP_COUNT = 8
