@@ -73,7 +73,7 @@ Tried in a browser as a new user would, the first report did not answer the firs
 
 | Question | Options | Choice |
 |---|---|---|
-| Whether moving paid | Run `none` too; compare two point predictions; compare the run with the interval predicted for `none` | The interval. A second run costs more than the report, and point predictions were off by up to 1.7x. Inside the interval, or above it with faults, the page says that one run cannot tell. |
+| Whether moving paid | Run `none` too; compare two point predictions; compare the run with the interval predicted for `none` | The interval. A second run costs more than the report, and point predictions were off by up to 1.7x. Inside the interval, or above it with faults, the page says that one run cannot tell. The interval alone answered "probably not" for a run of 154 s whose own forecast, 90 s, was as wrong as the 88 s for `none`, so the two forecasts must now differ by 1.1x as well. |
 | A fault's cost | Repeat the run without it; read its rounds' recovery time and missed updates from the log | The log. It omits later rounds that the fault made necessary, and the caption says so. Overlapping faults share a cost equally, so that the column adds up. |
 | Column-width figures | Scale the 10-inch figures (9.5 points become 3.3); render each twice; one panel per figure | One panel of 3.5 inches, for the page and the paper alike. |
 | Long tables | All rows as HTML; JSON and a script | JSON, 1,000 rows at a time as the reader scrolls. The label mix has 100,000 rows at 10,000 satellites. |

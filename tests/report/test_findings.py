@@ -57,15 +57,18 @@ def test_missing_tiles_are_in_the_badge():
 
 
 @pytest.mark.parametrize(
-    ("interval_s", "faults", "expected"),
+    ("interval_s", "own_s", "faults", "expected"),
     [
-        ((150, 250), [], "Probably yes."),
-        ((90, 250), [], "One run cannot tell."),
-        ((50, 90), [], "Probably not."),
-        ((50, 90), ["crash"], "One run cannot tell."),
+        ((150, 250), 100, [], "Probably yes."),
+        ((150, 250), 195, [], "One run cannot tell."),
+        ((90, 250), 100, [], "One run cannot tell."),
+        ((50, 90), 100, [], "Probably not."),
+        ((50, 90), 72, [], "One run cannot tell."),
+        ((50, 90), 100, ["crash"], "One run cannot tell."),
     ],
 )
-def test_moving_paid_only_if_the_run_beat_the_predicted_interval(interval_s, faults, expected):
+def test_the_payoff_needs_the_run_and_its_forecast_to_agree(interval_s, own_s, faults, expected):
     run = replace(EMPTY_RUN, summary=SUMMARY | {"moved_tile_count": 5}, faults=faults)
     baseline = TimeToTarget("none", "predicted", sum(interval_s) / 2, *interval_s, True)
-    assert describe_payoff(run, [baseline]).answer == expected
+    own = baseline._replace(policy="planned", mission_time_s=own_s)
+    assert describe_payoff(run, [own, baseline]).answer == expected

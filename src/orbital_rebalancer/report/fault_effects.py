@@ -24,7 +24,7 @@ class FaultEffect(NamedTuple):
     added_s: float
     """Repeated collection, coordinator outage, and rounds that committed no model."""
     missed_update_count: float
-    """Planned updates that are in no model."""
+    """Updates that are in no model, of planned trainers or of silent satellites."""
     lost_tile_count: float
     shares_cost: bool
 
@@ -70,7 +70,9 @@ def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> sli
 def _get_costs(epoch: EpochData) -> tuple[float, int, int]:
     has_failed = epoch.accuracy is None and epoch.trainer_count > 0
     added_s = epoch.phases_s[PHASE_NAMES.index("uncommitted" if has_failed else "recovery")]
-    return added_s, epoch.trainer_count - epoch.contributor_count, epoch.lost_tile_count
+    silent_count = int(epoch.silent.sum()) if epoch.trainer_count else 0
+    missed_count = max(epoch.trainer_count - epoch.contributor_count, silent_count)
+    return added_s, missed_count, epoch.lost_tile_count
 
 
 def _format_target(run: RunData, fault: FaultInjected) -> str:

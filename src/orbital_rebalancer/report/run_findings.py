@@ -33,6 +33,7 @@ UNMOVED_DETAILS = {
     "free": "The policy free starts from balanced data, at no cost.",
     "planned": "The planner moves tiles only if it predicts that they save more than they cost.",
 }
+MIN_PREDICTED_RATIO = 1.1
 LOW_RECALL = 0.5
 """A class whose test recall is below this share of the test accuracy is named."""
 
@@ -116,15 +117,19 @@ def describe_moves(run: RunData) -> Finding:
     )
 
 
-def describe_payoff(run: RunData, baselines: Sequence[TimeToTarget]) -> Finding:
-    """Compare the run with the forecast of moving nothing or, if it moved nothing, everything."""
+def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
+    """Compare the run with the forecast of moving nothing or, if it moved nothing, everything.
+
+    The run's own forecast must point the same way, or the difference may be the predictor's error.
+    """
     has_moved = run.summary["moved_tile_count"] > 0
     label = "Did moving pay?" if has_moved else "Would moving pay?"
     policy, subject = ("none", "Moving nothing") if has_moved else ("full", "Balancing all data")
-    other = next((time for time in baselines if time.policy == policy), None)
+    forecasts = {time.policy: time for time in times if time.source == "predicted"}
+    other, own = forecasts.get(policy), forecasts.get(run.summary["policy"])
     contender = run.summary["policy"] if has_moved else "planned"
     advice = f"To measure it, use compare --policies {contender},none."
-    if other is None:
+    if other is None or own is None:
         return Finding(label, "Not known.", f"There is no forecast to compare with. {advice}")
     time_s, low_s, high_s = run.summary["mission_time_s"], other.low_s or 0, other.high_s or 0
     if other.reaches_target:
@@ -138,13 +143,18 @@ def describe_payoff(run: RunData, baselines: Sequence[TimeToTarget]) -> Finding:
     forecast += " without faults" * has_faults
     if not run.summary["reached_target"]:
         return Finding(label, "Not known.", f"{forecast}. {advice}")
-    if not other.reaches_target or time_s < low_s:
+    predicted_gain = other.mission_time_s / max(own.mission_time_s, 1e-9)
+    is_sooner = time_s < low_s and predicted_gain > MIN_PREDICTED_RATIO
+    if own.reaches_target and (is_sooner or not other.reaches_target):
         answer = "Probably yes." if has_moved else "Moving everything would not."
-    elif time_s > high_s and not has_faults:
+    elif time_s > high_s and predicted_gain < 1 / MIN_PREDICTED_RATIO and not has_faults:
         answer = "Probably not." if has_moved else "Probably yes."
     else:
         answer = "One run cannot tell."
-    return Finding(label, answer, f"{forecast}; this run took {format_number(time_s)} s. {advice}")
+    outcome = f"this run took {format_number(time_s)} s"
+    if own.reaches_target:
+        outcome += f", against {format_number(own.mission_time_s)} s predicted"
+    return Finding(label, answer, f"{forecast}; {outcome}. {advice}")
 
 
 def describe_promises(run: RunData, check: dict[str, Any] | None) -> list[Finding]:

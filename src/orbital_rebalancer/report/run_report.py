@@ -127,7 +127,7 @@ def build_run_report(directory: RunDirectory, analyses: Analyses) -> Report:
         findings=[
             run_findings.describe_target(run),
             run_findings.describe_moves(run),
-            run_findings.describe_payoff(run, baselines),
+            run_findings.describe_payoff(run, times),
             *run_findings.describe_promises(run, check),
         ],
         caveats=[*run_findings.list_caveats(run, check, effects), *notices],
