@@ -255,7 +255,21 @@ class Planner:
             return prepared
         state.adopted_flows = flows
         snapshot = delay_snapshot(snapshot, self._world, flows.ready_s - snapshot.time_s)
+        plan = flows.decode_plan()
+        if flows.reason and flows.reason.delays_training and not plan.is_empty:
+            return self._draft_delivery(snapshot, plan, flows.reason.delivery_s)
         return self._draft_around_flows(snapshot, state)
+
+    def _draft_delivery(
+        self, snapshot: PlannerInput, plan: FlowPlan, duration_s: float
+    ) -> PreparedEpoch:
+        """Draft an epoch without a round for the transfers of plan."""
+        route_counts = self.redistributor.count_routes(plan, snapshot)
+        duration_s = max(duration_s, MIN_WAIT_S)
+        draft = draft_control_epoch(self._world, self.budget, snapshot, duration_s, route_counts)
+        commit_s = draft.forest.deadline_s + self._scenario.ground.round_overhead_s
+        forest = draft.forest._replace(deadline_s=min(commit_s, self._world.contacts.end_s))
+        return PreparedEpoch(snapshot, draft._replace(forest=forest), plan)
 
     def _draft_around_flows(self, snapshot: PlannerInput, state: PlannerState) -> PreparedEpoch:
         flows = state.adopted_flows
@@ -303,14 +317,7 @@ class Planner:
             return None
         state.adopted_flows = flows
         snapshot = delay_snapshot(snapshot, world, flows.ready_s - snapshot.time_s)
-        draft = draft_control_epoch(
-            world,
-            self.budget,
-            snapshot,
-            duration_s,
-            self.redistributor.count_routes(plan, snapshot),
-        )
-        return PreparedEpoch(snapshot, draft, plan)
+        return self._draft_delivery(snapshot, plan, duration_s)
 
     def _has_mesh_contact(self, start_s: float, end_s: float) -> bool:
         links = get_links(self._world, start_s, end_s)

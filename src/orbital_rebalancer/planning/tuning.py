@@ -12,7 +12,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the mission time that halving a move is worth, besides the energy that it saves."""
     min_move_gain: float = 0.03
     """Share of the remaining time that a move must save. Smaller gains are prediction error."""
-    switch_round_count: float = 1.0
+    switch_round_count: float = 0.5
     switch_share: float = 0.05
     """A change of algorithm costs that many rounds, plus this share of the remaining ones."""
     switch_share_ratio: float = 5.0

@@ -24,6 +24,8 @@ class MoveReason(msgspec.Struct, frozen=True, kw_only=True):
     energy_wh: float
     delivery_s: float
     """Time until the last tile arrives."""
+    delays_training: bool = False
+    """Whether the first round should wait for the tiles."""
 
     def format_sentence(self) -> str:
         return (

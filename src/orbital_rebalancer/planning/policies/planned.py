@@ -93,6 +93,7 @@ class _MoveSearch:
         move = self._build_move(point)
         if self._rank_point(point) == math.inf or self._score_point(point) > max_objective:
             return None
+        stages = self._list_stages(point)
         reason = MoveReason(
             time_s=self._context.time_s,
             floor_count=int(move.floor_counts.max()),
@@ -101,10 +102,11 @@ class _MoveSearch:
             unmoved_algorithm=model.options[self._unmoved.option_index].algorithm,
             unmoved_remaining_s=unmoved_s,
             algorithm=model.options[move.strategy.option_index].algorithm,
-            gain_s=unmoved_s - self._predict_outcome(self._list_stages(point))[0],
+            gain_s=unmoved_s - self._predict_outcome(stages)[0],
             cost_s=move.tile_hop_count * self._context.hop_cost_s,
             energy_wh=move.tile_hop_count * model.tile_wh,
             delivery_s=move.delivery_s,
+            delays_training=self._predict_delayed(stages) < self._predict_overlapped(stages),
         )
         return self._build_demand(move, reason)
 
@@ -129,7 +131,20 @@ class _MoveSearch:
         )
 
     def _predict_outcome(self, stages: list[Move]) -> tuple[float, float]:
-        """Return the remaining time and training energy if each stage is used once delivered."""
+        """Return the remaining time and the training energy."""
+        return min(self._predict_overlapped(stages), self._predict_delayed(stages))
+
+    def _predict_delayed(self, stages: list[Move]) -> tuple[float, float]:
+        """The first round waits for the tiles, which pays if they take less time than it."""
+        if not stages or self._model.current_index is not None:
+            return math.inf, math.inf
+        strategy = stages[-1].strategy
+        wait_s = stages[-1].delivery_s + self._context.scenario.ground.round_overhead_s
+        energy_wh = TUNING.budget_margin * strategy.round_count * strategy.round_wh
+        return wait_s + strategy.time_s, energy_wh
+
+    def _predict_overlapped(self, stages: list[Move]) -> tuple[float, float]:
+        """Training goes on, and uses each stage from the round after its delivery."""
         strategy, time_s, energy_wh = self._unmoved, 0.0, 0.0
         remaining_count = self._model.count_remaining_rounds(strategy)
         for stage in stages:
