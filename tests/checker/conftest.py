@@ -10,6 +10,7 @@ SETTINGS = {
     "planner.policy": "full",
     "training.algorithm": "fedavgm",
     "training.update_bits": 64,
+    "training.min_participation": 0.8,
     "training.samples_per_round": 128,
     "training.target_accuracy": 0.999,
     "training.horizon_s": 90,

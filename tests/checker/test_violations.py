@@ -96,13 +96,13 @@ def repeat_message_in_a_later_term(run):
 
 @expect_code("unreported-knowledge")
 def mark_reporting_satellites_silent(run):
-    commit = find_round(run)
+    _, commit = find_round(run)
     run.edit_record(commit, silent=commit.reported)
 
 
 @expect_code("unreported-knowledge")
 def avoid_link_without_a_report(run):
-    run.edit_record(find_round(run), failed_links=((0, 1, 1e6),))
+    run.edit_record(find_round(run)[1], failed_links=((0, 1, 1e6),))
 
 
 @expect_code("unplanned-handoff")

@@ -19,17 +19,20 @@ from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Sent, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runtime.tensor_transfer import CHUNK_BYTES
 
 SOAP = {"training.algorithm": "soap"}
 LARGE_MODEL = {
     "training.algorithm": "fedadam",
     "training.model": "mlp",
+    "training.broadcast_bits": 8,
+    "training.update_bits": 8,
     "data.tile_size": 48,
     "data.tiles_per_satellite": 200,
     "training.target_accuracy": 0.05,
     "planner.policy": "none",
 }
-"""Nearly 900,000 parameters, which take four messages on each hop."""
+"""About 450,000 parameters, which take two messages on each hop."""
 SLOW_UPLINK = {"ground.uplink_rate_bps": 1e7}
 STANDBYS = {"cluster.failure_timeout_s": 30, "cluster.standby_count": 2}
 
@@ -113,8 +116,10 @@ def test_state_that_is_lost_for_good_is_named(start_run, start_launcher, tmp_pat
 def test_standby_continues_with_the_optimizer_state(start_run, tmp_path):
     settings = SOAP | {"planner.policy": "none", "training.target_accuracy": 0.4}
     expected = start_run(settings).wait()
+    training = read_epochs(expected["directory"])[2].plans[0].schedule.training
+    time_s = (training["start_s"].max() + training["end_s"].min()) / 2
     shutil.rmtree(expected["directory"])
-    faults = write_faults(tmp_path / "faults.csv", ["100,crash,coordinator,0"])
+    faults = write_faults(tmp_path / "faults.csv", [f"{time_s},crash,coordinator,0"])
     summary = start_run(settings | faults | {"cluster.standby_count": 1}).wait()
     assert summary["term_count"] >= 2
     assert summary["model_sha256"] == expected["model_sha256"]
@@ -142,3 +147,12 @@ def test_version_is_not_committed_until_most_hosts_store_it(start_host):
             path.touch()
     launchers[0].wait(exit_status=3)
     assert "hosts [1, 2] did not store it" in launchers[0].read_stderr()
+
+
+def test_files_of_several_chunks_are_replicated(start_host):
+    launchers = [start_host(index, LARGE_MODEL | STANDBYS) for index in range(3)]
+    for launcher in launchers:
+        launcher.wait()
+    name = read_epochs(launchers[0].directory)[-1].committed.files.state
+    (content,) = {(launcher.directory / "tensors" / name).read_bytes() for launcher in launchers}
+    assert len(content) > CHUNK_BYTES

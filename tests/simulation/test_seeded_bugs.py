@@ -56,9 +56,9 @@ def omit_segment_sync(patch):
 
     @wrap_function(patch, TileStore, "sync_tiles")
     def sync_tiles(original, self, *args):
-        sync_file = self._disk.sync_file
+        sync_file = self.disk.sync_file
         with mock.patch.object(
-            self._disk, "sync_file", lambda name: name.endswith(".tiles") or sync_file(name)
+            self.disk, "sync_file", lambda name: name.endswith(".tiles") or sync_file(name)
         ):
             original(self, *args)
 
@@ -110,8 +110,10 @@ def train_from_stale_index(patch):
     patch.setattr(TileStore, "reconcile", lambda *args: None)
 
     @wrap_function(patch, satellite, "train_round")
-    def train_round(original, trainer, parameters, owned, *args):
-        return (yield from original(trainer, parameters, (yield effects.GetHeldRanges()), *args))
+    def train_round(original, model, header, broadcast, owned, *args):
+        return (
+            yield from original(model, header, broadcast, (yield effects.GetHeldRanges()), *args)
+        )
 
 
 def commit_after_failover(patch):
