@@ -2,7 +2,8 @@
 
     python benchmarks/fault_tables.py OUTPUT CASE,CASE -- SCENARIO [OPTIONS OF run]
 
-Cases: peak, random, paused, drained, returning, hopeless. The tables stay in OUTPUT.
+Cases: peak, random, paused, kills, station, drained, returning, all_paused.
+The tables stay in OUTPUT.
 """
 
 import argparse
@@ -16,10 +17,12 @@ from pathlib import Path
 
 from fault_runs import read_last_message, read_rows, start_command, summarize_run
 
-from orbital_rebalancer.scenario.faults import FAULT_COLUMNS, FAULT_KINDS
+from orbital_rebalancer.scenario.faults import FAULT_COLUMNS, FAULT_KINDS, LIVE_DISK_FAULT_KINDS
 
 PEAK_FAULT_COUNT = 240
 PEAK_EPOCH_COUNT = 3
+PEAK_KINDS = [kind for kind in FAULT_KINDS if kind not in LIVE_DISK_FAULT_KINDS]
+KILL_COUNT = 10
 MAX_DURATION_S = 60
 AFFECTED_SHARE = 0.1
 INDEFINITE_S = 1e9
@@ -46,7 +49,7 @@ class CaseBuilder:
         return random.Random(self._summary["seed"]).sample(self._names, count)
 
     def build_peak(self) -> list[str]:
-        """Every kind at the ends of the transfers of the busiest epochs, and four large faults."""
+        """PEAK_KINDS at the ends of the transfers of the busiest epochs, and four large faults."""
         rng, tile_counts = random.Random(self._summary["seed"]), Counter[str]()
         for row in self._transfers:
             tile_counts[row["epoch"]] += int(row["tile_count"])
@@ -55,7 +58,7 @@ class CaseBuilder:
         direct = [row for row in transfers if row["hop_count"] == "1"]
         rows = []
         for index in range(PEAK_FAULT_COUNT):
-            kind = FAULT_KINDS[index % len(FAULT_KINDS)]
+            kind = PEAK_KINDS[index % len(PEAK_KINDS)]
             row = rng.choice(direct if kind == "link_drop" else transfers)
             ends = (row["source"], row["target"])
             target = ";".join(ends) if kind == "link_drop" else rng.choice(ends)
@@ -83,6 +86,18 @@ class CaseBuilder:
         row = (5, "pause", ";".join(self._sample_affected()), INDEFINITE_S)
         return self._write_table("faults.schedule", "paused", FAULT_COLUMNS, row)
 
+    def build_kills(self) -> list[str]:
+        """Single satellites are killed at even intervals, and restart at the next boundary."""
+        names = random.Random(self._summary["seed"]).sample(self._names, KILL_COUNT)
+        interval_s = self._summary["mission_time_s"] / (KILL_COUNT + 1)
+        rows = [((index + 1) * interval_s, "crash", name, 0) for index, name in enumerate(names)]
+        return self._write_table("faults.schedule", "kills", FAULT_COLUMNS, *rows)
+
+    def build_station(self) -> list[str]:
+        """The first ground station fails in the first round and never returns."""
+        row = (5, "crash", "gs0", INDEFINITE_S)
+        return self._write_table("faults.schedule", "station", FAULT_COLUMNS, row)
+
     def build_returning(self) -> list[str]:
         """A tenth of the satellites are paused for a third of the fault-free job."""
         row = (5, "pause", ";".join(self._sample_affected()), self._summary["mission_time_s"] / 3)
@@ -95,10 +110,10 @@ class CaseBuilder:
         rows = [(name, reserve_wh, 0, 0) for name in self._sample_affected()]
         return self._write_table("constellation.overrides", "drained", columns, *rows)
 
-    def build_hopeless(self) -> list[str]:
+    def build_all_paused(self) -> list[str]:
         """Every satellite stops for good. The run must say so and exit 3."""
         row = (60, "pause", ";".join(self._names), INDEFINITE_S)
-        return self._write_table("faults.schedule", "hopeless", FAULT_COLUMNS, row)
+        return self._write_table("faults.schedule", "all_paused", FAULT_COLUMNS, row)
 
 
 def run_case(run: Path, options: list[str]) -> None:
