@@ -1,7 +1,7 @@
 """Follow a run's commit log in etcd as an outside client, and print each entry as a JSON line.
 
     python benchmarks/fault_observer.py RUN_NAME ENDPOINT... > observed.jsonl
-    python benchmarks/fault_observer.py RUN_DIRECTORY < observed.jsonl
+    orbital-rebalancer check RUN_DIRECTORY --observed observed.jsonl
 
 Run it on a machine that no fault hits. The second command then requires every line to be
 in the final log, and wall_s shows how long each outage lasted.
@@ -10,15 +10,12 @@ in the final log, and wall_s shows how long each outage lasted.
 import argparse
 import hashlib
 import json
-import sys
 import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
 
-from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.log import decode_log_record
-from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
@@ -48,26 +45,11 @@ def follow_log(log: EtcdLog) -> None:
         time.sleep(POLL_INTERVAL_S)
 
 
-def verify_entries(directory: RunDirectory) -> None:
-    """Exit with an error unless the log of directory has every entry on standard input."""
-    with open_log(directory) as (entries, _):
-        kept = {
-            (index, term, hashlib.sha256(payload).hexdigest()) for index, term, payload in entries
-        }
-    rows = [row for row in map(json.loads, sys.stdin) if "index" in row]
-    if lost := [row for row in rows if (row["index"], row["term"], row["sha256"]) not in kept]:
-        sys.exit(f"{directory.commit_log} lacks {len(lost)} observed entries, first {lost[0]}")
-    print(f"All {len(rows)} observed entries are in the log.")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_name")
-    parser.add_argument("endpoints", nargs="*")
+    parser.add_argument("endpoints", nargs="+")
     arguments = parser.parse_args()
-    if not arguments.endpoints:
-        verify_entries(RunDirectory(Path(arguments.run_name)))
-        return
     with tempfile.TemporaryDirectory() as key_directory:
         secret = read_secret()
         credentials = derive_credentials(secret, Path(key_directory)) if secret else None

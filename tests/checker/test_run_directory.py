@@ -1,4 +1,5 @@
 import fcntl
+import hashlib
 import json
 import shutil
 import sqlite3
@@ -12,6 +13,7 @@ from checker.recording import get_codes, split_hosts
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import inventory
 from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.history import AnyEvent, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
@@ -44,6 +46,26 @@ def test_workers_find_a_deleted_store(directory, monkeypatch):
     (violation,) = check_run(directory.root).violations
     assert (violation.promise, violation.code) == ("P1", "final-store-incomplete")
     assert "satellite 11 " in violation.message
+
+
+def test_observed_entries_must_be_in_the_log(directory, tmp_path):
+    with open_log(directory) as (entries, _):
+        rows = [
+            {"index": index, "term": term, "sha256": hashlib.sha256(payload).hexdigest()}
+            for index, term, payload in entries
+        ]
+
+    def check_rows(*rows):
+        (path := tmp_path / "observed.jsonl").write_text("\n".join(map(json.dumps, rows)))
+        return check_run(directory.root, path)
+
+    result = check_rows({"term": 1, "leader_id": "0-0"}, *rows)
+    assert (result.violations, result.counts["observed_entry_count"]) == ([], len(rows))
+    for change in ({"index": len(rows)}, {"term": 2}, {"sha256": rows[0]["sha256"]}):
+        assert get_codes(check_rows(rows[-1] | change)) == {"appended-entry-lost"}
+    for bad_rows in ([], [{"index": 0}], [{"index": "first"}]):
+        with pytest.raises(InputError, match=r"observed\.jsonl"):
+            check_rows(*bad_rows)
 
 
 def test_deleted_history_fails(directory):

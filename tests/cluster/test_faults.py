@@ -6,7 +6,12 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from cluster_support import SATELLITE_COUNT, SCENARIO, build_options, write_faults
+from cluster_support import (
+    SATELLITE_COUNT,
+    SCENARIO,
+    build_options,
+    write_faults,
+)
 
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import open_log
@@ -79,14 +84,17 @@ def list_commits(summary):
     ]
 
 
-def test_concurrent_runs_with_all_fault_kinds_commit_the_same(start_launcher, tmp_path):
+def test_runs_with_all_fault_kinds_commit_the_same_despite_a_resume(start_launcher, tmp_path):
     settings = {"faults.random_per_epoch": 3, "faults.random_max_duration_s": 20}
     settings |= {"faults.random_kinds": json.dumps(FAULT_KINDS), "training.min_participation": 0.5}
-    launchers = [
-        start_launcher(directory, "run", SCENARIO, "--output", directory, *build_options(settings))
-        for directory in (tmp_path / "first", tmp_path / "second")
-    ]
-    first, second = (launcher.wait() for launcher in launchers)
+    arguments = ["run", SCENARIO, *build_options(settings), "--output"]
+    uninterrupted = start_launcher(tmp_path / "first", *arguments, tmp_path / "first")
+    directory = tmp_path / "second"
+    killed = start_launcher(directory, *arguments, directory, is_gated=True)
+    killed.wait_for_middle_epoch()
+    killed.stop(signal.SIGKILL)
+    second = start_launcher(directory, "resume", directory).wait()
+    first = uninterrupted.wait()
     assert first["fault_count"] >= 2 * len(FAULT_KINDS)
     assert list_commits(first) == list_commits(second)
 

@@ -62,6 +62,16 @@ def test_leader_faults_fire_once_in_order_and_their_outages_add_up():
     assert [(item.leader_fault, item.outage_s) for item in boundaries] == expected
 
 
+def test_restarted_launcher_continues_from_its_checkpoint():
+    schedule = start_schedule()
+    schedule.begin_attempt(2, 1, 10, {"random-2-0": Fault(5, "wipe_disk", (1,), False, 100)})
+    schedule.begin_attempt(3, 10, 20, {"random-3-0": Fault(15, "wipe_disk", (2,), False, 0)})
+    restarted = FaultSchedule([], LOCAL_SATELLITES, schedule.checkpoint)
+    expected, boundary = (item.begin_attempt(4, 20, 30, {}) for item in (schedule, restarted))
+    assert (len(expected.fired), expected.dead) == (1, {1})
+    assert boundary._replace(begun=[]) == expected
+
+
 def test_repeated_announcement_does_not_revive_a_fault():
     schedule, faults = start_schedule(), {"random-1-0": Fault(5, "crash", (1,), False, 0)}
     assert len(schedule.begin_attempt(2, 10, 20, faults).fired) == 1

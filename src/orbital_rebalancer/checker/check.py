@@ -15,6 +15,7 @@ from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.history_files import start_decoding
 from orbital_rebalancer.checker.inventory import read_inventories, start_verification
+from orbital_rebalancer.checker.observed import check_observed_entries
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.replay import Replay
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
@@ -77,7 +78,7 @@ def check_history(
 
 
 @_suspend_garbage_collection()
-def check_run(run_directory: Path | str) -> CheckResult:
+def check_run(run_directory: Path | str, observed_path: Path | None = None) -> CheckResult:
     """Check a finished or stopped run. Raise InputError if its directory cannot be read."""
     directory, findings = RunDirectory(Path(run_directory)), Findings()
     scenario, world = run_files.read_scenario(directory), run_files.read_world(directory)
@@ -90,6 +91,9 @@ def check_run(run_directory: Path | str) -> CheckResult:
             f"{directory.commit_log} is absent: a run on etcd copies its log there when it ends. "
             "Resume the run first."
         )
+    if observed_path is not None:
+        with run_files.open_log(directory) as (entries, _):
+            check_observed_entries(observed_path, entries, findings)
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
         with run_files.open_log(directory) as (entries, terms):
             read_file = partial(run_files.read_tensor_file, directory)

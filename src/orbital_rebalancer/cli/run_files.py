@@ -43,11 +43,18 @@ def show_status(directory: DirectoryArgument, as_json: JsonOption = False) -> No
         print_message(f"Continue it with: resume {directory}" if is_run else "Repeat its command.")
 
 
-def check_promises(directory: RunDirectoryArgument, as_json: JsonOption = False) -> None:
+def check_promises(
+    directory: RunDirectoryArgument,
+    observed: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Log entries that a client read during the run."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
     """Verify P1 to P4 and the link schedule from the history and the satellites' stores."""
     from orbital_rebalancer.runs.check import build_check_report
 
-    report = build_check_report(directory)
+    report = build_check_report(directory, observed)
     if as_json:
         print_json(report)
     else:

@@ -4,6 +4,7 @@ FaultGate stops a node's effects at a fault's time. Its process is killed or sto
 damaged, at the next boundary between attempts, when all its earlier effects are complete.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -32,6 +33,15 @@ class Boundary(NamedTuple):
     """The coordinator outage of the epoch so far."""
 
 
+class FaultCheckpoint(msgspec.Struct, frozen=True):
+    """What a restarted host needs to continue a FaultSchedule."""
+
+    start_s: float = math.inf
+    """The last boundary. The faults before it have fired."""
+    random_faults: dict[str, Fault] = {}
+    """Those that had not ended when the last epoch started."""
+
+
 def _get_activation_s(fault: Fault) -> float:
     return fault.time_s - (fault.duration_s if fault.kind in OLD_COPY_FAULT_KINDS else 0.0)
 
@@ -39,7 +49,11 @@ def _get_activation_s(fault: Fault) -> float:
 class FaultSchedule:
     """Pure bookkeeping for the host that runs satellites."""
 
-    def __init__(self, faults: Sequence[Fault], satellites: range) -> None:
+    def __init__(
+        self, faults: Sequence[Fault], satellites: range, checkpoint: FaultCheckpoint | None = None
+    ) -> None:
+        self.checkpoint = checkpoint or FaultCheckpoint()
+        self._epoch, self._epoch_start_s = 0, 0.0
         self._rows, self._satellites = faults, satellites
         self._future_indices = sorted(
             range(len(faults)), key=lambda index: (_get_activation_s(faults[index]), index)
@@ -50,21 +64,25 @@ class FaultSchedule:
         self._fired_ids: set[str] = set()
         self._leader_fault_ids: set[str] = set()
         self._outages_s: dict[int, float] = defaultdict(float)
-        self._is_started = False
 
     def begin_attempt(
         self, epoch: int, start_s: float, deadline_s: float, random_faults: dict[str, Fault]
     ) -> Boundary:
         """Advance to the attempt of epoch that spans start_s to deadline_s."""
+        random_faults = self.checkpoint.random_faults | random_faults
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
         while indices and _get_activation_s(fault := self._rows[indices[-1]]) <= deadline_s:
             new[f"row-{indices.pop()}"] = fault
         self._known_ids.update(new)
-        if not self._is_started:
-            # A restarted host does not repeat earlier faults, but keeps their targets down.
-            self._fired_ids = {key for key, fault in new.items() if fault.time_s < start_s}
-            self._leader_fault_ids, self._is_started = set(self._fired_ids), True
+        if self._epoch == 0:
+            self._skip_earlier_faults(new, start_s)
+        if epoch != self._epoch:
+            self._epoch, self._epoch_start_s = epoch, start_s
+        self.checkpoint = FaultCheckpoint(
+            start_s,
+            {key: item for key, item in random_faults.items() if item.end_s >= self._epoch_start_s},
+        )
         snapshots = [
             (key, satellite)
             for key, fault in new.items()
@@ -92,6 +110,12 @@ class FaultSchedule:
             leader_fault=leader_fault,
             outage_s=self._outages_s.get(epoch, 0.0),
         )
+
+    def _skip_earlier_faults(self, faults: dict[str, Fault], start_s: float) -> None:
+        """A restarted host does not repeat faults, but keeps their targets down."""
+        fired_until_s = min(start_s, self.checkpoint.start_s)
+        self._fired_ids = {key for key, fault in faults.items() if fault.time_s < fired_until_s}
+        self._leader_fault_ids = {key for key, fault in faults.items() if fault.time_s < start_s}
 
     def _list_local_targets(self, fault: Fault) -> list[int]:
         return [target for target in fault.targets if target in self._satellites]

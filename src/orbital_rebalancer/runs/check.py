@@ -13,12 +13,12 @@ from orbital_rebalancer.runs.status import require_run_directory
 
 
 @enter_stage("Checking the history and the stores")
-def build_check_report(directory: Path) -> dict[str, Any]:
+def build_check_report(directory: Path, observed_path: Path | None = None) -> dict[str, Any]:
     run_directory = require_run_directory(directory)
     if (directory / RESULT_FILE).exists() and not run_directory.history.exists():
         raise InputError(
             f"{directory}: the grid checked this run and then deleted its history. {RESULT_FILE} "
             "has the verdict, and --keep-runs keeps the history."
         )
-    report: dict[str, Any] = msgspec.to_builtins(check_run(directory))
+    report: dict[str, Any] = msgspec.to_builtins(check_run(directory, observed_path))
     return report

@@ -2,12 +2,13 @@
 
 import asyncio
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from orbital_rebalancer.base.files import replace_file
-from orbital_rebalancer.execution.fault_schedule import Boundary, FaultSchedule
+from orbital_rebalancer.execution.fault_schedule import Boundary, FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
@@ -31,6 +32,11 @@ LEADER_PAUSE_S = 0.2
 MAX_LEADER_PAUSE_S = 10.0
 
 
+def _write_struct(path: Path, value: ArmedFaults | FaultCheckpoint) -> None:
+    with replace_file(path, is_durable=False) as temporary_path:
+        temporary_path.write_bytes(msgspec.msgpack.encode(value))
+
+
 class Injector:
     """Carries out what FaultSchedule decides at each boundary between attempts."""
 
@@ -38,15 +44,15 @@ class Injector:
         self._host = host
         self._supervisor = supervisor
         self._history = history
-        self._schedule = FaultSchedule(host.job.faults, host.satellites)
+        self._checkpoint_path, checkpoint = host.fault_directory / "checkpoint", None
+        with suppress(FileNotFoundError, msgspec.DecodeError):  # it is not synced
+            data = self._checkpoint_path.read_bytes()
+            checkpoint = msgspec.msgpack.decode(data, type=FaultCheckpoint)
+        self._schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint)
         self.paused: set[int] = set()
         self._paused_term: int | None = None
         host.fault_directory.mkdir(exist_ok=True)
-        self._write_armed(ArmedFaults(Tag(0, 0, 0), []))
-
-    def _write_armed(self, armed: ArmedFaults) -> None:
-        with replace_file(self._host.armed_faults_path, is_durable=False) as temporary_path:
-            temporary_path.write_bytes(msgspec.msgpack.encode(armed))
+        _write_struct(host.armed_faults_path, ArmedFaults(Tag(0, 0, 0), []))
 
     def _get_copy_path(self, fault_id: str, satellite: int) -> Path:
         return self._host.fault_directory / f"{fault_id}-{satellite}"
@@ -81,7 +87,8 @@ class Injector:
                 copy_directory(self._host.directory.get_satellite_directory(satellite), copy_path)
         for key, fault, satellite in boundary.fired:
             self._apply_fault(key, fault, satellite)
-        self._write_armed(ArmedFaults(begin.tag, boundary.armed))
+        _write_struct(self._checkpoint_path, self._schedule.checkpoint)
+        _write_struct(self._host.armed_faults_path, ArmedFaults(begin.tag, boundary.armed))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":
             self._paused_term = begin.tag.term

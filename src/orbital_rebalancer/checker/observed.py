@@ -1,0 +1,35 @@
+"""Compares the commit log with what an outside client read from it during the run (P2)."""
+
+import hashlib
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.checker.commit_log import Entry
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.run_files import translate_errors
+
+
+class _Observation(msgspec.Struct):
+    """One JSON line. A line without index, such as a change of leader, is skipped."""
+
+    index: int | None = None
+    term: int | None = None
+    sha256: str | None = None
+
+
+def check_observed_entries(path: Path, entries: Iterable[Entry], findings: Findings) -> None:
+    """Report each entry in the JSON lines of path that entries lacks."""
+    with translate_errors(path):
+        rows = msgspec.json.Decoder(_Observation).decode_lines(path.read_bytes())
+    rows = [row for row in rows if row.index is not None]
+    if not rows or any(row.term is None or row.sha256 is None for row in rows):
+        raise InputError(f"{path}: expected JSON lines with the keys index, term and sha256")
+    kept = {(index, term, hashlib.sha256(payload).hexdigest()) for index, term, payload in entries}
+    for row in rows:
+        if (row.index, row.term, row.sha256) not in kept:
+            message = f"the log lacks entry {row.index} of term {row.term}, which {path} observed"
+            findings.add_violation("appended-entry-lost", message)
+    findings.counts["observed_entry_count"] = len(rows)
