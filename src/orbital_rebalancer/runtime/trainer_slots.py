@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,13 +15,13 @@ TRAINER_BYTES_PER_PARAMETER = 64
 """The model, its gradient, the optimizer's state and the update while it is encoded."""
 TRAINER_MEMORY_BYTES = 6 * 2**30
 MAX_UNLIMITED_PARAMETER_COUNT = 2**17
-"""A smaller model trains within a time slice, so the scheduler is the limit."""
+"""A smaller NumPy model trains within a time slice. PyTorch needs the limit at any size."""
 POLL_INTERVAL_S = 0.002
 
 
 def count_trainer_slots(parameter_count: int) -> int | None:
     """Return the most satellites that train at once on this host, or None for no limit."""
-    if parameter_count <= MAX_UNLIMITED_PARAMETER_COUNT:
+    if parameter_count <= MAX_UNLIMITED_PARAMETER_COUNT and "torch" not in sys.modules:
         return None
     affordable_count = TRAINER_MEMORY_BYTES // (TRAINER_BYTES_PER_PARAMETER * parameter_count)
     return max(min(get_core_count(), affordable_count), 1)
