@@ -125,7 +125,7 @@ class FlowPipeline:
     ) -> float:
         interval_s = min(self.interval_s, outlook.remaining_s / TUNING.min_solve_count)
         # Short intervals follow the contacts, and deliver the first tiles of every class early.
-        interval_s = min(interval_s, TUNING.first_interval_share * self.interval_s)
+        interval_s = min(interval_s, TUNING.interval_share * self.interval_s)
         # Capacities are whole tiles, so a link needs time for several.
         tiles_s = MIN_INTERVAL_TILE_COUNT * self._redistributor.tile_s
         interval_s = max(interval_s, min(tiles_s, self.interval_s))

@@ -30,10 +30,10 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Progress after which the training strategy is chosen again, if no tile moved before."""
     budget_margin: float = 1.25
     """A strategy must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
-    solves_per_contact: float = 3.0
-    """Solve intervals in the median inter-satellite contact."""
-    first_interval_share: float = 0.25
-    """Length of the first solve interval, relative to later ones."""
+    slots_per_contact: float = 3.0
+    """Router slots in the median inter-satellite contact."""
+    interval_share: float = 0.25
+    """Length of a solve interval relative to a slot, unless rounds or tiles need more."""
     min_solve_count: float = 8.0
     """Solve intervals that the remaining job has at least."""
     max_backoff_interval_count: float = 8.0
@@ -53,6 +53,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """
     slot_surcharge: float = 0.5
     """Relative increase of a hop's cost per slot, so that nothing is deferred without a reason."""
+    closure_surcharge: float = 2.0
+    """Relative increase of a hop's cost per share of its slot in which the contact is closed."""
     deferral_interval_count: float = 6.0
     """Solve intervals by which a request that is not served is assumed to be delayed."""
     min_detour_hop_count: float = 2.0

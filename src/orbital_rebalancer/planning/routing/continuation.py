@@ -17,7 +17,8 @@ def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
     @cache
     def search_paths(source: int) -> ShortestPaths:
         roots = stations if source in stations else np.array([source])
-        links, costs = reservations.links, reservations.costs.tile_s
+        is_free = np.array([bool(channel.gaps) for channel in channels.values()])
+        links, costs = reservations.links.select(is_free), reservations.costs.tile_s[is_free]
         return ShortestPaths(links, costs, roots, reservations.node_count)
 
     rows = transfers.rows[transfers.is_incomplete]
@@ -26,7 +27,9 @@ def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
     columns = ["id", "source", "target", "class_index", "reserved_count"]
     for transfer_id, source, target, class_index, first in rows[columns].tolist():
         contacts = transfers.routes.get(transfer_id, ())
-        if not contacts or any(contact not in channels for contact in contacts):
+        is_open = bool(contacts) and all(contact in channels for contact in contacts)
+        # The model changes uplinks from round to round. A move waits for its own route instead.
+        if not is_open or (source in stations and not channels[contacts[0]].gaps):
             _, contacts = search_paths(source).trace(target)
         if contacts:
             path = [channels[contact] for contact in contacts]

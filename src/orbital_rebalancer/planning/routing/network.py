@@ -15,8 +15,6 @@ from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 
-CLOSURE_SURCHARGE = 2.0
-
 
 class Network(NamedTuple):
     """Arcs between (slot, satellite) vertices, numbered slot * satellite_count + satellite.
@@ -62,7 +60,7 @@ def build_network(
 
     # The contacts of a route in one slot may not be open at the same time, unless they span it.
     open_s = _compute_overlap(arcs.start_s, arcs.end_s, *slot_bounds_s[np.add.outer((0, 1), slots)])
-    costs_s *= 1 + CLOSURE_SURCHARGE * (1 - open_s / np.diff(slot_bounds_s)[slots])
+    costs_s *= 1 + TUNING.closure_surcharge * (1 - open_s / np.diff(slot_bounds_s)[slots])
 
     delivery_offset = (slot_count - 1) * satellite_count
     waiting = np.arange(delivery_offset)

@@ -66,7 +66,7 @@ class Router:
         is_mesh = np.maximum(links.source, links.target) < self._world.satellite_count
         durations_s = np.minimum(links.end_s - links.start_s, MAX_CONTACT_S)[is_mesh]
         contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_CONTACT_S
-        return contact_s / TUNING.solves_per_contact
+        return contact_s / TUNING.slots_per_contact
 
     def estimate_hop_cost(self, state: RoutingState) -> float:
         """Return the median mission seconds that one tile costs on one hop in this epoch."""
