@@ -55,14 +55,14 @@ def test_local_muon_follows_its_equations():
 
 
 @pytest.mark.parametrize("algorithm", ["soap", "kfac", "local_muon"])
-@pytest.mark.parametrize("policy", ["planned", "none"])
-def test_each_candidate_trains_batch_norm_which_only_none_freezes(algorithm, policy):
+@pytest.mark.parametrize("policy", ["planned", "free"])
+def test_each_candidate_trains_batch_norm_which_a_skewed_start_freezes(algorithm, policy):
     fleet = Fleet("conv_net_bn", np.full((2, 3), 12))
     overrides = {"planner.policy": policy, "ground.uplink_rate_bps": 250e3}
     recipe = list_auto_recipes(fleet.layout, overrides)[algorithm]
     assert any(fleet.run_round(recipe).recalls.mean() > 0.9 for _ in range(15))
     variances = fleet.layout.buffers[1].read(fleet.state["parameters"])
-    assert (variances == 1).all() == (policy == "none")
+    assert (variances == 1).all() == (policy == "planned")
 
 
 def test_fine_tuning_steps_are_bounded_relative_to_the_weights():

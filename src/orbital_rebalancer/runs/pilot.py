@@ -46,15 +46,10 @@ def needs_pilot(inputs: "Inputs") -> bool:
 
 
 def load_pilot(inputs: "Inputs") -> Pilot:
-    """Return the job's pilot from the cache, or train it. Every policy gets the same one.
-
-    The exception is BatchNorm, whose recipes differ if no tile can move.
-    """
-    has_own_recipes = inputs.trainer.model.layout.has_batch_statistics
-    is_unmoved = has_own_recipes and inputs.scenario.planner.policy == "none"
+    """Return the job's pilot from the cache, or train it. Every policy gets the same one."""
     scenario = msgspec.structs.replace(
         inputs.scenario,
-        planner=PlannerSettings(policy="none" if is_unmoved else "floor:0"),
+        planner=PlannerSettings(policy="none"),
         faults=FaultSettings(),
         cluster=ClusterSettings(),
     )

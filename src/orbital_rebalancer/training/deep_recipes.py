@@ -70,8 +70,8 @@ def list_deep_settings(
         candidates = {"soap": FINE_TUNING_SETTINGS}
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.
     is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
-    stays_skewed = is_skewed and scenario.planner.policy == "none"
-    is_frozen = layout.has_batch_statistics and (layout.is_pretrained or stays_skewed)
+    starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
+    is_frozen = layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)
     return {
         name: {**values, "freezes_statistics": is_frozen} for name, values in candidates.items()
     }
