@@ -107,7 +107,7 @@ class Injector:
             if satellite in paused:
                 child.send_signal(signal.SIGSTOP)
                 self.paused.add(satellite)
-            elif satellite in self.paused and child.is_stopped:
+            elif satellite in self.paused:
                 child.send_signal(signal.SIGCONT)
                 child.poll()
                 self.paused.remove(satellite)
