@@ -55,6 +55,11 @@ with batches of 8 to 39:
 
 With 128, the run up to 30 s peaked at 10.5 GiB.
 
+The limit and the trim first applied only above 131,072 parameters, on the guess that memory follows
+the parameters. `conv_net` has 70,618, and its activations left 25 MiB in each trainer's heap instead of
+12: a whole run at 600 satellites took 23 GB. With both on for every PyTorch model, 35 rounds peaked at
+7.4 GiB. The trim costs that model 13 ms of page faults on top of 19 ms a round.
+
 ## Plans on slow uplinks
 An estimate from four hops a satellite, spread over 16 uplinks, had put plans at 1% of a round. With
 stripes and transfers they were 3 to 6.6 Mbit at 600 satellites, with 4.5 to 15 Mbit reserved, and the last
