@@ -26,6 +26,7 @@ SAMPLE_RATIO = 2**0.5
 EVENNESS_STEP_COUNT = 20
 """Satellites whose sample evenness, from 0 to 1, falls into the same step rank equally."""
 RESTARTING_ALGORITHMS = ("soap", "local_soap")
+RESTART_RATIO = 2.0
 """Their first steps are so large that they undo what another algorithm has learned."""
 PRUNING_RATIO = 1.5
 """Another round size is not expected to make an option faster by this factor."""
@@ -105,7 +106,7 @@ class JobModel:
         Earlier switches and changing contacts make an advantage less likely to last.
         """
         if self.options[strategy.option_index].algorithm in RESTARTING_ALGORITHMS:
-            round_count = max(round_count, strategy.round_count)
+            round_count = RESTART_RATIO * max(round_count, strategy.round_count)
         level = self.switch_count + (len(self._slices) > 1)
         share = TUNING.switch_share * TUNING.switch_share_ratio**level
         switched_count = (1 + share) * round_count + TUNING.switch_round_count

@@ -79,21 +79,21 @@ class _MoveSearch:
         if max_time_s <= 0:
             return None
         max_objective = model.compute_objective(max_time_s, unmoved_wh)
-        no_counts, useful_indices = np.zeros(0, np.int64), set()
+        no_counts, bounds = np.zeros(0, np.int64), {}
         for strategy in model.list_strategies(compute_balanced_counts(self._held_counts)):
             outcome = self._predict_outcome([Move(no_counts, no_counts, 0, 0, 0, strategy)])
-            if model.compute_objective(*outcome) <= max_objective:
-                useful_indices.add(strategy.option_index)
-        if not useful_indices:
+            if (objective := model.compute_objective(*outcome)) <= max_objective:
+                bounds[strategy] = objective
+        if not bounds:
             return None  # Not even instant and free balancing would pay.
-        self._model = model.restrict_options(useful_indices)
-        shape = int(math.log2(self._max_floor)) + 1, max(self._candidate_count.bit_length() - 1, 1)
-        start = min(((index, 0) for index in range(0, shape[0], 2)), key=self._rank_point)
-        point = search_local_minimum(self._rank_point, start, shape)
-        move = self._build_move(point)
-        if self._rank_point(point) == math.inf or self._score_point(point) > max_objective:
+        self._model = model.restrict_options({strategy.option_index for strategy in bounds})
+        if model.reach.dwell_s < unmoved_s:
+            stages = self._supply_newcomers(min(bounds, key=bounds.__getitem__))
+        else:
+            stages = self._search_stages()
+        move = stages[-1]
+        if move.tile_count < 1 or self._score_stages(stages) > max_objective:
             return None
-        stages = self._list_stages(point)
         reason = MoveReason(
             time_s=self._context.time_s,
             floor_count=int(move.floor_counts.max()),
@@ -115,16 +115,35 @@ class _MoveSearch:
         indices = [point[0] + offset for offset in (4, 2, 0)]
         return [self._build_move((i, point[1])) for i in indices if 2**i <= self._max_floor]
 
+    def _supply_newcomers(self, balanced: Strategy) -> list[Move]:
+        """Return the move of a job whose trainers change before any one move is complete.
+
+        Every satellite in reach requests a round's samples of each class, and so passes on the
+        classes that satellites before it have brought. The gain is that of all such moves.
+        """
+        self._training_shares = 1.0 * self._model.reach.can_train[0]
+        self._candidate_count = int(self._training_shares.sum())
+        index = max(int(math.log2(self._max_floor / balanced.sample_total / self._model.reach.turnover)), 0)
+        move = self._build_move((index, 0))
+        # Training profits once the first segment has arrived.
+        delivery_s = float(SEGMENT_BOUNDS[1]) * move.delivery_s
+        is_usable = delivery_s <= self._model.reach.dwell_s
+        return [move._replace(delivery_s=delivery_s, strategy=balanced if is_usable else self._unmoved)]
+
+    def _search_stages(self) -> list[Move]:
+        shape = int(math.log2(self._max_floor)) + 1, max(self._candidate_count.bit_length() - 1, 1)
+        start = min(((index, 0) for index in range(0, shape[0], 2)), key=self._rank_point)
+        return self._list_stages(search_local_minimum(self._rank_point, start, shape))
+
     def _rank_point(self, point: GridPoint) -> float:
         """Prefer the smaller of two moves that are about equally good, however cheap a hop is."""
-        move = self._build_move(point)
-        if move.tile_hop_count < 1 or move.delivery_s > self._model.reach.dwell_s:
+        stages = self._list_stages(point)
+        if (hop_count := stages[-1].tile_hop_count) < 1:
             return math.inf
-        return self._score_point(point) + TUNING.move_tolerance * math.log2(move.tile_hop_count)
+        return self._score_stages(stages) + TUNING.move_tolerance * math.log2(hop_count)
 
-    def _score_point(self, point: GridPoint) -> float:
-        time_s, energy_wh = self._predict_outcome(self._list_stages(point))
-        hop_count = self._build_move(point).tile_hop_count
+    def _score_stages(self, stages: list[Move]) -> float:
+        (time_s, energy_wh), hop_count = self._predict_outcome(stages), stages[-1].tile_hop_count
         return self._model.compute_objective(
             time_s + hop_count * self._context.hop_cost_s,
             energy_wh + hop_count * self._model.tile_wh,
