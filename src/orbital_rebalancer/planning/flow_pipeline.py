@@ -111,7 +111,9 @@ class FlowPipeline:
             state.solve_backoff_s = state.next_solve_s = 0.0
         else:
             interval_s = problem.end_s - problem.start_s
-            backoff_s = max(2 * state.solve_backoff_s, interval_s)
+            # New satellites in reach may bring a new demand at any time.
+            growth = 0 if state.has_changing_contacts else 2
+            backoff_s = max(growth * state.solve_backoff_s, interval_s)
             state.solve_backoff_s = min(backoff_s, TUNING.max_backoff_interval_count * interval_s)
             state.next_solve_s = problem.start_s + state.solve_backoff_s
         return flows

@@ -103,14 +103,13 @@ class JobModel:
     def add_switch_cost(self, strategy: Strategy, round_count: float) -> float:
         """Return what round_count becomes if strategy follows another algorithm.
 
-        Earlier switches and changing contacts make an advantage less likely to last.
+        Earlier switches make an advantage less likely to last.
         """
         if self.options[strategy.option_index].algorithm in RESTARTING_ALGORITHMS:
             round_count = RESTART_RATIO * max(round_count, strategy.round_count)
-        level = self.switch_count + (len(self._slices) > 1)
-        share = TUNING.switch_share * TUNING.switch_share_ratio**level
+        share = TUNING.switch_share * TUNING.switch_share_ratio**self.switch_count
         switched_count = (1 + share) * round_count + TUNING.switch_round_count
-        if level or round_count >= strategy.round_count:
+        if self.switch_count or round_count >= strategy.round_count:
             return switched_count
         return min(switched_count, strategy.round_count)  # At worst, it starts from scratch.
 

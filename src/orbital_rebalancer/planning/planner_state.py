@@ -7,6 +7,7 @@ import msgspec
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.scheduling.epoch import Draft
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.prediction.progress import (
     ProgressState,
@@ -80,6 +81,10 @@ class PlannerState(msgspec.Struct, kw_only=True):
     reviewed_counts_hash: int = 0
     next_review_progress: float = 0.0
 
+    @property
+    def has_changing_contacts(self) -> bool:
+        return self.turnover >= TUNING.min_changing_turnover
+
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
@@ -99,7 +104,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
 
     def get_expected_rounds(self) -> float:
         """Return the rounds of a run from scratch. One round is typical only without turnover."""
-        return self.typical_round_count if self.turnover > 1 else self.predicted_rounds
+        return self.typical_round_count if self.has_changing_contacts else self.predicted_rounds
 
     def estimate_outlook(
         self, predictor: Predictor, max_remaining_s: float

@@ -150,7 +150,7 @@ class StrategySelector:
         """Return whether the round would undo progress, and better contacts are about to open."""
         return (
             self._training.min_participation == "auto"
-            and state.turnover > 1
+            and state.has_changing_contacts
             and state.progress.progress > TUNING.min_losable_progress
             and draft.predicted_rounds > TUNING.max_rounds_ratio * state.typical_round_count
             and snapshot.time_s - state.busy_until_s < self._training.max_contact_wait_s

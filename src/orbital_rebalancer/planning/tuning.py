@@ -23,6 +23,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Longest route over which a tile is expected to reach a receiver."""
     slice_count: int = 6
     """Times in the remaining job at which the reachable satellites are determined."""
+    min_changing_turnover: float = 1.2
+    """Reach.turnover from which one round's contacts no longer stand for those of later rounds."""
     max_rounds_ratio: float = 4.0
     min_losable_progress: float = 0.1
     """From this progress on, a round that predicts that multiple of the usual rounds is skipped."""

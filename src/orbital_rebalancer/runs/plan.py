@@ -31,15 +31,16 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     explanation = explain_plan(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
-    if moves_path is not None:
-        with write_output(moves_path) as temporary_path:
-            write_move_table(
-                temporary_path, explanation.chosen.moves, inputs.satellite_names, inputs.class_names
-            )
-    policy, chosen = inputs.scenario.planner.policy, explanation.chosen
     obstacle = explain_unreachable_target(
         inputs.scenario, inputs.dataset.spec, inputs.label_counts, inputs.profile.calibration
     )
+    policy = inputs.scenario.planner.policy
+    chosen = explanation.none if obstacle else explanation.chosen
+    if moves_path is not None:
+        with write_output(moves_path) as temporary_path:
+            write_move_table(
+                temporary_path, chosen.moves, inputs.satellite_names, inputs.class_names
+            )
     forecasts = [
         _describe_forecast(name, forecast) | (UNREACHABLE_FORECAST if obstacle else {})
         for name, forecast in {

@@ -118,17 +118,22 @@ class _MoveSearch:
     def _supply_newcomers(self, balanced: Strategy) -> list[Move]:
         """Return the move of a job whose trainers change before any one move is complete.
 
-        Every satellite in reach requests a round's samples of each class, and so passes on the
-        classes that satellites before it have brought. The gain is that of all such moves.
+        Every satellite in reach requests enough of each class for itself and for those that
+        will replace it. The gain is that of all such moves.
         """
         self._training_shares = 1.0 * self._model.reach.can_train[0]
         self._candidate_count = int(self._training_shares.sum())
-        index = max(int(math.log2(self._max_floor / balanced.sample_total / self._model.reach.turnover)), 0)
+        index = max(
+            int(math.log2(self._max_floor / balanced.sample_total / self._model.reach.turnover)), 0
+        )
         move = self._build_move((index, 0))
         # Training profits once the first segment has arrived.
-        delivery_s = float(SEGMENT_BOUNDS[1]) * move.delivery_s
-        is_usable = delivery_s <= self._model.reach.dwell_s
-        return [move._replace(delivery_s=delivery_s, strategy=balanced if is_usable else self._unmoved)]
+        dwell_s = self._model.reach.dwell_s
+        delivery_s = min(float(SEGMENT_BOUNDS[1]) * move.delivery_s, dwell_s)
+        is_usable = self._model.tile_s * self._held_counts.shape[1] <= dwell_s
+        return [
+            move._replace(delivery_s=delivery_s, strategy=balanced if is_usable else self._unmoved)
+        ]
 
     def _search_stages(self) -> list[Move]:
         shape = int(math.log2(self._max_floor)) + 1, max(self._candidate_count.bit_length() - 1, 1)
