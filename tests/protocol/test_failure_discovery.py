@@ -75,10 +75,10 @@ def first_epoch():
 def test_subtree_of_a_failed_relay_trains_in_the_next_round(first_epoch):
     hops = first_epoch[0].schedule.hops
     relay = int(hops["source"][hops["kind"] == HopKind.BROADCAST].min())
-    cluster = run_with_faults(3, Fault(0, "crash", (relay,), False, 1e9))
-    first, poll, second = select_by_type(cluster.read_records(), Commit)
+    cluster = run_with_faults(2, Fault(0, "crash", (relay,), False, 1e9))
+    first, second = select_by_type(cluster.read_records(), Commit)
     assert first.silent.sum() > 1
-    assert np.flatnonzero(poll.silent).tolist() == [relay]
+    assert np.flatnonzero(second.silent).tolist() == [relay]
     assert len(second.model.contributions) == SATELLITE_COUNT - 1
 
 

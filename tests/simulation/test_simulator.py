@@ -81,8 +81,12 @@ def test_seeds_with_long_transfers_pass():
 
 
 def test_seeds_with_other_algorithms_and_stripes_pass():
-    results = [run_seed(FIRST_EXTENDED_SEED + index) for index in range(len(ALL_OVERRIDES))]
-    assert {result.seed: result.failures for result in results if result.failures} == {}
-    coverage = sum((result.coverage for result in results), Counter())
-    assert coverage.keys() >= {"failovers", "rounds.kfac", "rounds.soap", "striped_rounds"}
-    assert coverage.keys() >= {f"fault.{kind}" for kind in EXTENDED_FAULT_RATES}
+    missing = {"failovers", "rounds.kfac", "rounds.soap", "striped_rounds"}
+    missing |= {f"fault.{kind}" for kind in EXTENDED_FAULT_RATES}
+    for index in range(4 * len(ALL_OVERRIDES)):
+        result = run_seed(FIRST_EXTENDED_SEED + index)
+        assert result.failures == [], f"seed {result.seed}"
+        missing -= {name for name, count in result.coverage.items() if count}
+        if not missing and index + 1 >= len(ALL_OVERRIDES):
+            break
+    assert not missing

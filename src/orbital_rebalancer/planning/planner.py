@@ -53,9 +53,8 @@ SAMPLE_COUNT_STREAM = 0x5C4ED
 MIN_AMENDMENT_HOP_COUNT = 20
 """An amendment may last this many model hops, however short the round was."""
 
-MAX_UNCONFIRMED_SHARE = 0.05
-MIN_ROUND_TO_POLL_RATIO = 4
-"""A poll replaces a round if more satellites are unconfirmed, and rounds are this much longer."""
+AMENDMENT_SUCCESS_PROBABILITY = 0.5
+"""A suspect may have failed before it relayed the model, and then its subtree has no updates."""
 
 
 def _exclude_unconfirmed(snapshot: PlannerInput, draft: Draft, min_share: float) -> BoolArray:
@@ -108,6 +107,7 @@ class Planner:
         """
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
+        round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
         training, world = self._training, self._world
         cost = self.selector.costs[state.choice.option_index]
@@ -144,7 +144,6 @@ class Planner:
         snapshot, draft, plan = prepared or self._prepare_round(snapshot, state)
         state.record_draft(draft, snapshot.time_s)
         self.selector.record_round(snapshot, state, draft)
-        state.silent_count = int(snapshot.silent.sum())
         outlook = self.estimate_outlook(snapshot, state)
 
         probe_hops = build_probe_hops(self._world, snapshot, draft.forest, draft.margins_wh)
@@ -199,14 +198,6 @@ class Planner:
     ) -> Draft:
         """Draft a round, or else an epoch without one."""
         training, world = self._training, self._world
-        # A failed relay hides the failures behind it. While each epoch reveals more suspects, a
-        # short poll finds the rest sooner than long rounds do.
-        if (
-            len(snapshot.unconfirmed) > MAX_UNCONFIRMED_SHARE * world.satellite_count
-            and snapshot.silent.sum() > state.silent_count
-            and state.mean_round_s > MIN_ROUND_TO_POLL_RATIO * MIN_WAIT_S
-        ):
-            return draft_control_epoch(world, self.budget, snapshot, MIN_WAIT_S)
         draft = self.selector.draft_round(snapshot, state, reservation)
         duration_s = draft.forest.deadline_s - snapshot.time_s if draft else math.inf
         idle_s, ratio = snapshot.time_s - state.busy_until_s, TUNING.link_retry_ratio

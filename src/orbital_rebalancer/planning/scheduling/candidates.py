@@ -13,11 +13,12 @@ from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
 
-FAULT_SLACK_SHARE = 0.05
+FAULT_SLACK_SHARE = 0.2
 """Spare trainers, as a share of those that min_participation does not need. Rounded up."""
 
 SILENT_FAULT_SLACK_SHARE = 0.5
-"""The same while satellites are silent or links have failed, which predicts more faults."""
+"""The same while over MAX_SUSPECT_SHARE of the satellites are suspects."""
+MAX_SUSPECT_SHARE = 0.01
 
 MIN_CHARGED_SHARE = 0.5
 """If fewer satellites have stored energy for a batch, drained ones train on the round's income."""
@@ -83,7 +84,7 @@ class CandidateBuilder:
         self.reachable = np.isfinite(search.arrivals_s) & (self.max_totals > 0)
         self.reachable &= self._min_training_s <= longest_s
         self._can_return = self.reachable
-        has_faults = snapshot.silent.any() or snapshot.failed_links
+        has_faults = snapshot.silent.mean() > MAX_SUSPECT_SHARE
         self._slack_share = SILENT_FAULT_SLACK_SHARE if has_faults else FAULT_SLACK_SHARE
         self._required_share = training.min_contributor_share
         if training.min_participation == "auto":
