@@ -18,7 +18,7 @@ from pathlib import Path
 import psutil
 
 COMMAND = str(Path(sys.executable).with_name("orbital-rebalancer"))
-SAMPLE_INTERVAL_S = 3.0
+SAMPLE_INTERVAL_S = 0.2
 SUMMARY_KEYS = ("mission_time_s", "round_count", "trained_sample_count", "provisioning_wall_s")
 
 

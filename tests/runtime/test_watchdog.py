@@ -50,6 +50,7 @@ def run_watchdog(codes, duration_s):
         ("S....", 4, ([0], [], False)),
         ("T....", 1, ([], [], False)),
         ("TSSSS", 2, ([0], [], False)),
+        ("TRSSS", 2, ([0], [], True)),
         ("TTT..", 100, ([], [0, 1, 2], False)),
     ],
 )

@@ -15,6 +15,7 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
 _MIN_MAPPED_BYTES = 2**17
+_MALLOC_TRIM = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
 
 def _map_huge_pages(byte_count: int) -> tuple[mmap.mmap, ByteArray]:
@@ -37,8 +38,8 @@ def allocate_transient(byte_count: int) -> ByteArray:
 
 def trim_heap() -> None:
     """Return the C heap's free pages to the kernel, which glibc does not do by itself."""
-    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        malloc_trim(0)
+    if _MALLOC_TRIM is not None:
+        _MALLOC_TRIM(0)
 
 
 class Scratch:

@@ -112,6 +112,11 @@ class SatelliteMachine:
         """Events of the one newest tag whose plan has not arrived."""
 
     @property
+    def is_executing(self) -> bool:
+        """Whether the actions of a plan are still in progress."""
+        return self._execution is not None
+
+    @property
     def needs_training(self) -> bool:
         """Whether to call train(), once the messages sent so far have left."""
         execution = self._execution

@@ -125,6 +125,7 @@ class SatelliteProcess:
                 trim_heap()
         self._host.counters.failures[self._satellite] = 0
         self._flush()
+        trim_heap()
 
     def _dispatch_while(self, condition: Callable[[], bool], timeout_s: float) -> None:
         deadline_s = time.monotonic() + timeout_s
@@ -169,8 +170,11 @@ class SatelliteProcess:
             self._load_faults()
         if event.tag < self._armed_tag:
             return  # it waited in the socket while this satellite was down
+        was_executing = self._executor.machine.is_executing
         self._executor.handle_event(event)
         self._flush()
+        if was_executing and not self._executor.machine.is_executing:
+            trim_heap()
 
     def _flush(self) -> None:
         self._history.flush()

@@ -32,6 +32,7 @@ from orbital_rebalancer.runtime.control import (
 from orbital_rebalancer.runtime.coordinator_process import run_coordinator
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.satellite_process import run_satellite
+from orbital_rebalancer.training.rehearsal import warm_up_training
 
 ChildEvent = (
     DeliveryFailure
@@ -67,6 +68,7 @@ class Supervisor:
         self.on_coordinator_change: Callable[[], None] = lambda: None
         self._loop.add_signal_handler(signal.SIGCHLD, self._schedule_poll)
         self._is_poll_scheduled = False
+        warm_up_training(host.job.scenario, host.job.trainer, host.job.dataset, host.job.world)
 
     def start_service(self, main: Main) -> None:
         """Run main in a process that has no endpoint, and restart it if a signal ends it."""

@@ -34,8 +34,8 @@ class Watchdog:
         self._supervisor = supervisor
         self._timeout_s = settings.failure_timeout_s
         self._timeouts_s = {
-            ProcessState.RUNNABLE: settings.stall_timeout_s,
             ProcessState.STOPPED: self._timeout_s,
+            ProcessState.RUNNABLE: settings.stall_timeout_s,
             ProcessState.IN_DISK_WAIT: DISK_TIMEOUT_FACTOR * self._timeout_s,
             ProcessState.SLEEPING: SLEEP_TIMEOUT_FACTOR * self._timeout_s,
         }

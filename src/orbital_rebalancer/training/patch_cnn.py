@@ -4,6 +4,8 @@ Pixels are stored in patch order, so each convolution is one matrix product: ove
 then over the 4x4 blocks. Nearly all of a run's arithmetic is here (journal/sgd-step.md).
 """
 
+from functools import cache
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
@@ -110,6 +112,7 @@ class PatchEncoder:
         np.dot(self._normalization.T, raw_gradient, out=self._patch_gradient)
 
 
+@cache
 def _build_normalization(spec: TileSpec) -> Float32Array:
     """Return the matrix that maps a row [raw patch, 1] to [(raw patch - mean) / scale, 1].
 

@@ -2,7 +2,7 @@
 
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -11,20 +11,25 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
 from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker
+from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.export import read_model, save_model
+from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
-from orbital_rebalancer.training.server_state import initialize_state
+from orbital_rebalancer.training.server_state import ServerState, initialize_state
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 SAMPLE_COUNTS = (9, 1)
 """Of the rehearsal's satellites."""
+WARM_UP_COUNT = 5
+"""Rounds for each recipe. CPython 3.11 specializes a function in its eighth call."""
 
 
 def build_rehearsed_trainer(scenario: Scenario, dataset: Dataset) -> Trainer:
@@ -75,10 +80,26 @@ def _run_stages(
             raise ValueError("the reloaded state_dict does not reproduce the model's logits")
 
 
-def _run_round(
-    trainer: Trainer, seed: int, recipe: Recipe, tiles: ByteArray, labels: IntArray
-) -> Float32Array:
-    layout, state = trainer.model.layout, initialize_state(trainer.initialize(seed))
+def warm_up_training(scenario: Scenario, trainer: Trainer, dataset: Dataset, world: World) -> None:
+    """Run a satellite's side of each candidate recipe, if model and algorithm are built in.
+
+    Processes that are forked afterwards share the codecs, the caches and the specialized bytecode
+    (journal/satellite-memory.md).
+    """
+    if not isinstance(trainer.model, Network) or is_import_path(scenario.training.algorithm):
+        return
+    state = initialize_state(trainer.initialize(scenario.seed))
+    indices = np.arange(sum(SAMPLE_COUNTS)) % len(dataset.validation.labels)
+    tiles, labels = dataset.validation.tiles[indices], dataset.validation.labels[indices]
+    for recipe in WARM_UP_COUNT * [*list_recipes(scenario, trainer.model.layout, world)]:
+        with suppress(DivergenceError):
+            _compute_update_sum(trainer, state, recipe, tiles, labels)
+
+
+def _compute_update_sum(
+    trainer: Trainer, state: ServerState, recipe: Recipe, tiles: ByteArray, labels: IntArray
+) -> PackedUpdate:
+    layout = trainer.model.layout
     samples = np.split(np.arange(len(labels)), np.cumsum(SAMPLE_COUNTS[:-1]))
     counts = [np.bincount(labels[sample], minlength=layout.class_count) for sample in samples]
     broadcast = build_broadcast(layout, state, recipe, np.array(counts))
@@ -87,8 +108,16 @@ def _run_round(
         compute_update(trainer.model, recipe, broadcast, tiles[sample], labels[sample], rng).update
         for sample in samples
     ]
+    return add_updates(updates)
+
+
+def _run_round(
+    trainer: Trainer, seed: int, recipe: Recipe, tiles: ByteArray, labels: IntArray
+) -> Float32Array:
+    layout, state = trainer.model.layout, initialize_state(trainer.initialize(seed))
+    update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
     evaluate = partial(trainer.evaluate, tiles=tiles, labels=labels)
-    return apply_update(layout, state, recipe, add_updates(updates), evaluate).parameters
+    return apply_update(layout, state, recipe, update_sum, evaluate).parameters
 
 
 @contextmanager
