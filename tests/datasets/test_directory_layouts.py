@@ -1,8 +1,10 @@
+import shutil
 from pathlib import Path
 
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.layout import find_classes
 
 CLASS_NAMES = ("Forest", "SeaLake", "train_station")
@@ -55,9 +57,36 @@ def test_sibling_directories_that_differ_in_case_stay_apart():
     assert notices[0].endswith("separate classes: A, a")
 
 
-def test_a_second_plausible_class_level_is_named():
-    notices = label_directories(["east/crop", "east/sea", "west/crop", "west/sea"])[1]
-    assert "classes east, west each have the subdirectories crop, sea" in notices[0]
+@pytest.mark.parametrize(
+    ("directories", "cause"),
+    [
+        ("east/crop east/sea west/crop west/sea", "east, west share the subdirectories crop, sea"),
+        ("a/crop a/sea b/crop b/town c/sea c/town", "share the subdirectories crop, sea, town"),
+        ("2019/0 2019/1 2020/0 2020/1", "share the subdirectories 0, 1"),
+        ("crop sea data/crop data/sea", "data has subdirectories that are named like the classes"),
+        ("crop sea town test", "test may be a split or a class"),
+    ],
+)
+def test_directories_that_may_not_be_classes_are_refused(directories, cause):
+    with pytest.raises(InputError, match=f"ambiguous: .*{cause}.*data.class_depth"):
+        label_directories(directories.split())
+
+
+@pytest.mark.parametrize(("class_depth", "expected"), [(1, ("east", "west")), (2, ("A", "B", "C"))])
+def test_class_depth_selects_the_level(build_scenario, image_directory, class_depth, expected):
+    source = image_directory.with_name("regions")
+    for region, pattern in (("east", "?.png"), ("west", "??.png")):
+        shutil.copytree(image_directory, source / region, ignore=shutil.ignore_patterns(pattern))
+    dataset = load_dataset(build_scenario(source=source, class_depth=class_depth))
+    assert dataset.spec.class_names == expected
+
+
+@pytest.mark.parametrize("files", ["1.png 1_mask.png", "p_B02.tif p_B8A.tif", "p/VV.tif p/VH.tif"])
+def test_bands_and_masks_in_separate_files_are_refused(files):
+    names = [f"{name}/{file}" for name in CLASS_NAMES for file in files.split()]
+    with pytest.raises(InputError, match="bands or masks of one image"):
+        find_classes(Path("source"), names, [])
+    assert len(find_classes(Path("source"), names, [], class_depth=1)) == len(names)
 
 
 @pytest.mark.parametrize(
@@ -72,7 +101,7 @@ def test_layouts_without_classes_are_refused(directories):
     "patterns", ["east/{} west/{}", "a/{} b/{} train/{}", "{}/images {}/masks"]
 )
 def test_ambiguous_class_levels_are_refused(patterns):
-    with pytest.raises(InputError, match=r"ambiguous: .* each have the subdirectories"):
+    with pytest.raises(InputError, match=r"ambiguous: .* share the subdirectories"):
         label_directories(p.format(name) for p in patterns.split() for name in CLASS_NAMES)
 
 

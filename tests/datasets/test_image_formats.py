@@ -249,7 +249,7 @@ def test_nodata_does_not_affect_the_scale_and_empty_images_are_skipped(build_sce
     [
         ("tif", False, None, 4),
         ("tif", True, None, 3),
-        ("png", False, None, 3),
+        ("png", False, None, 4),
         ("png", False, [0, 1, 2, 3], 4),
     ],
 )

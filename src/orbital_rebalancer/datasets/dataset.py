@@ -33,11 +33,12 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import split_images
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
 _PEAK_COPY_COUNT = 5  # copies of the resized images that are in memory at once while building
+_MAX_SCALE_RATIO = 100  # between the integer and the floating-point images of one source
 _DIGEST_BYTES = 16
 
 
@@ -104,7 +105,7 @@ def _compute_cache_key(data: DataSettings) -> str:
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
-    return xxh3_128_hexdigest(ascii((settings, versions)).encode())
+    return xxh3_128_hexdigest(ascii((settings, data.class_depth, versions)).encode())
 
 
 def _decode_dataset(payload: memoryview) -> Dataset:
@@ -186,7 +187,7 @@ def _generate_source(data: DataSettings) -> _Source:
 
 def _read_source(data: DataSettings) -> _Source:
     size = get_image_size(data.tile_size)
-    with open_source(Path(data.source)) as listing:
+    with open_source(Path(data.source), data.class_depth) as listing:
         notices = list(listing.notices)
         _list_classes(data.source, listing.labels, notices)  # Refuse before decoding.
         bands = data.bands or choose_bands(listing.readers, notices)
@@ -199,6 +200,7 @@ def _read_source(data: DataSettings) -> _Source:
     pairs = zip(listing.labels, images, strict=True)
     label_names = [name for name, image in pairs if image.missing_share < 1]
     images = [image for image in images if image.missing_share < 1]
+    _require_common_scale(images)
     class_names = _list_classes(data.source, label_names, notices)
     name, widest, *_ = max(images, key=lambda image: image.pixels.shape[2])
     stacked = stack_images(images, widest.shape[2], widest.dtype == np.uint8, name)
@@ -217,6 +219,26 @@ def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tup
         )
         raise InputError("\n  ".join([cause, *notices]))
     return tuple(names)
+
+
+def _require_common_scale(images: Sequence[LoadedImage]) -> None:
+    """Raise InputError for a mix such as digital numbers and reflectances from 0 to 1."""
+    if other := next((image for image in images if image.scaling != images[0].scaling), None):
+        raise InputError(
+            f"{images[0].name} declares {images[0].scaling or 'no scale or offset'}, but "
+            f"{other.name} {other.scaling or 'none'}. Apply them with "
+            "`gdal_translate -unscale -ot Float32`"
+        )
+    groups = [[image for image in images if image.is_float == flag] for flag in (False, True)]
+    if not all(groups):
+        return
+    peaks = [np.median([float(abs(image.pixels).max()) for image in group]) for group in groups]
+    if max(peaks) > _MAX_SCALE_RATIO * min(peaks):
+        raise InputError(
+            f"{groups[0][0].name} and {groups[1][0].name} differ in bit depth and scale: the "
+            f"integer images reach about {peaks[0]:g}, and the floating-point images "
+            f"{peaks[1]:g}. Convert them to one unit"
+        )
 
 
 def _describe_images(images: Sequence[LoadedImage]) -> list[str]:

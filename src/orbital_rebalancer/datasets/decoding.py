@@ -1,8 +1,10 @@
 """Decodes image files to their stored samples. The content selects the format, not the name."""
 
 import io
+import os
 import re
 import warnings
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -11,7 +13,6 @@ from PIL import Image, UnidentifiedImageError
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.datasets.source_image import (
-    Alpha,
     Pixels,
     SourceImage,
     check_byte_count,
@@ -29,13 +30,35 @@ _PNG_DEPTH_OFFSET = 24
 _NETPBM_HEADER = re.compile(rb"P([2356])(?:(?:\s|#[^\r\n]*+)++(\d+)){3}\s")
 """The groups are the variant and the last number, which is the maximum sample value."""
 _PILLOW_FORMATS = ("JPEG", "PNG", "BMP", "GIF", "WEBP", "PPM", "TIFF")
+_SIDECAR_NODATA = re.compile(rb"<NoDataValue[^>]*>([^<]+)<")
 
 
 def read_image(path: Path) -> SourceImage:
-    if not path.is_file():
+    def read_file(suffix: str) -> bytes | None:
+        if not os.path.isfile(name := f"{path}{suffix}"):
+            return None
+        check_byte_count(os.path.getsize(name))
+        return Path(name).read_bytes()
+
+    return decode_with_sidecars(read_file)
+
+
+def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImage:
+    """Decode an image, with the no-data value and the mask that GDAL stores beside it.
+
+    read_file returns the file whose name is the image's plus a suffix, or None if there is none.
+    """
+    if (content := read_file("")) is None:
         raise ValueError("not a regular file")
-    check_byte_count(path.stat().st_size)
-    return decode_image(path.read_bytes())
+    image = decode_image(content)
+    is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
+    if nodata_texts := set(_SIDECAR_NODATA.findall(read_file(".aux.xml") or b"")):
+        if len(nodata_texts) > 1:
+            raise ValueError("its .aux.xml file has several no-data values; expected one")
+        is_missing = is_missing | _match_nodata(image.pixels, nodata_texts.pop().decode())
+    if mask_content := read_file(".msk"):
+        is_missing = is_missing | (decode_image(mask_content).pixels == 0)
+    return image._replace(is_missing=is_missing)
 
 
 def decode_image(content: bytes) -> SourceImage:
@@ -68,14 +91,14 @@ def _decode_with_pillow(content: bytes) -> SourceImage:
         mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
         if not image.has_transparency_data:
             return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))))
-        return SourceImage(np.asarray(image.convert(mode + "A")), Alpha.DEFINED)
+        return SourceImage(np.asarray(image.convert(mode + "A")), has_alpha=True)
 
 
 def _decode_16_bit_png(content: bytes) -> SourceImage:
     import imagecodecs
 
     pixels = np.atleast_3d(imagecodecs.png_decode(content))
-    return SourceImage(pixels, Alpha.DEFINED if pixels.shape[2] in (2, 4) else Alpha.ABSENT)
+    return SourceImage(pixels, has_alpha=pixels.shape[2] in (2, 4))
 
 
 def _decode_16_bit_netpbm(raster: bytes, is_text: bool, shape: tuple[int, int, int]) -> SourceImage:
@@ -95,11 +118,13 @@ def _decode_jpeg_2000(content: bytes) -> SourceImage:
     check_image_shape((bottom - top, right - left, band_count), content[start + 42] % 128 // 8 + 1)
     has_alpha = band_count in (2, 4) and b"cdef" in content[:start]
     pixels = np.atleast_3d(imagecodecs.jpeg2k_decode(content, planar=False))
-    return SourceImage(pixels, Alpha.TAGGED if has_alpha else Alpha.ABSENT)
+    return SourceImage(pixels, has_alpha)
 
 
 def _decode_npy(content: bytes) -> SourceImage:
     pixels = np.load(io.BytesIO(content), allow_pickle=False)
+    if pixels.ndim == 4 and len(pixels) == 1:  # a batch of one image
+        pixels = pixels[0]
     if pixels.ndim not in (2, 3):
         raise ValueError(f"has shape {pixels.shape}; expected (row, column, band)")
     if pixels.ndim == 3:
@@ -141,7 +166,14 @@ def _decode_tiff(content: bytes) -> SourceImage:
         elif pixels.dtype == bool:
             pixels = pixels * np.uint8(255)
         has_alpha = {EXTRASAMPLE.ASSOCALPHA, EXTRASAMPLE.UNASSALPHA} & set(page.extrasamples[-1:])
-        return SourceImage(pixels, Alpha.TAGGED if has_alpha else Alpha.ABSENT, is_missing)
+        scaling = _describe_scaling(page.tags.valueof("GDAL_METADATA") or "")
+        return SourceImage(pixels, bool(has_alpha), is_missing, scaling)
+
+
+def _describe_scaling(gdal_metadata: str) -> str:
+    items = re.findall(r'role="(scale|offset)"[^>]*>([^<]+)<', gdal_metadata)
+    texts = {f"{role} {float(value):g}" for role, value in items}
+    return ", ".join(sorted(texts - {"scale 1", "offset 0"}))
 
 
 def _read_tiff_series(series: "TiffPageSeries") -> Pixels:

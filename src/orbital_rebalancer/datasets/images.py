@@ -14,7 +14,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.layout import summarize_names
-from orbital_rebalancer.datasets.source_image import Alpha, Pixels, SourceImage, select_bands
+from orbital_rebalancer.datasets.source_image import Pixels, SourceImage, select_bands
 from orbital_rebalancer.datasets.spec import TileSpec
 
 _IMAGES_PER_WORKER = 500
@@ -39,6 +39,7 @@ class LoadedImage(NamedTuple):
     missing_share: float
     """The share of the source's samples that held no data."""
     is_float: bool
+    scaling: str
 
 
 def get_image_size(tile_size: int) -> int:
@@ -48,24 +49,21 @@ def get_image_size(tile_size: int) -> int:
 
 def choose_bands(readers: Sequence[ImageReader], notices: list[str]) -> tuple[int, ...] | None:
     """Return all band indices if a sample shows that the band tagged as alpha holds data."""
-    graded_shares, kinds = [], set()
+    graded_shares, band_counts = [], set()
     for reader in readers[:: max(1, len(readers) // _ALPHA_SAMPLE_COUNT)]:
         with suppress(Exception):  # load_images reports unreadable images
             image = reader.read_image()
-            if image.alpha is Alpha.ABSENT:
+            if not image.has_alpha:
                 return None
             band = image.pixels[..., -1]
             graded_shares.append(np.mean((band > band.min()) & (band < band.max())))
-            kinds.add((image.alpha, image.pixels.shape[2]))
-    if len(kinds) != 1 or np.mean(graded_shares) < _MIN_GRADED_SHARE:
-        if kinds:
+            band_counts.add(image.pixels.shape[2])
+    if len(band_counts) != 1 or np.mean(graded_shares) < _MIN_GRADED_SHARE:
+        if band_counts:
             notices.append("data.source: dropped the alpha band. data.bands can select it")
         return None
-    alpha, band_count = kinds.pop()
+    band_count = band_counts.pop()
     subject = f"data.source: band {band_count - 1} is marked as alpha, but varies like image data"
-    if alpha is Alpha.DEFINED:
-        notices.append(f"{subject}. To keep it, set data.bands = {list(range(band_count))}")
-        return None
     notices.append(f"{subject}. To drop it, set data.bands = {list(range(band_count - 1))}")
     return tuple(range(band_count))
 
@@ -103,12 +101,15 @@ def load_images(
 
     def load_image(reader: ImageReader) -> LoadedImage | str:
         try:
-            pixels, is_missing = select_bands(reader.read_image(), bands)
+            image = reader.read_image()
+            pixels, is_missing = select_bands(image, bands)
             resized = resize_image(pixels, is_missing, size)
         except Exception as error:  # codecs raise many unrelated types on corrupt input
             return f"{reader.name}: {error}"
         missing_share = 0.0 if is_missing is None else float(is_missing.mean())
-        return LoadedImage(reader.name, resized, missing_share, pixels.dtype.kind == "f")
+        return LoadedImage(
+            reader.name, resized, missing_share, pixels.dtype.kind == "f", image.scaling
+        )
 
     results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)
     if errors := [result for result in results if isinstance(result, str)]:

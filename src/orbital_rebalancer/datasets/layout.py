@@ -14,6 +14,16 @@ _SPLIT_WORD = re.compile(
     r"|unlabell?ed|fold|split|part|batch)(set|data|dataset|images)?"
 )
 _CONTENT_NAMES = {"image", "img", "mask", "label", "annotation"}
+_HELD_OUT_NAME = re.compile(
+    r"(val(id(ation)?)?|test(ing)?|holdout|pred|unlabell?ed)(set|data|images)?"
+)
+_ACQUISITION_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){0,2}|(scene|tile|patch)[-_ ]?\d+")
+"""A date or a numbered scene, which is not a class."""
+_LAYER_NAME = re.compile(
+    r"(.*?)(?:(?:^|[/_.-])(?:B\d[\dA]?|VV|VH|HH|HV|mask|label|gt))?\.\w+", re.I | re.S
+)
+"""The group is a file's name without the suffix that marks one band or the mask of an image."""
+_DEPTH_ADVICE = "set data.class_depth to the level of the class directories, counted from 1"
 
 _Tree: TypeAlias = dict[str, tuple[str, ...]]
 """For each image's name, its directories below some root."""
@@ -23,12 +33,22 @@ def summarize_names(names: Sequence[str]) -> str:
     return ", ".join(names[:5]) + (f" and {len(names) - 5} more" if len(names) > 5 else "")
 
 
-def find_classes(source: Path, image_names: Iterable[str], notices: list[str]) -> dict[str, str]:
-    """Return the class of each image that is in a class directory."""
+def find_classes(
+    source: Path, image_names: Iterable[str], notices: list[str], class_depth: int | None = None
+) -> dict[str, str]:
+    """Return the class of each image in a class directory. class_depth replaces all inference."""
     tree = {name: PurePosixPath(name).parts[:-1] for name in image_names}
     remarks: list[str] = []
     try:
-        labels = _label_tree(tree, remarks)
+        if class_depth is None:
+            labels = _label_tree(tree, remarks)
+            _require_one_file_per_image(list(labels))
+        else:
+            labels = {
+                name: directories[class_depth - 1]
+                for name, directories in tree.items()
+                if len(directories) >= class_depth
+            }
         "".join(set(labels.values())).encode()
     except UnicodeEncodeError as error:
         name = next(name for name in labels.values() if error.object[error.start] in name)
@@ -42,6 +62,21 @@ def find_classes(source: Path, image_names: Iterable[str], notices: list[str]) -
         )
     notices += [f"{source}: {remark}" for remark in dict.fromkeys(remarks)]
     return {name: labels[name] for name in tree if name in labels}
+
+
+def _require_one_file_per_image(names: Sequence[str]) -> None:
+    """Raise ValueError if most files are the bands or masks of common images."""
+    stems_by_image: dict[str, set[str]] = defaultdict(set)
+    for name in names:
+        if match := _LAYER_NAME.fullmatch(name):
+            stems_by_image[match[1]].add(name.rpartition(".")[0])
+    groups = [sorted(stems) for stems in stems_by_image.values() if len(stems) > 1]
+    if 2 * sum(map(len, groups)) > len(names):
+        raise ValueError(
+            f"ambiguous: {summarize_names(groups[0])} are named like the bands or masks of one "
+            "image. Stack the bands in one file and remove the masks. If each file is an image, "
+            + _DEPTH_ADVICE
+        )
 
 
 def _is_split_name(name: str) -> bool:
@@ -96,26 +131,34 @@ def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
         return _merge_splits({name: subtrees[name] for name in splits}, remarks)
     if all(map(_is_content_name, subtrees)):
         return {}
-    _check_class_level(children, remarks)
+    _check_class_level(subtrees, remarks)
     return {name: directory for directory, subtree in subtrees.items() for name in subtree}
 
 
-def _check_class_level(children: dict[str, list[str]], remarks: list[str]) -> None:
-    """Remark on, or refuse, class directories whose common subdirectories may be the classes."""
-    names = sorted(children)
+def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
+    """Raise ValueError if a key of subtrees may be a region, a split or a copy of the source."""
+    names = sorted(subtrees)
     key_counts = Counter(map(_fold_class_name, names))
     if similar := [name for name in names if key_counts[_fold_class_name(name)] > 1]:
         remarks.append(f"these similar names are separate classes: {summarize_names(similar)}")
-    key_sets = (set(map(_fold_class_name, subdirectories)) for subdirectories in children.values())
-    common = sorted(key for key in set.intersection(*key_sets) if not _is_split_name(key))
-    if len(common) < 2:
+    descendant_keys = {
+        name: set(map(_fold_class_name, set().union(*subtrees[name].values()))) for name in names
+    }
+    parent_counts = Counter(key for keys in descendant_keys.values() for key in keys)
+    shared = sorted(
+        key
+        for key, parent_count in parent_counts.items()
+        if parent_count > 1 and not (_is_split_name(key) or _ACQUISITION_NAME.fullmatch(key))
+    )
+    if len(shared) > 1:
+        cause = f"{summarize_names(names)} share the subdirectories {summarize_names(shared)}"
+    elif copies := [name for name in names if len(descendant_keys[name] & key_counts.keys()) > 1]:
+        cause = f"{copies[0]} has subdirectories that are named like the classes beside it"
+    elif splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
+        cause = f"{splits[0]} may be a split or a class"
+    else:
         return
-    subject = f"{summarize_names(names)} each have the subdirectories {summarize_names(common)}"
-    has_more_names = sum(key.isalpha() for key in common) > len(names)
-    has_split = any(map(_SPLIT_WORD.fullmatch, key_counts))
-    if has_more_names or any(map(_is_content_name, common)) or has_split:
-        raise ValueError(f"ambiguous: {subject}. Lay the images out as CLASS/IMAGE")
-    remarks.append(f"the classes {subject}. If those are the classes, move them to the top level")
+    raise ValueError(f"ambiguous: {cause}. Lay the images out as CLASS/IMAGE, or {_DEPTH_ADVICE}")
 
 
 def _merge_splits(splits: dict[str, _Tree], remarks: list[str]) -> dict[str, str]:

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from enum import Enum, auto
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -23,23 +22,16 @@ Pixels: TypeAlias = NDArray[Any]
 """An array whose last axes are (row, column, band)."""
 
 
-class Alpha(Enum):
-    """What a file says about its last band."""
-
-    ABSENT = auto()
-    DEFINED = auto()
-    """The format defines the band as opacity, as PNG does."""
-    TAGGED = auto()
-    """A tag calls it opacity, but GDAL and tifffile tag any fourth 8-bit band so by default."""
-
-
 class SourceImage(NamedTuple):
     """Every stored band of an image, with the stored values."""
 
     pixels: Pixels
-    alpha: Alpha = Alpha.ABSENT
+    has_alpha: bool = False
+    """Whether the file calls its last band opacity, as GDAL does with any fourth 8-bit band."""
     is_missing: BoolArray | None = None
     """The samples that the file declares as no-data. It broadcasts to pixels."""
+    scaling: str = ""
+    """The scales and offsets that GDAL declares, which are not applied."""
 
 
 def check_image_shape(shape: Sequence[int], item_bytes: int) -> None:
@@ -85,7 +77,7 @@ def select_bands(
     binary mask, its transparent pixels hold no data.
     """
     pixels, masks = image.pixels, [image.is_missing]
-    if image.alpha is not Alpha.ABSENT and (bands is None or max(bands) != pixels.shape[2] - 1):
+    if image.has_alpha and (bands is None or max(bands) != pixels.shape[2] - 1):
         pixels, opacity = pixels[..., :-1], pixels[..., -1:]
         is_transparent = opacity != opacity.max()
         masks.append(None if opacity[is_transparent].any() else is_transparent)

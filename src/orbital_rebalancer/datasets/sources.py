@@ -13,7 +13,7 @@ from pathlib import Path, PurePosixPath
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.datasets.decoding import decode_image, read_image
+from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
 from orbital_rebalancer.datasets.images import ImageReader
 from orbital_rebalancer.datasets.layout import find_classes, summarize_names
 from orbital_rebalancer.datasets.source_image import (
@@ -43,7 +43,7 @@ class ImageListing:
 
 
 def _is_hidden(name: str) -> bool:
-    return name.startswith(".") or name == "__MACOSX"
+    return name.startswith(".") or name in ("__MACOSX", "@eaDir", "$RECYCLE.BIN", "#recycle")
 
 
 def _select_images(names: Sequence[str]) -> list[str]:
@@ -85,10 +85,11 @@ def _check_file_count(source: Path, file_count: int) -> None:
 
 
 @contextmanager
-def open_source(source: Path) -> Iterator[ImageListing]:
+def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]:
     """List a source's images. The readers work, in forked processes too, until the block exits."""
     if source.is_dir():
-        yield _label_entries(source, list_directory(source), lambda name: read_image(source / name))
+        names = list_directory(source)
+        yield _label_entries(source, names, class_depth, lambda name: read_image(source / name))
     elif source.suffix.lower() == ".npz":
         yield _list_npz(source)
     else:
@@ -105,12 +106,17 @@ def open_source(source: Path) -> Iterator[ImageListing]:
                 """Give each forked worker its own file offset."""
                 return archive if pid == parent_pid else zipfile.ZipFile(source)
 
-            def read_member(name: str) -> SourceImage:
-                check_byte_count(members[name].file_size)
-                with get_archive(os.getpid()).open(members[name]) as file:
-                    return decode_image(file.read(members[name].file_size))
+            def read_member(name: str, suffix: str) -> bytes | None:
+                if (member := members.get(name + suffix)) is None:
+                    return None
+                check_byte_count(member.file_size)
+                with get_archive(os.getpid()).open(member) as file:
+                    return file.read(member.file_size)
 
-            yield _label_entries(source, sorted(names), read_member)
+            def decode_member(name: str) -> SourceImage:
+                return decode_with_sidecars(partial(read_member, name))
+
+            yield _label_entries(source, sorted(names), class_depth, decode_member)
 
 
 def _open_zip(source: Path, max_unpacked_bytes: int) -> zipfile.ZipFile:
@@ -128,13 +134,16 @@ def _open_zip(source: Path, max_unpacked_bytes: int) -> zipfile.ZipFile:
 
 
 def _label_entries(
-    source: Path, names: Sequence[str], read_entry: Callable[[str], SourceImage]
+    source: Path,
+    names: Sequence[str],
+    class_depth: int | None,
+    read_entry: Callable[[str], SourceImage],
 ) -> ImageListing:
     """List the images in class directories, with notices that name the other entries."""
     _check_file_count(source, len(names))
     notices: list[str] = []
     image_names = _select_images(names)
-    labels = find_classes(source, image_names, notices)
+    labels = find_classes(source, image_names, notices, class_depth)
     leaves = {PurePosixPath(parent) for parent in set(map(posixpath.dirname, image_names))}
     occupied = leaves.union(*(leaf.parents for leaf in leaves))
     directories = (PurePosixPath(name) for name in names if name.endswith("/"))
@@ -215,6 +224,11 @@ def _list_npz(source: Path) -> ImageListing:
         labels = class_names[labels]
         if unused := np.setdiff1d(class_names, labels).tolist():
             notices.append(f"{source}: skipped classes without images: {summarize_names(unused)}")
+    elif labels.dtype.kind == "i" and (labels < 0).any() and (abs(labels) != 1).any():
+        raise InputError(
+            f"{source}: ambiguous: labels[{labels.argmin()}] = {labels.min()} may be a class or "
+            "mark an unlabelled image. Remove such images, or save the labels as strings"
+        )
     readers = [
         ImageReader(f"{source}: images[{index}]", partial(SourceImage, images[index]))
         for index in range(len(images))

@@ -36,6 +36,8 @@ class RunIdentity(msgspec.Struct, frozen=True):
 
 def is_resumable_key(key: str) -> bool:
     """Whether a resumed run may have another value for key."""
+    if key == "data.class_depth":  # the hash of the data set covers its effect
+        return True
     return key in STOPPING_KEYS or (key.startswith("cluster.") and key.endswith("_timeout_s"))
 
 

@@ -181,6 +181,10 @@ class DataSettings(Section, frozen=True):
         Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)] | None,
         describe_key("Zero-based indices of the image bands to use. If unset: all."),
     ] = None
+    class_depth: Annotated[
+        Annotated[int, Meta(ge=1)] | None,
+        describe_key("Level of the class directories in `source`, from 1. If unset: inferred."),
+    ] = None
     split_seed: Annotated[Seed, describe_key("Seed of the train, validation and test split.")] = 0
     landcover: Annotated[
         str | None, describe_file("Land-cover grid (NPZ) for skew `ground_track`.")
