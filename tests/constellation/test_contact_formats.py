@@ -196,3 +196,14 @@ def test_content_selects_the_format_of_other_suffixes(load_plan, write_file, tmp
     world = load_plan(write_file("a.ionrc", RANGE_PLAN))
     export_contacts(world, tmp_path / "plan.txt", file_format, 999)
     assert list_contacts(load_plan(tmp_path / "plan.txt")) == list_contacts(world)
+
+
+def test_hdtn_rate_in_megabits_is_read(load_plan, write_file):
+    entry = {"source": 1, "dest": 2, "startTime": 0, "endTime": 60, "rate": 5}
+    world = load_plan(write_file("old.json", json.dumps({"contacts": [entry]})))
+    assert list_contacts(world) == [("1", "2", 0, 60, 5e6)]
+
+
+def test_node_ids_from_a_float_column_name_the_same_nodes(load_plan, write_file):
+    text = "source,target,start_s,end_s,rate_bps\n1,2.0,0,9,800\n2,3.0,0,9,800\n"
+    assert load_plan(write_file("a.csv", text)).node_names == ("2", "3", "1")

@@ -63,10 +63,19 @@ def _list_unknown_columns(table: CsvTable) -> list[str]:
     ]
 
 
+def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
+    """Return the sources and targets. A column of floats has 1.0 for the id 1."""
+    sources, targets = table.get_text("source"), table.get_text("target")
+    node_ids = {cell: cell.removesuffix(".0") for cell in {*sources, *targets}}
+    if not all(map(str.isdecimal, node_ids.values())):
+        return sources, targets
+    return [node_ids[cell] for cell in sources], [node_ids[cell] for cell in targets]
+
+
 def read_contacts_csv(path: Path) -> ContactList:
     """Read a table of full-duplex contacts."""
     table = read_table(path, CSV_COLUMNS)
-    sources, targets = table.get_text("source"), table.get_text("target")
+    sources, targets = _read_node_ids(table)
     starts_s, ends_s = table.get_numbers("start_s"), table.get_numbers("end_s")
     folded = {name: fold_name(name) for name in {*sources, *targets}}
     valid_names = {name for name, key in folded.items() if key and key.isprintable()}

@@ -23,8 +23,16 @@ class _Contact(msgspec.Struct, rename="camel"):
     dest: NodeNumber
     start_time: Quantity
     end_time: Quantity
-    rate_bits_per_sec: Quantity
+    rate_bits_per_sec: Quantity | None = None
+    rate: Quantity | None = None
+    """In Mbit/s. HDTN still reads this deprecated key if rateBitsPerSec is absent."""
     owlt: Quantity = 0
+
+    def __post_init__(self) -> None:
+        if self.rate_bits_per_sec is None:
+            if self.rate is None:
+                raise ValueError("Object missing required field `rateBitsPerSec`")
+            self.rate_bits_per_sec = 1e6 * self.rate
 
 
 class _Plan(msgspec.Struct):
