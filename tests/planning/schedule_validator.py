@@ -1,14 +1,19 @@
 """Asserts every invariant that records/schedule.py states, with plain loops."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 import numpy as np
 
+from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, FRAGMENT_COUNT, HopKind
+from orbital_rebalancer.training.cost import compute_round_cost
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.trainer import build_trainer
 
 TOLERANCE_S = 1e-9
+MAX_CONTROL_BITS_PER_SATELLITE = 8 * 2**16
 
 
 def validate_schedule(scenario, world, snapshot, schedule, collected=None):
@@ -17,6 +22,7 @@ def validate_schedule(scenario, world, snapshot, schedule, collected=None):
     validate_hops(scenario, world, schedule)
     down, up = validate_forests(world, schedule)
     validate_windows(world, schedule, down, up)
+    validate_sizes(scenario, world, schedule, up, collected)
     validate_probes(world, snapshot, schedule)
     validate_transfers(scenario, world, snapshot, schedule)
     validate_round(scenario, world, snapshot, schedule, down, up)
@@ -102,6 +108,36 @@ def validate_windows(world, schedule, down, up):
                 validate_forwarding(world, hop, up[target])
     for satellite, _, end_s in schedule.training.tolist():
         assert end_s <= up[satellite]["start_s"]
+
+
+def validate_sizes(scenario, world, schedule, up, collected):
+    """A hop is charged its tensor and a plan or report, and training its recipe's arithmetic."""
+    names = tuple(map(str, range(schedule.sample_counts.shape[1])))
+    spec = TileSpec(names, scenario.data.tile_size, 3, (0.0,) * 3, (1.0,) * 3)
+    layout = build_trainer(scenario, spec).model.layout
+    # An amendment does not name the recipe of its round.
+    recipes = [schedule.recipe] if schedule.recipe else list_recipes(scenario, layout, world)
+    costs = [compute_round_cost(recipe, layout, scenario) for recipe in recipes]
+    term_counts = Counter(
+        int(hop["source"])
+        for satellite in collected or schedule.training["satellite"].tolist()
+        for hop in get_path(world, up, satellite, "target")
+    )
+    for hop in schedule.hops[schedule.hops["kind"] != HopKind.TILES]:
+        min_bits = max_bits = 0.0
+        if hop["has_model"] and hop["kind"] == HopKind.REDUCE:
+            term_count = max(term_counts[int(hop["source"])], 1)
+            min_bits = min(cost.count_sum_bits(term_count) for cost in costs)
+            max_bits = max(cost.count_sum_bits(world.satellite_count) for cost in costs)
+        elif hop["has_model"]:
+            shares = np.append(np.diff(schedule.stripe_bounds) / CHUNK_COUNT, 1.0)
+            min_bits = max_bits = costs[0].broadcast_bits * shares[hop["transfer"]]
+        max_bits += MAX_CONTROL_BITS_PER_SATELLITE * world.satellite_count
+        assert min_bits * (1 - 1e-12) < hop["bits"] <= max_bits
+    for satellite, start_s, end_s in schedule.training.tolist():
+        (cost,) = costs
+        work = cost.fixed_sample_cost + cost.sample_cost * schedule.sample_counts[satellite].sum()
+        assert end_s - start_s >= work / world.tiles_per_s[satellite] - TOLERANCE_S
 
 
 def validate_model_hops(world, schedule):

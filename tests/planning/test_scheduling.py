@@ -248,6 +248,19 @@ def test_fleet_that_lost_all_tiles_restores_most_and_trains():
     assert snapshot.round_count > 0
 
 
+@pytest.mark.parametrize("factor", [0.99, 1.01])
+def test_validator_refuses_hops_that_are_charged_for_another_model_size(factor):
+    scenario, world = build_table_world(3, DIAMOND, FIXED_SAMPLES)
+    planner = build_planner(scenario, world, np.full((3, 2), 1000))
+    snapshot = planner.build_initial_snapshot()
+    overrides = FIXED_SAMPLES | {"training.model_bytes": factor * scenario.training.model_bytes}
+    other_scenario, _ = build_table_world(3, DIAMOND, overrides)
+    schedule = planner.schedule_epoch(snapshot)
+    validate_schedule(scenario, world, snapshot, schedule)
+    with pytest.raises(AssertionError):
+        validate_schedule(other_scenario, world, snapshot, schedule)
+
+
 def test_amendment_collects_over_another_relay_or_is_none():
     scenario, world = build_table_world(3, DIAMOND, FIXED_SAMPLES)
     planner = build_planner(scenario, world, np.full((3, 2), 1000))
