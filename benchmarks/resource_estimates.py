@@ -18,12 +18,17 @@ SAMPLE_INTERVAL_S = 0.3
 
 
 def measure_memory_bytes(launcher):
-    total_bytes = 0
+    """Sum the PSS, but count in full the libraries that the run shares with other programs."""
+    anonymous_kib, file_kib, max_file_kib = 0, 0, 0
     with contextlib.suppress(psutil.Error):
         for process in (launcher, *launcher.children(recursive=True)):
-            with contextlib.suppress(psutil.Error):
-                total_bytes += process.memory_full_info().pss
-    return total_bytes
+            with contextlib.suppress(OSError, KeyError):  # the process has ended
+                lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
+                sizes = {name: int(size) for name, size, _ in map(str.split, lines)}
+                anonymous_kib += sizes["Pss:"] - sizes["Pss_File:"]
+                file_kib += sizes["Pss_File:"]
+                max_file_kib = max(max_file_kib, sizes["Rss:"] - sizes["Anonymous:"])
+    return 1024 * (anonymous_kib + max(file_kib, max_file_kib))
 
 
 def measure_disk_bytes(path):

@@ -12,7 +12,7 @@ import psutil
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker, get_core_count
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.scope import explain_unreachable_target
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runtime.trainer_slots import count_trainer_slots
@@ -30,7 +30,10 @@ TORCH_LIBRARY_BYTES = 200 * 2**20
 NETWORK_BYTES_PER_PARAMETER = 64
 TENSOR_COPY_COUNT = 3
 """Of the broadcast and of an update, per satellite."""
-SERVER_BYTES_PER_PARAMETER = 80
+SERVER_BYTES_PER_PARAMETER = 40
+SERVER_STATE_COPY_COUNT = 3
+CONCURRENT_PEAK_SHARE = 0.7
+"""Of the satellites that train a PyTorch model at once, those that are at their peak together."""
 TRIAL_SAMPLE_COUNT = 64
 
 BASE_DISK_BYTES = 10 * 2**20
@@ -41,15 +44,19 @@ RECORD_BYTES_PER_SATELLITE_ROUND = 2300
 """History, log and journal."""
 RECORD_BYTES_PER_MOVED_TILE = 30
 ROUND_COUNT_MARGIN = 1.4
+PLATEAU_ROUND_COUNT = 600
+"""Of a run whose target is unreachable, whatever the forecast."""
 MOVED_TILE_MARGIN = 1.25
 DISK_MARGIN = 1.1
 
 
 class Workload(NamedTuple):
-    """What the disk use of a run grows with."""
+    """What the disk and memory use of a run depend on."""
 
     round_count: float
     moved_tile_count: float
+    algorithms: tuple[str, ...] = ()
+    """Empty for all candidates."""
 
 
 def bound_workload(inputs: Inputs) -> Workload:
@@ -59,9 +66,8 @@ def bound_workload(inputs: Inputs) -> Workload:
 
 @enter_stage("Forecasting the run")
 def forecast_workload(inputs: Inputs) -> Workload:
-    """Forecast the run without a pilot. Raise InfeasibleError if it cannot start."""
-    has_calibration = inputs.scenario.planner.calibration
-    profile = inputs.profile if has_calibration else JobProfile(inputs.trainer.model.layout)
+    """Forecast the run. Raise InfeasibleError if it cannot start."""
+    profile = inputs.profile
 
     def compute_workload() -> Workload:  # in a worker, since the launcher must not load solvers
         from orbital_rebalancer.planning.forecast import forecast_run
@@ -72,7 +78,11 @@ def forecast_workload(inputs: Inputs) -> Workload:
         round_count = ROUND_COUNT_MARGIN * forecast.round_count
         if not forecast.reaches_target and inputs.scenario.training.stop_on_plateau:
             round_count = min(round_count, bound_workload(inputs).round_count)
-        return Workload(round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count)
+        spec, counts = inputs.dataset.spec, inputs.label_counts
+        if explain_unreachable_target(inputs.scenario, spec, counts, profile.calibration):
+            round_count = max(round_count, PLATEAU_ROUND_COUNT)
+        algorithms = tuple(phase.algorithm for phase in forecast.phases)
+        return Workload(round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count, algorithms)
 
     return call_in_worker(compute_workload)
 
@@ -82,61 +92,71 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     record_byte_count = inputs.dataset.spec.record_byte_count
     model_byte_count = 4 * inputs.trainer.parameter_count
     round_byte_count = inputs.world.satellite_count * RECORD_BYTES_PER_SATELLITE_ROUND
+    recipes = _list_used_recipes(inputs, workload)
     byte_count = (
         BASE_DISK_BYTES
         + int(inputs.label_counts.sum()) * record_byte_count
         + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
         + (workload.round_count + 2) * (model_byte_count + round_byte_count)
-        + STORED_STATE_COUNT * _count_state_bytes(inputs)
+        + STORED_STATE_COUNT * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
     )
     return math.ceil(DISK_MARGIN * byte_count)
 
 
-def estimate_memory_bytes(inputs: Inputs) -> int:
+def estimate_memory_bytes(inputs: Inputs, workload: Workload) -> int:
     """Return the peak of the summed PSS of the run's processes."""
-    model, satellite_count = inputs.trainer.model, inputs.world.satellite_count
-    parameter_count = inputs.trainer.parameter_count
+    return max(
+        _estimate_recipe_memory_bytes(inputs, recipe)
+        for recipe in _list_used_recipes(inputs, workload)
+    )
+
+
+def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
+    recipes = list(list_recipes(inputs.scenario, inputs.trainer.model.layout))
+    return [recipe for recipe in recipes if recipe.algorithm in workload.algorithms] or recipes
+
+
+def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe) -> int:
+    satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
     slot_count = count_trainer_slots(parameter_count)
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
-    tensor_bytes = TENSOR_COPY_COUNT * _count_tensor_bytes(inputs)
-    satellite_bytes = SATELLITE_MEMORY_BYTES + tensor_bytes
-    training_bytes = NETWORK_BYTES_PER_PARAMETER * parameter_count
-    if not isinstance(model, Network):
-        shared_bytes, slot_count = (
-            shared_bytes + TORCH_LIBRARY_BYTES,
-            slot_count or get_core_count(),
+    tensor_bytes = _count_tensor_bytes(inputs, recipe)
+    satellite_bytes = SATELLITE_MEMORY_BYTES + TENSOR_COPY_COUNT * tensor_bytes
+    training_bytes: float = NETWORK_BYTES_PER_PARAMETER * parameter_count
+    is_torch_model = not isinstance(inputs.trainer.model, Network)
+    if is_torch_model or slot_count is not None:  # Only a small NumPy model needs no trial.
+        shared_bytes += TORCH_LIBRARY_BYTES * is_torch_model
+        slot_count = slot_count or get_core_count()
+        retained_bytes, peak_bytes = call_in_worker(partial(_measure_training, inputs, recipe))
+        satellite_bytes = max(
+            SATELLITE_MEMORY_BYTES + tensor_bytes, IDLE_SATELLITE_BYTES + retained_bytes
         )
-        measurements = [
-            call_in_worker(partial(_measure_training, inputs, recipe))
-            for recipe in list_recipes(inputs.scenario, model.layout)
-        ]
-        retained_bytes, training_bytes = map(max, zip(*measurements, strict=True))
-        satellite_bytes = max(satellite_bytes, IDLE_SATELLITE_BYTES + retained_bytes)
+        training_bytes = CONCURRENT_PEAK_SHARE * peak_bytes
     return int(
         shared_bytes
         + SERVER_BYTES_PER_PARAMETER * parameter_count
+        + SERVER_STATE_COPY_COUNT * _count_state_bytes(inputs, recipe)
         + satellite_count * satellite_bytes
         + min(slot_count or satellite_count, satellite_count) * training_bytes
     )
 
 
-def _count_state_bytes(inputs: Inputs) -> int:
-    """Return the largest server state: a few vectors, and the factors with their eigenbases."""
+def _count_state_bytes(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the size of the server state: a few vectors, and the factors with their eigenbases."""
     layout = inputs.trainer.model.layout
-    factor_counts = [
-        sum(math.prod(shape) for shape in get_factor_shapes(layout, recipe).values())
-        for recipe in list_recipes(inputs.scenario, layout)
-        if recipe.algorithm not in ALGORITHMS_WITHOUT_FACTORS
-    ]
-    return 4 * (5 * layout.size + 3 * max(factor_counts) if factor_counts else 3 * layout.size)
+    if recipe.algorithm in ALGORITHMS_WITHOUT_FACTORS:
+        return 4 * 3 * layout.size
+    factor_count = sum(map(math.prod, get_factor_shapes(layout, recipe).values()))
+    return 4 * (5 * layout.size + 3 * factor_count)
 
 
-def _count_tensor_bytes(inputs: Inputs) -> int:
-    """Return the real size of a broadcast and an update, with the job's largest recipe."""
+def _count_tensor_bytes(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the real size of a broadcast and an update."""
     scenario, layout = inputs.scenario, inputs.trainer.model.layout
-    costs = [compute_round_cost(item, layout, scenario) for item in list_recipes(scenario, layout)]
-    bits = max(cost.broadcast_bits + cost.update_bits for cost in costs)
-    return round(bits / 8 / compute_nominal_ratio(layout, scenario))
+    cost = compute_round_cost(recipe, layout, scenario)
+    return round(
+        (cost.broadcast_bits + cost.update_bits) / 8 / compute_nominal_ratio(layout, scenario)
+    )
 
 
 def _measure_training(inputs: Inputs, recipe: Recipe) -> tuple[int, int]:

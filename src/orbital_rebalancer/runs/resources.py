@@ -78,20 +78,22 @@ def require_host_resources(inputs: Inputs, output_directory: Path, host_count: i
     """Raise InputError unless this machine can hold one of host_count equal shares of the run."""
     available = measure_available_resources(output_directory)
 
-    def estimate_disk_share(workload: Workload) -> int:
-        return (
-            BASE_DISK_BYTES
-            + (estimate_disk_bytes(inputs, workload) - BASE_DISK_BYTES) // host_count
+    def estimate_share(workload: Workload) -> Resources:
+        memory_bytes = estimate_memory_bytes(inputs, workload) - BASE_MEMORY_BYTES
+        return Resources(
+            BASE_MEMORY_BYTES + memory_bytes // host_count, estimate_disk_share(workload)
         )
 
-    memory_bytes = (
-        BASE_MEMORY_BYTES + (estimate_memory_bytes(inputs) - BASE_MEMORY_BYTES) // host_count
-    )
-    require_resources(Resources(memory_bytes, estimate_disk_share(Workload(0, 0))), available)
-    if estimate_disk_share(bound_workload(inputs)) > available.disk_bytes:
+    def estimate_disk_share(workload: Workload) -> int:
+        disk_bytes = estimate_disk_bytes(inputs, workload) - BASE_DISK_BYTES
+        return BASE_DISK_BYTES + disk_bytes // host_count
+
+    # A run that is far too large is refused without the time of a forecast.
+    min_memory_bytes = inputs.world.satellite_count * SATELLITE_MEMORY_BYTES // host_count
+    require_resources(Resources(min_memory_bytes, estimate_disk_share(Workload(0, 0))), available)
+    if describe_shortfall(estimate_share(bound_workload(inputs)), available):
         with contextlib.suppress(InfeasibleError):  # The run reports it, with a summary.
-            disk_bytes = estimate_disk_share(forecast_workload(inputs))
-            require_resources(Resources(memory_bytes, disk_bytes), available)
+            require_resources(estimate_share(forecast_workload(inputs)), available)
 
 
 def prepare_run(scenario: Scenario, output_directory: Path | None) -> Inputs:

@@ -1,5 +1,6 @@
 """A complete check of a scenario that starts no satellite."""
 
+import math
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -23,8 +24,10 @@ from orbital_rebalancer.scenario.loader import apply_overrides
 def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
     """Try the model, policy and predictor, and return the run's size and resource estimate."""
     inputs = replace(inputs, scenario=apply_overrides(inputs.scenario, {"planner.pilot": False}))
-    disk_bytes = estimate_disk_bytes(inputs, forecast_workload(inputs))
-    required = Resources(estimate_memory_bytes(inputs), disk_bytes)
+    workload = forecast_workload(inputs)
+    required = Resources(
+        estimate_memory_bytes(inputs, workload), estimate_disk_bytes(inputs, workload)
+    )
     available = measure_available_resources(output_directory)
     return {
         "valid": True,
@@ -35,6 +38,7 @@ def validate_inputs(inputs: Inputs, output_directory: Path) -> dict[str, Any]:
         "fault_count": len(inputs.faults),
         "estimated_memory_bytes": required.memory_bytes,
         "estimated_disk_bytes": required.disk_bytes,
+        "estimated_round_count": math.ceil(workload.round_count),
         "available_memory_bytes": available.memory_bytes,
         "available_disk_bytes": available.disk_bytes,
         "shortfall": describe_shortfall(required, available),
