@@ -45,6 +45,18 @@ def test_cell_is_repeated_after_a_change_to_a_file_that_user_code_reads(scenario
     assert run_cell(scenario)["moved_tile_count"] > first["moved_tile_count"] == 0
 
 
+def test_cell_is_repeated_after_a_change_to_an_environment_variable(
+    scenario, tmp_path, monkeypatch
+):
+    source = POLICY.replace('Path("floor.txt").read_text()', 'os.environ.get("FLOOR", 0)')
+    (tmp_path / "floor_from_file.py").write_text(source)
+    first = run_cell(scenario)
+    monkeypatch.setenv("UNRELATED", "5")
+    assert run_cell(scenario) == first
+    monkeypatch.setenv("FLOOR", "5")
+    assert run_cell(scenario)["moved_tile_count"] > first["moved_tile_count"] == 0
+
+
 def test_keep_runs_repeats_a_pruned_cell_and_keeps_foreign_files(scenario, tmp_path):
     first = run_cell(scenario)
     directory = tmp_path / "grid/runs" / first["run_id"]

@@ -6,7 +6,12 @@ from typing import Any
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
-from orbital_rebalancer.experiments.read_files import are_files_unchanged, record_read_files
+from orbital_rebalancer.experiments.read_files import (
+    are_files_unchanged,
+    hash_environment,
+    is_environment_unchanged,
+    record_read_files,
+)
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
@@ -30,6 +35,8 @@ def is_cell_current(directory: Path, keep_run: bool) -> bool:
     if (record := read_cell_record(directory)) is None:
         return False
     if keep_run and "check" in record and not RunDirectory(directory).commit_log.exists():
+        return False
+    if not is_environment_unchanged(record.get("environment", {})):
         return False
     return are_files_unchanged(record.get("read_files", {}))
 
@@ -74,6 +81,7 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
     from orbital_rebalancer.runs.inputs import load_inputs
     from orbital_rebalancer.runs.run import run_scenario
 
+    environment = hash_environment(scenario)
     try:
         with record_read_files(scenario, directory) as read_files:
             summary = run_scenario(load_inputs(scenario), directory)
@@ -91,6 +99,7 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
         "summary": summary,
         "check": check,
         "read_files": read_files,
+        "environment": environment,
     }
 
 

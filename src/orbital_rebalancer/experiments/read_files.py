@@ -1,4 +1,4 @@
-"""Records the files that the user's code reads in a run: weights, settings, dynamic imports.
+"""Records what the user's code reads in a run: files, dynamic imports and environment variables.
 
 A fingerprint cannot know them in advance, so a cached result is valid only while they are equal.
 """
@@ -6,6 +6,7 @@ A fingerprint cannot know them in advance, so a cached result is valid only whil
 import contextlib
 import importlib.util
 import os
+import re
 import sys
 import tempfile
 from collections.abc import Iterator, Mapping
@@ -13,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.datasets.cache import get_cache_directory
-from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY, hash_file
+from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY, hash_file, hash_value
 from orbital_rebalancer.runs.user_code import find_user_code, is_installed
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
@@ -61,3 +62,18 @@ def are_files_unchanged(hashes: Mapping[str, str]) -> bool:
         os.path.isfile(path) and hash_file(Path(path)) == content_hash
         for path, content_hash in hashes.items()
     )
+
+
+def hash_environment(scenario: Scenario) -> dict[str, str]:
+    """Hash each variable that a string literal names in a user's module that reads os.environ."""
+    sources = map(Path.read_bytes, find_user_code(scenario).module_paths.values())
+    return {
+        name: hash_value(os.environ.get(name))
+        for source in sources
+        if re.search(rb"\b(environ|getenv)\b", source)
+        for name in map(bytes.decode, re.findall(rb"""["'](\w+)["']""", source))
+    }
+
+
+def is_environment_unchanged(hashes: Mapping[str, str]) -> bool:
+    return all(hash_value(os.environ.get(name)) == hashes[name] for name in hashes)

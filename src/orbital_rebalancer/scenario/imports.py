@@ -1,9 +1,11 @@
 """Loading of users' models, policies and predictors by import path."""
 
+import contextlib
 import importlib
 import pkgutil
 import sys
-from collections.abc import Iterable
+import traceback
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
@@ -29,7 +31,20 @@ def import_object(import_path: str, key: str) -> Any:
     importlib.invalidate_caches()
     try:
         return pkgutil.resolve_name(import_path)
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         raise InputError(
             f"{key} = {import_path!r}: cannot import it: {type(error).__name__}: {error}"
+        ) from error
+
+
+@contextlib.contextmanager
+def translate_user_errors(subject: str) -> Iterator[None]:
+    """Turn an exception or a sys.exit() in the user's code into an InputError with its line."""
+    try:
+        yield
+    except (Exception, SystemExit) as error:
+        frames = traceback.extract_tb(error.__traceback__)[2:]  # after this one and its caller
+        raise InputError(
+            f"{subject} raised {type(error).__name__}: {error}"
+            + "".join(f"\n  {frame.filename}, line {frame.lineno}" for frame in frames[:5])
         ) from error

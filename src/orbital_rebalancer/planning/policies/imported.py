@@ -8,7 +8,7 @@ import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
-from orbital_rebalancer.scenario.imports import import_object
+from orbital_rebalancer.scenario.imports import import_object, translate_user_errors
 
 
 class ImportedPolicy:
@@ -28,14 +28,14 @@ class ImportedPolicy:
             ) from error
 
     def compute_demand(self, context: PolicyContext) -> Demand:
-        demand = self._compute_demand(
-            msgspec.structs.replace(
-                context,
-                initial_counts=context.initial_counts.copy(),
-                held_counts=context.held_counts.copy(),
-                sample_totals=context.sample_totals.copy(),
-            )
+        context_copy = msgspec.structs.replace(
+            context,
+            initial_counts=context.initial_counts.copy(),
+            held_counts=context.held_counts.copy(),
+            sample_totals=context.sample_totals.copy(),
         )
+        with translate_user_errors(self._prefix):
+            demand = self._compute_demand(context_copy)
         if not isinstance(demand, Demand):
             raise InputError(f"{self._prefix}: returned {type(demand).__name__}, expected Demand.")
         self._validate_curve(demand, "request_counts", "request_gains_s", context)

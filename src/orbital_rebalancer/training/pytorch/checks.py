@@ -54,6 +54,10 @@ def check_logits(module: torch.nn.Module, images: torch.Tensor, class_count: int
         raise UnsupportedModelError("the logits depend on no trainable parameter.")
     if not logits.isfinite().all():
         raise UnsupportedModelError(f"in {mode} mode the module returned non-finite logits.")
+    if (logits >= 0).all() and ((logits.sum(1) - 1).abs() < 1e-5).all() and module.training:
+        raise UnsupportedModelError(
+            "it returns probabilities, expected logits. Remove its softmax."
+        )
 
 
 def depends_on_batch(module: torch.nn.Module, images: torch.Tensor) -> bool:
