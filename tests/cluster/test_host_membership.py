@@ -15,12 +15,30 @@ def test_hosts_with_different_code_refuse_each_other(start_host, tmp_path):
     package = shutil.copytree(PACKAGE_DIRECTORY, tmp_path / "edited/orbital_rebalancer")
     with (package / "planning/planner.py").open("a") as file:
         file.write("EDITED = True\n")
+    launchers = [start_host(0, {}), start_host(2, {}, {"PYTHONPATH": str(package.parent)})]
+    for launcher in launchers:
+        launcher.wait(exit_status=2)
+        assert "at 127.0.0.1 have different orbital-rebalancer code" in launcher.read_stderr()
+
+
+def test_host_that_does_not_join_is_named(start_host):
     settings = {"cluster.stall_timeout_s": 8, "cluster.failure_timeout_s": 0.2}
     leader = start_host(0, settings)
     start_host(1, settings)
-    start_host(2, settings, {"PYTHONPATH": str(package.parent)})
     leader.wait(exit_status=3)
     assert "2] did not join" in leader.read_stderr()
+
+
+def test_host_that_returns_with_other_settings_does_not_end_the_job(start_host):
+    settings = {"cluster.failure_timeout_s": 2}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    shutil.rmtree(launchers[2].directory)
+    replacement = start_host(2, settings | {"seed": 2})
+    replacement.wait(exit_status=2)
+    assert "have different settings" in replacement.read_stderr()
+    assert launchers[0].wait(exit_status=4)["reached_target"]
 
 
 def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement(

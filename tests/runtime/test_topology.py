@@ -2,7 +2,7 @@ import contextlib
 
 from cluster_support import SATELLITE_COUNT, find_free_hosts
 
-from orbital_rebalancer.runtime.topology import Deployment, build_topology
+from orbital_rebalancer.runtime.topology import Deployment, Fingerprint, build_topology
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.transport.credentials import derive_credentials
 
@@ -14,7 +14,11 @@ def test_only_routes_within_a_host_go_without_tls(tmp_path):
     with contextlib.ExitStack() as stack:
         first, second = (
             stack.enter_context(
-                contextlib.closing(build_topology(scenario, deployment, "job", SATELLITE_COUNT))
+                contextlib.closing(
+                    build_topology(
+                        scenario, deployment, Fingerprint("code", "job"), SATELLITE_COUNT
+                    )
+                )
             )
             for deployment in (Deployment("run", hosts, i, None, credentials) for i in range(2))
         )

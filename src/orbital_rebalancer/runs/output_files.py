@@ -5,6 +5,7 @@ user wrote or edited is safe, whatever its name and columns.
 """
 
 import contextlib
+import itertools
 import os
 import shutil
 import tempfile
@@ -55,7 +56,24 @@ def write_output(path: Path) -> Iterator[Path]:
     path = Path(os.path.realpath(path))
     with prepare_output_file(path), replace_file(path) as temporary_path:
         yield temporary_path
-        with contextlib.suppress(OSError):  # Without a marker, the output is only never replaced.
-            marker_path = _get_marker_path(temporary_path)
-            marker_path.parent.mkdir(parents=True, exist_ok=True)
-            marker_path.touch()
+        _mark_output(temporary_path)
+
+
+@contextlib.contextmanager
+def write_result(path: Path) -> Iterator[Path]:
+    """Yield the temporary path of a run's result. An edited file moves to previous-N-NAME."""
+    with replace_file(path) as temporary_path:
+        yield temporary_path
+        _mark_output(temporary_path)
+        if has_user_content(path):
+            paths = (
+                path.with_name(f"previous-{index}-{path.name}") for index in itertools.count(1)
+            )
+            path.rename(next(itertools.filterfalse(os.path.lexists, paths)))
+
+
+def _mark_output(path: Path) -> None:
+    with contextlib.suppress(OSError):  # Without a marker, the output is only never replaced.
+        marker_path = _get_marker_path(path)
+        marker_path.parent.mkdir(parents=True, exist_ok=True)
+        marker_path.touch()

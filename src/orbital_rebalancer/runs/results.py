@@ -13,6 +13,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import TensorFiles, decode_tensors, is_intact
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, TransferRow
+from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.scenario.tables import write_table
 from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.training.server_state import get_published_parameters
@@ -66,10 +67,13 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
             path = directory.models / f"version-{model.version:05d}.safetensors"
             _link_model(job, store, model.files, path)
     _complete_contacts(job, directory, summary)
-    write_table(directory.root / "rounds.csv", RoundRow._fields, summary.rounds)
-    write_table(directory.root / "transfers.csv", TransferRow._fields, summary.transfers)
+    with write_result(directory.root / "rounds.csv") as path:
+        write_table(path, RoundRow._fields, summary.rounds)
+    with write_result(directory.root / "transfers.csv") as path:
+        write_table(path, TransferRow._fields, summary.transfers)
     model_file = _read_model(job, store, summary.select_model_state().files)
-    (directory.root / "model.safetensors").write_bytes(model_file)
+    with write_result(directory.root / "model.safetensors") as path:
+        path.write_bytes(model_file)
     job.trainer.model.import_tensors(decode_tensors(model_file))
     parameters, test = job.trainer.model.parameters, job.dataset.test
     recalls = job.trainer.evaluate(parameters, test.tiles, test.labels)

@@ -46,7 +46,7 @@ from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.cluster import bind_host, run_host
 from orbital_rebalancer.runtime.control import Progress
-from orbital_rebalancer.runtime.topology import Deployment, Topology
+from orbital_rebalancer.runtime.topology import Deployment, Fingerprint, Topology
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
@@ -112,7 +112,7 @@ def launch_host(
         FORMAT_VERSION, job.job_id, options, description, hash_product_code(), location
     )
     stopping_values = [description.settings[key] for key in STOPPING_KEYS]
-    fingerprint = hash_value([job.job_id, stopping_values, identity.product_hash])
+    fingerprint = Fingerprint(hash_product_code(), hash_value([job.job_id, stopping_values]))
     has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):
@@ -175,6 +175,7 @@ def _run_cluster(
         byte_count = job.dataset.spec.record_byte_count
         write_inventory(directory, topology.host_index, satellites, job.initial_counts, byte_count)
 
+    log.discard_copy()
     with contextlib.ExitStack() as stack:
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
@@ -199,8 +200,10 @@ def _run_cluster(
                 raise InfeasibleError(str(error)) from error
             log.finish_job("diverged", str(error))
         except BaseException:
-            if not job.scenario.cluster.etcd_endpoints:
-                with contextlib.suppress(InputError, OSError):  # an empty log, or a full disk
+            if topology.host_index == 0:
+                # The log may be empty or unreachable, and the disk full.
+                with contextlib.suppress(InputError, InfeasibleError, OSError):
+                    log.save_snapshot()
                     write_results(job, directory)
             raise
         if forecaster is not None:

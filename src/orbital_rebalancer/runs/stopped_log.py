@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import Appended, Elected, HostStarted, HostStopped
 from orbital_rebalancer.records.log import (
@@ -28,9 +29,12 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.tensor_replication import collect_handover
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import CommitLog
-from orbital_rebalancer.storage.sqlite_log import copy_log
+from orbital_rebalancer.storage.commit_log import CommitLog, LogCorruptError
+from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
 from orbital_rebalancer.storage.tensor_store import TensorStore
+
+SNAPSHOT_TIMEOUT_S = 3.0
+"""A run may have stopped because etcd is unreachable, so its snapshot does not wait long."""
 
 
 @dataclass(frozen=True)
@@ -45,11 +49,32 @@ class StoppedLog:
 
     def copy_from_etcd(self) -> None:
         def copy_run(log: CommitLog) -> None:
-            copy_log(log, self.directory.commit_log)
+            self._update_copy(log)
             collect_handover(self.deployment, self.scenario, TensorStore(self.directory.tensors))
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_run)
+
+    def save_snapshot(self) -> None:
+        """Copy the entries of an unfinished job from etcd, for its tables, `check` and `report`."""
+
+        def copy_entries(log: CommitLog) -> None:
+            if log.get_length():
+                self._update_copy(log)
+
+        if self.scenario.cluster.etcd_endpoints:
+            self._use_log(copy_entries, SNAPSHOT_TIMEOUT_S)
+
+    def discard_copy(self) -> None:
+        """Delete a copy that is about to become stale, if etcd has all its entries."""
+
+        def delete_copy(log: CommitLog) -> None:
+            if log.get_length():
+                self._update_copy(log)
+                self.directory.commit_log.unlink()
+
+        if self._has_copy():
+            self._use_log(delete_copy)
 
     def delete_from_etcd(self) -> None:
         if self.scenario.cluster.etcd_endpoints:
@@ -63,28 +88,42 @@ class StoppedLog:
             finish = Finish(previous_hash=b"", status="reached", reason="target reached")
         self._use_log(lambda log: self._append_entry(log, finish))
 
+    @enter_stage("Reopening the commit log")
     def reopen_job(self) -> None:
         """Turn a finished run into a stopped one. After a crash it finishes again, unchanged."""
         directory = self.directory
 
-        def reopen_log(log: CommitLog) -> None:
-            if self.deployment.host_index == 0 and log.get_length() == 0:
-                raise InputError(f"{directory.root} cannot continue: etcd no longer has its log.")
+        def reopen_log(log: Any) -> None:
+            if self._has_copy() and log.get_length() == 0:
+                with contextlib.closing(SqliteLog(directory.commit_log)) as copy:
+                    log.restore_log(copy)
+            if self._has_copy():
+                self._update_copy(log)
             directory.summary.unlink()
             sync_path(directory.root)
             if log.get_length():
                 for path in directory.history.glob("host-*.inventory.json"):
                     path.unlink()
             if self.deployment.host_index == 0:
-                if self.scenario.cluster.etcd_endpoints:
-                    directory.commit_log.unlink(missing_ok=True)
                 self._append_entry(log, Continuation(previous_hash=b""))
 
         self._use_log(reopen_log)
 
-    def _use_log(self, action: Callable[[Any], None]) -> None:
+    def _has_copy(self) -> bool:
+        return bool(self.scenario.cluster.etcd_endpoints) and self.directory.commit_log.exists()
+
+    def _update_copy(self, log: CommitLog) -> None:
+        try:
+            copy_log(log, self.directory.commit_log)
+        except LogCorruptError as error:
+            raise InputError(
+                f"the log {self.deployment.run_name!r} in etcd is damaged or belongs to another "
+                f"run: {error}."
+            ) from error
+
+    def _use_log(self, action: Callable[[Any], None], timeout_s: float | None = None) -> None:
         def apply_action() -> bytes:
-            log = self.deployment.open_log(self.scenario, self.directory.commit_log)
+            log = self.deployment.open_log(self.scenario, self.directory.commit_log, timeout_s)
             with contextlib.closing(log):
                 action(log)
             return b"done"

@@ -37,11 +37,14 @@ from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
 from orbital_rebalancer.runtime.tensor_transfer import TensorService
+from orbital_rebalancer.runtime.topology import describe_token_difference
 from orbital_rebalancer.runtime.watchdog import Watchdog
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 
 HANDOVER_TIMEOUT_FACTOR = 15
 """Failure timeouts for which a finished host waits for host 0 to fetch its history."""
+MISMATCH_GRACE_S = 5.0
+"""How long a host goes on after it has refused another, so that the other one notices too."""
 
 
 class Launcher:
@@ -79,6 +82,7 @@ class Launcher:
         self._stop: asyncio.Future[StopRun | None] = self._loop.create_future()
         """None stands for a signal."""
         self._has_stopped = False
+        self._mismatch: str | None = None
         self._is_fetched = asyncio.Event()
 
     async def run(self, is_fresh: bool) -> StopRun | None:
@@ -98,7 +102,7 @@ class Launcher:
                 self._supervisor.start_service(lambda _: send_heartbeats_forever(host, launcher_id))
             self._supervisor.start_children(self._host.satellites, is_fresh)
             for listener in topology.listeners[None]:
-                serve_connections(self._loop, listener, self._read_frame, self._subscribers.discard)
+                serve_connections(self._loop, listener, self._read_frame, self._handle_close)
             fetching = asyncio.gather(*(fetcher.fetch_until_complete() for fetcher in fetchers))
             self._loop.call_later(TICK_S, self._run_tick, ObserverClock(), None)
             if (stop := await self._stop) is not None and stop.status == "finished":
@@ -141,6 +145,22 @@ class Launcher:
     def _request_stop(self, stop: StopRun | None) -> None:
         if not self._stop.done():
             self._stop.set_result(stop)
+
+    def _handle_close(self, connection: Connection) -> None:
+        self._subscribers.discard(connection)
+        if connection.refusal is None or self._mismatch is not None:
+            return
+        peer_name, token = connection.refusal
+        own_token = self._host.topology.listeners[None][0].security.token
+        if difference := describe_token_difference(own_token, token):
+            self._mismatch = f"this host and the host at {peer_name} have different {difference}"
+            self._loop.call_later(MISMATCH_GRACE_S, self._stop_for_mismatch)
+
+    def _stop_for_mismatch(self) -> None:
+        """A host that already takes part in the job goes on without the refused one."""
+        if self._term == 0:
+            reason = f"{self._mismatch}. Make them equal, and start the launchers again."
+            self._request_stop(StopRun("bad_input", reason))
 
     def _handle_loop_error(self, loop: object, context: dict[str, object]) -> None:
         error = context.get("exception")

@@ -6,6 +6,7 @@ import socket
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.schema import Scenario
@@ -24,6 +25,23 @@ DEFAULT_PORT = 13000
 LOOPBACK_ADDRESS = ("127.0.0.1", 0)
 LINK_TIMEOUT_FACTOR = 5
 """A connection to a launcher fails after this many failure timeouts without an acknowledgement."""
+_DIGEST_BYTES = 32
+
+
+class Fingerprint(NamedTuple):
+    """Hashes that must be equal on every host."""
+
+    code: str
+    job: str
+
+
+def describe_token_difference(own_token: bytes, peer_token: bytes) -> str | None:
+    """Return in what another host of this run differs, or None for a peer outside the run."""
+    if not peer_token.startswith(own_token[:_DIGEST_BYTES]):
+        return None
+    if not peer_token.startswith(own_token[: 2 * _DIGEST_BYTES]):
+        return "orbital-rebalancer code or library versions"
+    return "settings, inputs or user modules"
 
 
 @dataclass(frozen=True)
@@ -38,13 +56,20 @@ class Deployment:
     bind_address: str | None = None
     credentials: Credentials | None = None
 
-    def open_log(self, scenario: Scenario, sqlite_path: Path) -> CommitLog:
+    def open_log(
+        self, scenario: Scenario, sqlite_path: Path, timeout_s: float | None = None
+    ) -> CommitLog:
         """Open the commit log. A process that has opened etcd must not fork."""
         if not scenario.cluster.etcd_endpoints:
             return SqliteLog(sqlite_path)
-        from orbital_rebalancer.storage.etcd_log import EtcdLog
+        from orbital_rebalancer.storage.etcd_log import DEFAULT_TIMEOUT_S, EtcdLog
 
-        return EtcdLog(scenario.cluster.etcd_endpoints, self.run_name, self.credentials)
+        return EtcdLog(
+            scenario.cluster.etcd_endpoints,
+            self.run_name,
+            self.credentials,
+            timeout_s=timeout_s or DEFAULT_TIMEOUT_S,
+        )
 
 
 @dataclass(frozen=True)
@@ -90,7 +115,7 @@ def _resolve_host(text: str) -> Address:
 
 
 def _build_security(
-    scenario: Scenario, deployment: Deployment, job_id: str, names: Sequence[str]
+    scenario: Scenario, deployment: Deployment, fingerprint: Fingerprint, names: Sequence[str]
 ) -> Security:
     settings = scenario.cluster
     if len(deployment.hosts) > 1 and not settings.etcd_endpoints:
@@ -100,9 +125,10 @@ def _build_security(
         raise InputError(
             "addresses beyond loopback need a secret in ORBITAL_REBALANCER_SECRET or --secret-file"
         )
-    identity = repr((job_id, deployment.run_name, deployment.hosts, settings.standby_count))
+    run = deployment.run_name, deployment.hosts
+    parts = run, fingerprint.code, (fingerprint.job, settings.standby_count)
     return Security(
-        hashlib.sha256(identity.encode()).digest(),
+        b"".join(hashlib.sha256(repr(part).encode()).digest() for part in parts),
         credentials.server_context() if credentials else None,
         credentials.client_context() if credentials else None,
         LINK_TIMEOUT_FACTOR * settings.failure_timeout_s,
@@ -122,7 +148,7 @@ def _bind_listener(topology: Topology, endpoint: int | None, route: Route) -> Ro
 
 
 def build_topology(
-    scenario: Scenario, deployment: Deployment, job_id: str, satellite_count: int
+    scenario: Scenario, deployment: Deployment, fingerprint: Fingerprint, satellite_count: int
 ) -> Topology:
     """Assign the routes and bind this host's ports.
 
@@ -137,7 +163,7 @@ def build_topology(
         )
     bind_address = deployment.bind_address or hosts[deployment.host_index][0]
     security = _build_security(
-        scenario, deployment, job_id, [bind_address, *(name for name, _ in hosts)]
+        scenario, deployment, fingerprint, [bind_address, *(name for name, _ in hosts)]
     )
     slot_count = 1 + scenario.cluster.standby_count
     topology = Topology(satellite_count, slot_count, len(hosts), deployment.host_index)

@@ -22,6 +22,7 @@ import xxhash
 from aetcd.utils import prefix_range_end
 
 from orbital_rebalancer.storage.commit_log import (
+    CommitLog,
     FencedError,
     Leadership,
     LogCorruptError,
@@ -87,6 +88,8 @@ class EtcdLog:
             condition = _compare_absent(self._term_key)
             operations.append(_build_put(self._length_key, b"0"))
             operations.append(_build_delete(self._archived_key, b""))
+            terms_end = prefix_range_end(self._root + b"terms/")  # of an interrupted restore_log
+            operations.append(_build_delete(self._build_key(b"terms", 2), terms_end))
         else:
             condition = _compare_number(self._term_key, expected_term)
         failure = [rpc.RequestOp(request_range=self._head_request)]
@@ -144,6 +147,32 @@ class EtcdLog:
         with suppress(LogUnwritableError):  # above the quota, etcd accepts only the deletion
             self._client.call("Put", rpc.PutRequest(key=self._archived_key))
         self.delete_log()
+
+    def restore_log(self, source: CommitLog) -> None:
+        """Undo archive_log from its copy. The log stays empty until the last transaction."""
+
+        def write_operations(*operations: Any) -> None:
+            condition = _compare_absent(self._term_key)
+            self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
+
+        for index, term, payload in source.read_entries():
+            manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
+            prefix = self._build_chunk_prefix(index, manifest)
+            size = SINGLE_REQUEST_BYTES if len(payload) <= SINGLE_REQUEST_BYTES else CHUNK_BYTES
+            for offset in range(0, len(payload), size):
+                chunk = payload[offset : offset + size]
+                write_operations(_build_put(prefix + b"%012d" % offset, chunk))
+            entry_key = self._build_key(b"entries", index)
+            write_operations(_build_put(entry_key, msgspec.json.encode(manifest)))
+        for term, leader_id, _ in source.read_terms():
+            write_operations(_build_put(self._build_key(b"terms", term), leader_id.encode()))
+        term, leader_id = source.get_leadership()
+        write_operations(
+            _build_put(self._term_key, b"%d" % term),
+            _build_put(self._leader_key, leader_id.encode()),
+            _build_put(self._length_key, b"%d" % source.get_length()),
+            _build_delete(self._archived_key, b""),
+        )
 
     def is_archived(self) -> bool:
         return bool(self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).count)

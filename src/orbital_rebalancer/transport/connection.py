@@ -54,6 +54,13 @@ class Listener(NamedTuple):
     security: Security
 
 
+class Refusal(NamedTuple):
+    """A peer that passed TLS, and sent another token."""
+
+    peer_name: str
+    token: bytes
+
+
 class Connection:
     """One non-blocking connection. Frames sent before it is established wait in order.
 
@@ -79,6 +86,7 @@ class Connection:
         self._is_established = False
         self.is_connecting = True
         self.is_closed = False
+        self.refusal: Refusal | None = None
         if isinstance(endpoint, tuple):
             self._address: Address | None = endpoint
             self._socket = _create_client_socket(security.link_timeout_s)
@@ -155,6 +163,8 @@ class Connection:
             if hmac.compare_digest(data, self.expected_token):
                 self.expected_token = b""
             else:
+                with contextlib.suppress(OSError):  # the peer has gone
+                    self.refusal = Refusal(self._socket.getpeername()[0], bytes(data))
                 self.abort()
         elif not is_frame:
             (length,) = _LENGTH.unpack(data)
