@@ -29,7 +29,10 @@ def test_leader_crash_and_pause_on_etcd_keep_the_model(
     settings = write_faults(tmp_path / "faults.csv", rows) | {"cluster.standby_count": 1}
     summary = start_run(etcd_settings | settings, environment=ENVIRONMENT).wait()
     assert summary["term_count"] >= 3
-    assert get_outcome(summary) == get_outcome(reference)
+    for key in ("model_sha256", "moved_tile_count", "round_count"):
+        assert summary[key] == reference[key]
+    assert summary["amendment_count"] == 2
+    assert summary["mission_time_s"] > reference["mission_time_s"]
 
 
 def test_run_continues_after_every_launcher_was_killed(start_host):

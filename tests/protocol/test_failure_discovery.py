@@ -82,13 +82,12 @@ def test_subtree_of_a_failed_relay_trains_in_the_next_round(first_epoch):
     assert len(second.model.contributions) == SATELLITE_COUNT - 1
 
 
-def test_all_suspects_return_in_the_first_epoch_after_their_fault():
-    cluster = run_with_faults(30, Fault(0, "pause", tuple(range(SATELLITE_COUNT)), False, 100))
-    commits = select_by_type(cluster.read_records(), Commit)
-    last_paused, first_running, *_ = (commit for commit in commits if commit.time_s >= 100)
-    assert last_paused.silent.all()
-    assert last_paused.time_s < 150, "the job waited for another ground contact"
-    assert not first_running.suspects.any()
+def test_restarted_roots_are_probed_before_a_round_waits_for_another_contact():
+    cluster = run_with_faults(3, Fault(0, "crash", tuple(range(SATELLITE_COUNT)), False, 0))
+    failed, probed, trained = select_by_type(cluster.read_records(), Commit)
+    assert failed.silent.all()
+    assert (probed.time_s, probed.suspects.any()) == (failed.time_s + 1, False)
+    assert len(trained.model.contributions) == SATELLITE_COUNT
 
 
 @pytest.mark.parametrize("kind", ["crash", "pause"])

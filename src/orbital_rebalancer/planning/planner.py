@@ -144,6 +144,7 @@ class Planner:
         snapshot, draft, plan = prepared or self._prepare_round(snapshot, state)
         state.record_draft(draft, snapshot.time_s)
         self.selector.record_round(snapshot, state, draft)
+        state.silent_count = int(snapshot.silent.sum())
         outlook = self.estimate_outlook(snapshot, state)
 
         probe_hops = build_probe_hops(self._world, snapshot, draft.forest, draft.margins_wh)
@@ -200,7 +201,7 @@ class Planner:
         training, world = self._training, self._world
         draft = self.selector.draft_round(snapshot, state, reservation)
         duration_s = draft.forest.deadline_s - snapshot.time_s if draft else math.inf
-        idle_s, ratio = snapshot.time_s - state.busy_until_s, TUNING.link_retry_ratio
+        ratio = TUNING.link_retry_ratio
 
         def is_much_shorter(other: Draft | None) -> TypeGuard[Draft]:
             return (
@@ -215,8 +216,8 @@ class Planner:
                 retry = self.selector.draft_round(healed, state, reservation)
                 if is_much_shorter(retry):
                     return retry
-            if draft and snapshot.silent.any() and idle_s < duration_s:
-                # Probe the suspects that a short round needs, at most as long as the round lasts.
+            if draft and snapshot.silent.sum() > state.silent_count:
+                # New suspects may have restarted. If a short round needs them, probe them first.
                 healed = msgspec.structs.replace(healed, silent=np.zeros_like(snapshot.silent))
                 if is_much_shorter(
                     self.selector.draft_round(healed, copy.copy(state), reservation)
@@ -224,7 +225,7 @@ class Planner:
                     draft = None
         if draft is not None:
             return draft
-        wait_s = choose_wait(training, world, snapshot, idle_s)
+        wait_s = choose_wait(training, world, snapshot, snapshot.time_s - state.busy_until_s)
         return draft_control_epoch(world, self.budget, snapshot, wait_s)
 
     def estimate_outlook(
