@@ -88,3 +88,22 @@ A satellite holds 4 MiB more while it trains, so the total depends on how many t
 the 100 ms time slices of Linux 6.12 and later, about one per core does: 3.86 GiB at the peak. With
 3 ms slices, which imitate an older kernel, the peak was 4.58 GiB. A per-host semaphore would remove
 that dependence, but a stopped satellite must not keep its slot. It was not built.
+
+## With second-order algorithms
+
+Codecs, Kronecker factors and streams raised a satellite to 7.2 MiB, and the 600 to 4.3 GiB. Counting
+page faults per function gave a flat profile: 1.25 MiB precede the satellite's first line, and no
+function copies over 0.25 MiB. Private memory of 120 satellites after about 10 rounds of `kfac`:
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Run each candidate recipe in the launcher first (0.03 to 0.1 s) | 0.40 to 0.45 MiB. It was within the noise with plain SGD. | Yes |
+| `malloc_trim` after training | 0.37 MiB, for 110 more page faults a round | Yes |
+| `malloc_trim` when a plan's actions have ended | 0.42 MiB, for as many faults; 0.16 MiB on top of the previous row | Yes |
+| Fill the holes of `malloc` | 0.13 MiB | No |
+| That, with no garbage collector and no `faulthandler` | 0.07 MiB | No |
+| A fresh `malloc` arena, with the trim | 0.27 MiB worse | No |
+
+The reference run now peaks at 3.87 GiB (`benchmarks/measure_run.py --memory` with 2,000 tiles a
+satellite; the machine was overloaded, so the samples were seconds apart). The trims raise the page
+faults from 1.2 to 2.1 million, and the system time from 10 or 12 s to 14 s.

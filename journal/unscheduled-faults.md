@@ -27,7 +27,7 @@ The first three options were rejected on paper.
 
 A satellite increments a shared counter before and after each `epoll_wait`, so a healthy round costs
 the launcher one array subtraction per tick. When nothing changes, the launcher probes, and sorts
-those that do not answer by kernel state. Only the first non-empty group of runnable, stopped, in
+those that do not answer by kernel state. Only the first non-empty group of stopped, runnable, in
 disk wait and sleeping is timed, because a later one may be waiting for an earlier one, for example
 for a training slot. A stalled majority is a freeze, and is awaited.
 
@@ -73,6 +73,10 @@ The price: on real machines a missing sync looks the same, and shows only as res
 unscheduled fault. The simulator knows all its disk faults, so it records no such evidence, and a
 missing sync is still a violation there.
 
+Four runs of 60 satellites under policy `full` each had seven faults at random instants: a live
+directory emptied, overwritten or exchanged, or three processes killed or stopped. All passed `check`,
+with 20,000 to 61,000 tiles restored and none missing.
+
 ## The commit log
 
 SQLite before 3.51.3 can corrupt a WAL database if one process resets the WAL while another begins a
@@ -90,6 +94,10 @@ follows `etcd --version`. No build newer than 3.4 could be run.
   sync, many times the others' round, was named only in rounds with transfers. It is now half.
 - **Only connections to a readmitted host were renewed.** Its own were still in TCP's back-off, which
   is the likely cause of first rounds of 2.3 and 4.3 s after two partitions. Both ends now reconnect.
+- **Satellites in a long step were probed too**, and then did not count as work for the stall timeout.
+- **A marker in etcd was thought enough for a follower that returns after the end.** Host 0 keeps the
+  log while that follower's tiles count as missing, so the follower waited for a leader. It now also
+  reads the last entry.
 - **`free-etcd` ended the alarm before it deleted.** The deletion then saw no alarm and did not shrink
   the file, so the next write raised the alarm again.
 - **Syncing the history before each commit was considered**, so that a power loss would leave the

@@ -81,3 +81,48 @@ One takeover from a silent machine had taken 3.4 s instead of 2. A standby count
 ticks of its event loop, and it read the leadership from etcd on that loop. If the machine also had
 etcd's leader, the loop stood still during etcd's election, and the two waits added up. The read now
 runs in a thread. Seven takeovers, five of them from etcd's leader, then took 1.57 to 1.94 s.
+
+## Short rounds
+
+With `kfac` the reference run has 13 rounds of about 15 samples a satellite, so the fixed costs
+matter. The bounds are microbenchmarks. Start-up and shutdown were timed on an idle 4-core virtual
+machine. The rounds could be measured only on a 32-core machine under a load above 100, so their
+figures are CPU times, and probably high.
+
+| Part | Bound, core-seconds | Measured |
+|---|---|---|
+| Imports | | 0.55 s |
+| Hashing 9.3 GB of cached tiles, and linking them | 1.7 | 0.65 s on 4 cores |
+| Fork and exit of 600 processes that have loaded NumPy, 3.7 ms each | 2.2 | 1.0 to 1.9 s to fork and 0.4 to 0.9 s to kill, on 4 cores |
+| The leader's imports and first plan, beside the forks | | About 1 core-second |
+| 7,800 updates at 1.05 ms, with warm caches | 8.2 | 51 to 57 core-seconds in the satellites, with the next row |
+| 7,800 synced debits at 0.08 ms | 0.6 | |
+| The leader's step and evaluation | | 20 to 30 ms a round |
+| Results | | 0.1 s |
+
+The whole run takes 78 core-seconds, 6x the sum of the bounds. A satellite's profile is flat: no
+function has over 4% of its time. The likely cause is that each process runs some 2 MiB of code and
+data once and then sleeps, so nothing is ever in a cache; page faults and system calls take a quarter.
+Closing that gap needs many satellites in one process, which the design excludes.
+
+| Change | Gain by itself |
+|---|---|
+| A forker closes the descriptors of the other forkers' satellites | 1,800 descriptors add 1.1 ms to a fork and exit of 5.8 ms, and that grew with the satellites of a host |
+| At most one forker per core at a time | Not measured alone. With 60 at once on 8 cores, the leader got 2.1 s of CPU time in 12 s. |
+
+Starting the leader before provisioning would hide up to 0.5 s. It was not built: a log entry that
+precedes the stores would make a crash look like 600 empty disks.
+
+### More satellites on one host
+
+| Satellites | Their CPU time | The leader's | Their PSS |
+|---|---|---|---|
+| 600, all training | 57 s | 2.5 s | 3.9 GiB |
+| 2,400, of which 1,500 to 1,900 train | 219 s | 4.8 s | 15.0 GiB |
+
+With `fedavgm` at 32 samples, a round took 0.41 s for 600 satellites on 4 cores, and 2.4 to 3.2 s
+for 3,600 on 8: twice the CPU time per satellite, for a reason that was not found. Thousands of
+satellites are therefore better spread over hosts.
+
+Two things that the leader sends grow with the hosts, and were left: the contact rows, 1.8 MB at first
+for the Starlink elements, and each round's tensor files.
