@@ -1,14 +1,18 @@
 PYTHON ?= python3
 BIN := .venv/bin
 JOBS ?= auto
+FAST_TESTS := $(addprefix tests/,base records scenario constellation execution protocol golden)
 
-.PHONY: run test lint lock
+.PHONY: run test test-fast lint lock
 
 run: .venv/.runtime
 	$(BIN)/orbital-rebalancer run --check
 
 test: .venv/.development
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q
+
+test-fast: .venv/.development
+	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q $(FAST_TESTS)
 
 lint: .venv/.development
 	$(BIN)/ruff format --check .

@@ -14,7 +14,10 @@ DATA_DIRECTORY = Path(
 def shared_data():
     """The directory of real inputs (EuroSAT, orbits, contact plans)."""
     if not DATA_DIRECTORY.is_dir():
-        pytest.skip(f"real test data is absent: {DATA_DIRECTORY}")
+        pytest.skip(
+            f"{DATA_DIRECTORY} does not exist: set ORBITAL_REBALANCER_TEST_DATA to a directory "
+            "with the files that docs/development.md lists"
+        )
     return DATA_DIRECTORY
 
 

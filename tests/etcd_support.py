@@ -15,7 +15,9 @@ def require_etcd():
     if shutil.which("etcd") is None:
         if os.environ.get("CI") == "true":
             pytest.fail("etcd is not on PATH, and CI must run the etcd tests")
-        pytest.skip("etcd is not on PATH (Debian package etcd-server)")
+        pytest.skip(
+            "etcd is not on PATH: `apt-get install etcd-server` enables the multi-host tests"
+        )
 
 
 def wait_until(condition, timeout_s=60):

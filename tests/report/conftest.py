@@ -77,7 +77,7 @@ def comparison(tmp_path_factory):
 def browser():
     if (executable := shutil.which("chromium")) is None:
         stop_test = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        stop_test("chromium is not on PATH")
+        stop_test("chromium is not on PATH: `apt-get install chromium` enables the browser tests")
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)
 
