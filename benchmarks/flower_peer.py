@@ -15,6 +15,7 @@ With --samples 0 the clients return the model untrained and the server skips eva
 
 The configuration favours Flower: one Ray worker per core (the default is one per two), the model as
 one array, data and trainer cached in each worker, no client-side evaluation, and no log output.
+It runs plain FedAvgM on as many rounds and samples as the run, without any preconditioner.
 """
 
 import json
@@ -28,6 +29,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 from sgd_workload import load_workload, parse_arguments, run_local_sgd
+
+from orbital_rebalancer.records.recipe import Recipe
 
 REQUIRED_ENVIRONMENT = {
     "FLWR_TELEMETRY_ENABLED": "0",
@@ -108,7 +111,7 @@ def build_server_app(arguments, result):
             fraction_evaluate=0.0,
             min_train_nodes=satellite_count,
             min_available_nodes=satellite_count,
-            server_momentum=workload.scenario.training.server_momentum,
+            server_momentum=Recipe().server_momentum,
             train_metrics_aggr_fn=record_replies,
         )
         arrays = ArrayRecord([workload.trainer.initialize(workload.scenario.seed)])
