@@ -86,11 +86,7 @@ class Launcher:
 
     def stop(self, signal_number):
         """Signal the launcher alone, and wait until all its processes have ended."""
-        children = self.list_children()
-        assert len(children) > 1
-        self.process.send_signal(signal_number)
-        self.process.communicate(timeout=TIMEOUT_S)
-        wait_until(lambda: not any(map(is_alive, children)))
+        stop_launchers([self], signal_number)
 
     def wait(self, exit_status=0):
         """Return the summary. Status 0 means that the target is reached and `check` passed."""
@@ -103,6 +99,17 @@ class Launcher:
         if not self.process.stdout.closed:
             self.process.kill()
             self.process.communicate()
+
+
+def stop_launchers(launchers, signal_number):
+    """Signal all launchers before a standby can take over, and wait for all their processes."""
+    children = [launcher.list_children() for launcher in launchers]
+    assert min(map(len, children)) > 1
+    for launcher in launchers:
+        launcher.process.send_signal(signal_number)
+    for launcher in launchers:
+        launcher.process.communicate(timeout=TIMEOUT_S)
+    wait_until(lambda: not any(is_alive(child) for group in children for child in group))
 
 
 def build_options(settings):

@@ -5,6 +5,7 @@ import signal
 from cluster_support import (
     HOST_COUNT,
     get_outcome,
+    stop_launchers,
     write_faults,
 )
 from etcd_support import SECRET
@@ -39,8 +40,7 @@ def test_run_continues_after_every_launcher_was_killed(start_host):
     settings = {"cluster.failure_timeout_s": 30, "cluster.standby_count": 1}
     launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].wait_for_middle_epoch()
-    for launcher in launchers:
-        launcher.stop(signal.SIGKILL)
+    stop_launchers(launchers, signal.SIGKILL)
     launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
     summaries = [launcher.wait() for launcher in launchers]
     assert summaries[0]["term_count"] >= 2

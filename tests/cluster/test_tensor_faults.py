@@ -12,6 +12,7 @@ from cluster_support import (
     Launcher,
     build_options,
     get_outcome,
+    stop_launchers,
     write_faults,
 )
 
@@ -84,8 +85,7 @@ def test_relay_that_dies_in_mid_stream(start_run, tmp_path, kind):
 
 def stop_in_middle_epoch(*launchers):
     launchers[0].wait_for_middle_epoch()
-    for launcher in launchers:
-        launcher.stop(signal.SIGKILL)
+    stop_launchers(launchers, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("spoil_file", [Path.unlink, damage_file])
