@@ -2,7 +2,8 @@
 
 import asyncio
 import signal
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -35,6 +36,16 @@ MAX_LEADER_PAUSE_S = 10.0
 def _write_struct(path: Path, value: ArmedFaults | FaultCheckpoint) -> None:
     with replace_file(path, is_durable=False) as temporary_path:
         temporary_path.write_bytes(msgspec.msgpack.encode(value))
+
+
+@contextmanager
+def _coalesce_child_signals() -> Iterator[None]:
+    """Block SIGCHLD. Hundreds of them would overflow the event loop's wakeup socket."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 class Injector:
@@ -73,6 +84,7 @@ class Injector:
             else:
                 replace_directory(directory, None)
 
+    @_coalesce_child_signals()
     def begin_attempt(self, begin: BeginEpoch) -> Boundary:
         """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
         if self._paused_term is not None and begin.tag.term > self._paused_term:
