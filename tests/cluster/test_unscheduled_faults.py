@@ -174,3 +174,4 @@ def test_resume_without_the_log_does_not_start_the_job_again(start_gated_run, st
     resumed = start_launcher(launcher.directory, "resume", launcher.directory)
     resumed.wait(exit_status=1)
     assert "the commit log is empty" in resumed.read_stderr()
+    assert "Traceback" not in resumed.read_stderr()

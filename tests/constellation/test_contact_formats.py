@@ -207,3 +207,10 @@ def test_hdtn_rate_in_megabits_is_read(load_plan, write_file):
 def test_node_ids_from_a_float_column_name_the_same_nodes(load_plan, write_file):
     text = "source,target,start_s,end_s,rate_bps\n1,2.0,0,9,800\n2,3.0,0,9,800\n"
     assert load_plan(write_file("a.csv", text)).node_names == ("2", "3", "1")
+
+
+@pytest.mark.parametrize("column", ["owlt", "Light time", "reverse_rate"])
+def test_optional_column_without_a_unit_is_refused(load_plan, write_file, column):
+    text = f"source,target,start_s,end_s,rate_bps,{column}\n1,2,0,9,800,2\n"
+    with pytest.raises(InputError, match=f"the column '{column}' has no unit"):
+        load_plan(write_file("a.csv", text))

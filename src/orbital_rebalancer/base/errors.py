@@ -8,6 +8,10 @@ class InputError(ValueError):
     """Bad input (exit status 2). The message names the file, row or key."""
 
 
+class UserCodeError(InputError):
+    """The user's code raised or exited. In a grid, this fails only the runs that call it."""
+
+
 class InfeasibleError(RuntimeError):
     """The job cannot make progress (exit status 3). The message gives the reason."""
 
@@ -24,3 +28,7 @@ def translate_file_errors() -> Iterator[None]:
 
 class DivergenceError(InfeasibleError):
     """Training produced values that cannot be aggregated."""
+
+
+class ViolationError(RuntimeError):
+    """A promise is known to be violated (exit status 1). The message names it."""

@@ -11,7 +11,12 @@ from typing import Annotated
 
 import typer
 
-from orbital_rebalancer.base.errors import InfeasibleError, InputError, translate_file_errors
+from orbital_rebalancer.base.errors import (
+    InfeasibleError,
+    InputError,
+    ViolationError,
+    translate_file_errors,
+)
 from orbital_rebalancer.cli import (
     calibration,
     cluster,
@@ -96,6 +101,8 @@ def main() -> None:
         _exit_with_error("error", error, EXIT_BAD_INPUT)
     except InfeasibleError as error:
         _exit_with_error("infeasible", error, EXIT_NOT_REACHED)
+    except ViolationError as error:
+        _exit_with_error("failure", error, EXIT_FAILURE)
     except Exception as error:
         sys.excepthook(type(error), error, error.__traceback__)
         _exit_with_error("failure", error, EXIT_FAILURE)

@@ -7,7 +7,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.base.errors import InfeasibleError, InputError, translate_file_errors
+from orbital_rebalancer.base.errors import (
+    InfeasibleError,
+    InputError,
+    UserCodeError,
+    translate_file_errors,
+)
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.experiments.cells import execute_cell
 from orbital_rebalancer.experiments.worker import EXPECTED_ERRORS, Outcome, Task
@@ -43,6 +48,8 @@ def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
     try:
         validate_scenario(scenario)
         return validate_inputs(load_inputs(scenario), directory)
+    except UserCodeError:
+        return {"valid": False}
     except (InputError, InfeasibleError) as error:
         return {
             "valid": False,

@@ -8,7 +8,12 @@ import socket
 import time
 from collections.abc import Callable
 
-from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
+from orbital_rebalancer.base.errors import (
+    DivergenceError,
+    InfeasibleError,
+    InputError,
+    ViolationError,
+)
 from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
@@ -149,7 +154,7 @@ def run_host(
     if is_late and _has_executed_plans(host):
         return 0.0
     if is_fresh and _has_executed_plans(host):
-        raise RuntimeError(
+        raise ViolationError(
             f"the commit log is empty, but the satellites in {directory.satellites} have executed "
             "plans, so committed model versions are lost (P2). Nothing was changed."
         )

@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, UserCodeError
 
 BUILTIN_POLICY_PREFIXES = ("fraction:", "floor:", "table:")
 
@@ -39,12 +39,11 @@ def import_object(import_path: str, key: str) -> Any:
 
 @contextlib.contextmanager
 def translate_user_errors(subject: str) -> Iterator[None]:
-    """Turn an exception or a sys.exit() in the user's code into an InputError with its line."""
+    """Turn an exception or a sys.exit() in the user's code into a UserCodeError with its line."""
     try:
         yield
     except (Exception, SystemExit) as error:
         frames = traceback.extract_tb(error.__traceback__)[2:]  # after this one and its caller
-        raise InputError(
-            f"{subject} raised {type(error).__name__}: {error}"
-            + "".join(f"\n  {frame.filename}, line {frame.lineno}" for frame in frames[:5])
-        ) from error
+        lines = " > ".join(f"{frame.filename}, line {frame.lineno}" for frame in frames[:5])
+        message = f"{subject} raised {type(error).__name__}: {error} ({lines})"
+        raise UserCodeError(message) from error

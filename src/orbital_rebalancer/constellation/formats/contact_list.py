@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.scenario.table_headers import is_note_column, names_column
 from orbital_rebalancer.scenario.tables import CsvTable, fold_name, read_table
@@ -75,6 +76,10 @@ def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
 def read_contacts_csv(path: Path) -> ContactList:
     """Read a table of full-duplex contacts."""
     table = read_table(path, CSV_COLUMNS)
+    for name in _list_unknown_columns(table):
+        for column in OPTIONAL_CSV_COLUMNS:
+            if names_column(f"{name} (unit)", column):
+                raise InputError(f"{path}: the column {name!r} has no unit. Name it {column}.")
     sources, targets = _read_node_ids(table)
     starts_s, ends_s = table.get_numbers("start_s"), table.get_numbers("end_s")
     folded = {name: fold_name(name) for name in {*sources, *targets}}
