@@ -24,7 +24,7 @@ near-infrared or opacity, so no tag can decide.
 - Deciding for each image gives a water tile, whose near-infrared band is 0, three bands.
 - **Deciding once, from 32 to 63 evenly spaced images**: the band is data if a quarter of its samples
   lie strictly between their image's lowest and highest value. The choice is stored as the model's
-  `bands`, so `predict` repeats it. PNG defines its alpha, so there only `data.bands` keeps it.
+  `bands`, so `predict` repeats it. PNG was first exempt, since it defines its alpha; see input-trial.md.
 
 ## No-data
 Masks are applied before resizing, since an average that includes -9999 cannot be repaired. An area
@@ -44,4 +44,4 @@ otherwise the shorter end must also leave the squarer image, or the file is refu
 A list of exact split names made `train_set` and `test_set` the classes. Names are now matched by word,
 and because `train_station` is a class in scene data sets, a level with other names counts as splits only
 if they share a class or the others have no subdirectories. `REGION/CLASS` and `CLASS/SEASON` have the same
-shape. The documented layout wins, with a notice, unless the lower level has more names.
+shape. The documented layout first won, with a notice. Both are now refused (input-trial.md).
