@@ -48,7 +48,7 @@ def main():
         inputs, pool = load_source(design.source)
         # Seeds from 200 on are kept for measurements.
         overrides = {"seed": seed % 200, "training.model": design.model}
-        overrides |= {"ground.uplink_rate_bps": 250e3} if design.has_slow_uplink else {}
+        overrides |= {"ground.uplink_rate_bps": 250e3 if design.has_slow_uplink else 1e9}
         scenario = apply_overrides(inputs.scenario, overrides)
         trainer = build_trainer(scenario, inputs.dataset.spec)
         named = apply_overrides(scenario, {"training.algorithm": design.algorithm})
