@@ -13,6 +13,7 @@ from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
 from orbital_rebalancer.prediction.defaults import ONE_GRADIENT_ALGORITHMS
 from orbital_rebalancer.prediction.trials import (
+    MIN_PLATEAU_ROUND_COUNT,
     TrialSpec,
     fit_calibration,
     run_trial,
@@ -25,9 +26,11 @@ from orbital_rebalancer.training.trial import render_tile_pool
 MAX_SATELLITE_COUNT = 24
 ALGORITHM_COUNT = 2
 """Algorithms that are tried on each placement: those that the default constants rank first."""
+MAX_TIME_RATIO = 1.5
+"""An algorithm that is predicted to be this much slower than the first gets no trial."""
 ROUND_RATIO = 3.0
-"""A trial ends at this multiple of the rounds that the default constants predict."""
-MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 40, 150
+"""A trial ends at this multiple of its predicted rounds, or of the run's predicted samples."""
+MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 6, 150
 
 
 def train_pilot(
@@ -61,7 +64,12 @@ def _list_trials(scenario: Scenario, world: World, planner: Planner) -> list[Tri
         return specs
     for counts in initial_counts, compute_balanced_counts(initial_counts):
         strategies = sorted(model.list_strategies(counts), key=lambda strategy: strategy.time_s)
+        best = strategies[0]
+        trainer_count = best.trainer_share * model.reach.can_train.sum(1).max()
+        run_sample_count = best.round_count * best.sample_total * trainer_count
         for strategy in strategies[:ALGORITHM_COUNT]:
+            if strategy.time_s > MAX_TIME_RATIO * best.time_s:
+                break
             recipe = planner.selector.recipes[strategy.option_index]
             trainer_counts = counts[model.select_trainers(counts, strategy) & counts.any(1)]
             held_counts = select_satellites(trainer_counts, MAX_SATELLITE_COUNT)
@@ -71,7 +79,11 @@ def _list_trials(scenario: Scenario, world: World, planner: Planner) -> list[Tri
                 ratio = len(trainer_counts) / len(held_counts)
                 sample_total, held_counts = sample_total * ratio, held_counts * math.ceil(ratio)
             round_limit = min(
-                max(ROUND_RATIO * strategy.round_count, MIN_ROUND_LIMIT),
+                max(ROUND_RATIO * strategy.round_count, MIN_PLATEAU_ROUND_COUNT),
+                max(
+                    ROUND_RATIO * run_sample_count / sample_total / len(held_counts),
+                    MIN_ROUND_LIMIT,
+                ),
                 MAX_ROUND_LIMIT,
                 scenario.training.horizon_s / strategy.round_s,
             )
