@@ -75,8 +75,8 @@ def test_saved_plan_is_executed_by_the_table_policy(tmp_path):
 
 
 def test_missed_target_exits_3_with_the_reason(tmp_path):
-    process = run_command("run", "--set", "training.horizon_s=5", exit_status=3, cwd=tmp_path)
-    assert "not reached within training.horizon_s = 5" in process.stderr
+    process = run_command("run", "--set", "training.horizon_s=30", exit_status=3, cwd=tmp_path)
+    assert "not reached within training.horizon_s = 30" in process.stderr
     assert "No round committed" not in process.stderr
     assert "Classes: 0=AnnualCrop" in process.stderr
     assert "\x1b" not in process.stderr + process.stdout
@@ -97,6 +97,7 @@ def test_plan_names_an_exhausted_table(tmp_path):
         "source,target,start_s,end_s,rate_bps\ngs0,sat0,0,40,1e9\n"
     )
     options = ["--set=constellation.contacts=contacts.csv", "--set=data.skew=iid"]
+    options += ["--set=training.tiles_per_s=10"]
     plan = run_json_command("plan", *options, exit_status=3, cwd=tmp_path)
     assert plan["reason"].endswith("table is exhausted: it ends at 40 s")
     options += ["--set=energy.initial_wh=48", "--set=energy.idle_w=0"]
