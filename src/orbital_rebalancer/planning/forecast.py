@@ -31,6 +31,10 @@ MAX_HOP_COUNT = 250_000
 """The work after which the rest of a run is extrapolated from the second half of its epochs."""
 MAX_IDLE_EPOCH_COUNT = 2000
 """Epochs for which the first round is awaited."""
+NO_ROUND_ADVICE = (
+    "No round is predicted before then: verify that a satellite can reach the ground and has "
+    "energy above energy.reserve_wh"
+)
 
 
 class Totals(NamedTuple):
@@ -124,7 +128,7 @@ def forecast_run(
             schedule = planner.schedule_epoch(snapshot)
         except InfeasibleError as error:
             if not progress and not isinstance(error, EnergyBudgetError):
-                raise
+                raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if epochs else error) from error
             stop_reason = f"the run is predicted to stop early: {error}"
             break
         limit_finder.record_epoch(snapshot, schedule)

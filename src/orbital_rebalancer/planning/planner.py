@@ -290,7 +290,8 @@ class Planner:
         needed_s = self.redistributor.tile_s * request_count
         duration_s = min(max(needed_s, idle_s, MIN_WAIT_S), max_duration_s)
         timeout_s = TUNING.max_stalled_orbit_count * float(world.energy.period_s.max()) - idle_s
-        flows = None
+        latest_s = TUNING.max_moving_horizon_share * self._training.horizon_s
+        flows, timeout_s = None, min(timeout_s, latest_s - start_s)
         if timeout_s > 0:
             flows = pipeline.solve(snapshot, state, problem._replace(end_s=start_s + duration_s))
         plan = flows.decode_plan() if flows else FlowPlan()

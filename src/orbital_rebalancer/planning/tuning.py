@@ -46,6 +46,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """A round tries the failed links again if avoiding them makes it this much longer."""
     max_stalled_orbit_count: float = 1.5
     """Without progress for this long, moving before training ends and a partial tile is dropped."""
+    max_moving_horizon_share: float = 0.25
+    """It starts training at this share of training.horizon_s at the latest."""
     balance_tolerance: float = 0.001
     """Share of the tiles that may remain unmoved when a policy that moves first starts training."""
     min_link_price: float = 0.02
