@@ -32,6 +32,10 @@ If the suspects are the only satellites under a station, the next round waited 2
 contact, even after an immediate restart. Probing for as long as that round would last was the first
 fix, but delayed every round after a permanent failure. One probe epoch after new suspects remains.
 
+On the cluster at 600 satellites (EuroSAT, seed 0, one run each), `fedavgm` took 711 s without faults,
+679 s with 10% paused, 689 s with ten kills and 731 s under the `peak` table. The first three still
+had the polls. `sparse` with 2,000 tiles took 6,793 s, and 7,052 s with ten kills, one failed round.
+
 ## Sparse meshes
 
 A round takes four minutes there, and an amendment almost as long. These figures come from the
