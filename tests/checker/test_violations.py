@@ -497,6 +497,31 @@ def drop_ground_link(run):
     run.events.insert(1, FaultInjected("a", "link_drop", (sent.source,), True, sent.start_s, 1.0))
 
 
+@expect_code("contribution-not-sent")
+def charge_sum_at_its_real_size(run):
+    epoch = find_round(run)[1].epoch
+    sent = find_message(run, HopKind.REDUCE, lambda e: e.epoch == epoch and e.tensor_byte_count)
+    run.edit_event(sent, bits=8.0 * sent.byte_count, tensor_byte_count=0)
+
+
+@expect_code("uncharged-energy")
+def understate_epoch_energy(run):
+    _, commit = find_round(run)
+    run.edit_record(commit, energy_wh=0.999 * commit.energy_wh)
+
+
+@expect_code("uncharged-energy")
+def understate_transfer_energy(run):
+    _, commit = run.find_commit(lambda commit: commit.transfer_energy_wh)
+    run.edit_record(commit, transfer_energy_wh=0.999 * commit.transfer_energy_wh)
+
+
+@expect_code("energy-refunded")
+def overstate_lowest_level(run):
+    _, commit = find_round(run)
+    run.edit_record(commit, min_levels_wh=commit.min_levels_wh + 0.001)
+
+
 @expect_code("history-malformed")
 def name_unknown_satellite(run):
     run.events.insert(1, Recovered(len(run.stores), []))

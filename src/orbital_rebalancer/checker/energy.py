@@ -68,6 +68,9 @@ class EnergyCheck:
         self._traffic = traffic
         self._logged_times_s = np.array([0.0, *(commit.time_s for commit in log.commits)])
         self._logged_wh = np.array([log.genesis.levels_wh, *(c.levels_wh for c in log.commits)])
+        self._logged_min_wh = np.reshape(
+            [commit.min_levels_wh for commit in log.commits], (-1, log.satellite_count)
+        )
         debits = history.debits
         plans = traffic.find_plans(debits["epoch"], debits["attempt"])
         for debit in map(history.read_event, debits["index"][plans < 0].tolist()):
@@ -122,6 +125,40 @@ class EnergyCheck:
             is_in_gap = self._history.has_gap(satellite, epoch)
             findings.add_missing_evidence("uncharged-energy", message, is_in_gap)
 
+    def check_totals(self, findings: Findings) -> None:
+        """Each commit states at least the energy of the planned actions that were admitted."""
+        world, traffic, hops = self._world, self._traffic, self._traffic.hops
+        totals_j = np.zeros((len(self._log.epochs) + 1, 2))  # per epoch: others, and TILES hops
+        for end, powers_w in ("source", world.transmit_w), ("target", world.receive_w):
+            indices = np.flatnonzero(hops[end] < self._log.satellite_count)
+            plans, nodes = traffic.hop_plans[indices], hops[end][indices]
+            admissions, is_tiles = (
+                self.admissions[plans, nodes],
+                hops["kind"][indices] == HopKind.TILES,
+            )
+            energies_j = (hops["end_s"] - hops["start_s"])[indices] * powers_w[nodes]
+            energies_j *= np.where(is_tiles, admissions == 0, admissions != _NOT_DEBITED)
+            cells = 2 * traffic.plan_epochs[plans] + is_tiles
+            totals_j += np.bincount(cells, energies_j, totals_j.size).reshape(-1, 2)
+        for plan, plan_index, _ in self._log.plans.values():
+            rows = plan.schedule.training
+            rows = rows[self.admissions[plan_index, rows["satellite"]] < Admission.RELAY_ONLY]
+            durations_s = rows["end_s"] - rows["start_s"]
+            totals_j[plan.epoch, 0] += durations_s @ world.compute_w[rows["satellite"]]
+        for commit, (other_wh, tiles_wh) in zip(
+            self._log.commits, totals_j[1:] / 3600, strict=False
+        ):
+            for name, debited_wh in (
+                ("energy_wh", other_wh + tiles_wh),
+                ("transfer_energy_wh", tiles_wh),
+            ):
+                if not getattr(commit, name) >= debited_wh - ENERGY_TOLERANCE_WH:
+                    findings.add_violation(
+                        "uncharged-energy",
+                        f"epoch {commit.epoch}: the commit has {name} = {getattr(commit, name)}, "
+                        f"but the satellites debited {debited_wh} Wh",
+                    )
+
     def check_battery(
         self, satellite: int, events: Iterable[Debited], actions: FloatArray, findings: Findings
     ) -> None:
@@ -172,6 +209,10 @@ class EnergyCheck:
             phrase = f"falls to {levels_wh[index]} Wh, below reserve_wh = {reserve_wh}"
             yield "below-reserve", times_s[index], phrase
         actual_wh = levels_wh[times_s.searchsorted(claims[:, 0])]
+        bounds = times_s.searchsorted(self._logged_times_s)
+        minima_wh = np.minimum(np.minimum.reduceat(levels_wh, bounds)[:-1], levels_wh[bounds[1:]])
+        minima = np.column_stack((self._logged_times_s[1:], self._logged_min_wh[:, satellite]))
+        claims, actual_wh = np.concatenate((claims, minima)), np.append(actual_wh, minima_wh)
         is_refunded = ~(claims[:, 1] <= actual_wh + ENERGY_TOLERANCE_WH)
         if is_refunded.any():
             index = is_refunded.argmax()

@@ -78,6 +78,7 @@ class Replay:
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
+            self._energy.check_totals(findings)
             for batch_findings in results:
                 findings.merge_findings(batch_findings)
         check_checksum_sums(log, history, stores, findings)

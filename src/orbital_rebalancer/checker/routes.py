@@ -57,7 +57,13 @@ class RouteCheck:
         is_carried = np.zeros(len(hops), bool)
         streams = traffic.streams
         sizes = np.array([epoch.count_update_bytes() for epoch in self._log.epochs], np.int64)
-        is_large = streams["byte_count"] > sizes[self._epochs[streams["hop"]] - 1]
+        # Only tensor bytes are charged at the nominal size. Format version 1 did not count them.
+        versions = np.array([epoch.plans[0].format_version for epoch in self._log.epochs])
+        indices = self._epochs[streams["hop"]] - 1
+        byte_counts = np.where(
+            versions[indices] == 1, streams["byte_count"], streams["tensor_byte_count"]
+        )
+        is_large = byte_counts >= sizes[indices]
         is_carried[streams["hop"][is_large & streams["is_complete"]]] = True
         is_delivered = self._find_delivered(is_carried)
         is_possible = None

@@ -58,6 +58,7 @@ def check_summary(
         "moved_tile_count": moved_tile_count,
         "moved_bits": tile_hop_count * 8.0 * tile_bytes,
         "energy_wh": sum(commit.energy_wh for commit in commits),
+        "transfer_energy_wh": sum(commit.transfer_energy_wh for commit in commits),
         "min_reserve_margin_wh": float((levels_wh - reserve_wh).min()),
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
