@@ -118,3 +118,18 @@ def test_job_routes_around_a_failed_ground_station(first_epoch, kind):
     links = {(event.source, event.target) for event in select_by_type(cluster.events, Sent)}
     assert not any(station in link for link in links)
     assert len(cluster.read_records()[-1].model.contributions) == SATELLITE_COUNT
+
+
+def test_amendment_is_charged_for_the_receipt_requests_of_its_own_epoch():
+    overrides = {"constellation.satellites_per_plane": 8, "ground.stations": [[46.0, -119.0]]}
+    overrides |= {"planner.policy": "full", "data.skew": "shards", "data.tile_bytes": 1e4}
+    job = build_custom_job(overrides | {"ground.uplink_rate_bps": 1e6, "training.model_bytes": 1e6})
+    fault_free = InProcessCluster(job)
+    fault_free.run_until_epoch(1)
+    time_s = fault_free.read_records()[1].schedule.training["start_s"].max()
+    cluster = InProcessCluster(replace(job, faults=[Fault(time_s, "crash", (), True, 0)]))
+    cluster.run_until_epoch(1)
+    _, _, amendment, commit = cluster.read_records()
+    assert amendment.attempt == 1
+    assert len(commit.handoffs) > 100
+    assert cluster.check_history().violations == []

@@ -117,6 +117,7 @@ class EpochOutcome:
             time_s=time_s,
             levels_wh=charge.levels_wh,
             spent_wh=snapshot.spent_wh + charge.energy_wh,
+            open_transfers=self.ledger.transfers,
             planner_state=self.plans[0].schedule.planner_state,
             silent=self._failures.suspects,
             failed_links=tuple(link[:2] for link in self._failures.failed_links),
