@@ -11,9 +11,12 @@ import subprocess
 from pathlib import Path
 
 import psutil
+import pytest
 from cli_runner import COMMAND, TIMEOUT_S, is_alive, wait_until
 
 from orbital_rebalancer.records.history import read_events
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.log_reader import LogReader
 
 SCENARIO = Path(__file__).parent / "cluster" / "scenario.toml"
 SATELLITE_COUNT = 9
@@ -129,6 +132,22 @@ def list_events(summary, type_name):
     paths = sorted(Path(summary["directory"]).glob("history/*.jsonl"))
     events = (event for path in paths for event in read_events(path))
     return [event for event in events if type(event).__name__ == type_name]
+
+
+def read_epochs(directory):
+    return list(LogReader(RunDirectory(Path(directory))).read_epochs())
+
+
+def assert_only_amendments_differ(summary, reference, amendment_count):
+    """Nothing is trained or moved again, and the job is longer by its amendments alone."""
+    for key in ("model_sha256", "moved_tile_count", "round_count", "epoch_count"):
+        assert summary[key] == reference[key]
+    assert len(list_events(summary, "Trained")) == len(list_events(reference, "Trained"))
+    plans = [plan for epoch in read_epochs(summary["directory"]) for plan in epoch.plans[1:]]
+    assert summary["amendment_count"] == len(plans) == amendment_count
+    duration_s = sum(plan.schedule.deadline_s - plan.schedule.start_s for plan in plans)
+    delay_s = summary["mission_time_s"] - reference["mission_time_s"]
+    assert delay_s == pytest.approx(duration_s, rel=0.05), (delay_s, duration_s)
 
 
 def find_free_hosts(host_count):

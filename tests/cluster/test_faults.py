@@ -9,14 +9,15 @@ import pytest
 from cluster_support import (
     SATELLITE_COUNT,
     SCENARIO,
+    assert_only_amendments_differ,
     build_options,
+    list_events,
     write_faults,
 )
 
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import read_events
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.scenario.faults import FAULT_KINDS, LIVE_DISK_FAULT_KINDS
@@ -38,17 +39,15 @@ FAULT_ROWS = {
 LOSSY_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", *LIVE_DISK_FAULT_KINDS)
 
 
-def count_events(summary, name):
-    paths = RunDirectory(Path(summary["directory"])).history.glob("*.jsonl")
-    return sum(type(event).__name__ == name for path in paths for event in read_events(path))
-
-
 @pytest.mark.parametrize("kind", FAULT_KINDS)
 def test_cluster_recovers_from_fault(start_run, tmp_path, kind):
     summary = start_run(write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])).wait()
     assert summary["fault_count"] == len(FAULT_ROWS[kind])
     assert (summary["silenced_count"] > 0) == (kind not in LIVE_DISK_FAULT_KINDS)
     assert (summary["restored_tile_count"] > 0) == (kind in LOSSY_KINDS)
+    if kind == "corrupt_disk":
+        recoveries = list_events(summary, "Recovered")
+        assert {event.satellite for event in recoveries if event.has_bad_tiles} == {0, 1}
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
 
 
@@ -66,11 +65,7 @@ def test_leader_crash_and_pause_on_sqlite_keep_the_model(
     settings = write_faults(tmp_path / "faults.csv", rows)
     summary = start_run(settings | {"cluster.standby_count": standby_count}).wait()
     assert summary["term_count"] >= 2 + standby_count
-    for key in ("model_sha256", "moved_tile_count", "round_count"):
-        assert summary[key] == reference[key]
-    assert count_events(summary, "Trained") == count_events(reference, "Trained")
-    assert summary["amendment_count"] == 2
-    assert summary["mission_time_s"] > reference["mission_time_s"]
+    assert_only_amendments_differ(summary, reference, 2)
 
 
 def list_commits(summary):
@@ -115,4 +110,4 @@ def test_processes_killed_from_outside_are_restarted(start_run):
             child.send_signal(signal.SIGKILL)
     summary = launcher.wait()
     assert (summary["term_count"], summary["silent_satellites"]) == (2, [])
-    assert count_events(summary, "Recovered") == 2 * SATELLITE_COUNT
+    assert len(list_events(summary, "Recovered")) == 2 * SATELLITE_COUNT

@@ -4,6 +4,7 @@ import signal
 
 from cluster_support import (
     HOST_COUNT,
+    assert_only_amendments_differ,
     get_outcome,
     stop_launchers,
     write_faults,
@@ -30,10 +31,7 @@ def test_leader_crash_and_pause_on_etcd_keep_the_model(
     settings = write_faults(tmp_path / "faults.csv", rows) | {"cluster.standby_count": 1}
     summary = start_run(etcd_settings | settings, environment=ENVIRONMENT).wait()
     assert summary["term_count"] >= 3
-    for key in ("model_sha256", "moved_tile_count", "round_count"):
-        assert summary[key] == reference[key]
-    assert summary["amendment_count"] == 2
-    assert summary["mission_time_s"] > reference["mission_time_s"]
+    assert_only_amendments_differ(summary, reference, 2)
 
 
 def test_run_continues_after_every_launcher_was_killed(start_host):

@@ -12,14 +12,13 @@ from cluster_support import (
     Launcher,
     build_options,
     get_outcome,
+    read_epochs,
     stop_launchers,
     write_faults,
 )
 
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.history import Sent, read_events
-from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runtime.tensor_transfer import CHUNK_BYTES
 
 SOAP = {"training.algorithm": "soap"}
@@ -34,6 +33,7 @@ LARGE_MODEL = {
     "planner.policy": "none",
 }
 """About 450,000 parameters, which take two messages on each hop."""
+FOUR_PIECES = {"training.broadcast_bits": 16, "training.update_bits": 16}
 SLOW_UPLINK = {"ground.uplink_rate_bps": 1e7}
 STANDBYS = {"cluster.failure_timeout_s": 30, "cluster.standby_count": 2}
 
@@ -46,10 +46,6 @@ def soap_reference(tmp_path_factory):
         return launcher.wait()
 
 
-def read_epochs(directory):
-    return list(LogReader(RunDirectory(Path(directory))).read_epochs())
-
-
 def damage_file(path):
     data = bytearray(path.read_bytes())
     data[-1] ^= 1
@@ -59,7 +55,7 @@ def damage_file(path):
 
 @pytest.mark.parametrize("kind", [HopKind.BROADCAST, HopKind.MODEL, HopKind.REDUCE])
 def test_relay_that_dies_in_mid_stream(start_run, tmp_path, kind):
-    settings = LARGE_MODEL | (SLOW_UPLINK if kind == HopKind.MODEL else {})
+    settings = LARGE_MODEL | FOUR_PIECES | (SLOW_UPLINK if kind == HopKind.MODEL else {})
     directory = Path(start_run(settings).wait()["directory"])
     hops = read_epochs(directory)[1].plans[0].schedule.hops
     hops = hops[(hops["kind"] == kind) & (hops["transfer"] < 0) & hops["has_model"]]
@@ -77,7 +73,7 @@ def test_relay_that_dies_in_mid_stream(start_run, tmp_path, kind):
         if isinstance(event, Sent) and (event.epoch, event.attempt, event.kind) == (2, 0, kind)
         if (event.source, event.target, event.transfer) == (hop["source"], hop["target"], -1)
     ]
-    assert sum(event.tensor_byte_count for event in sent) > 0
+    assert sum(event.tensor_byte_count > 0 for event in sent) == 2
     assert sum(event.bits for event in sent) <= 0.6 * hop["bits"]
     model = read_epochs(directory)[1].commit.model
     assert model is None or hop["source"] not in model.contributions["satellite"]
@@ -123,6 +119,16 @@ def test_standby_continues_with_the_optimizer_state(start_run, tmp_path):
     summary = start_run(settings | faults | {"cluster.standby_count": 1}).wait()
     assert summary["term_count"] >= 2
     assert summary["model_sha256"] == expected["model_sha256"]
+
+
+def test_standby_equals_a_restarted_leader_after_a_crash_at_a_fixed_time(start_run, tmp_path):
+    settings = SOAP | {"planner.policy": "none", "training.target_accuracy": 0.4}
+    settings |= write_faults(tmp_path / "faults.csv", ["100,crash,coordinator,0"])
+    expected = start_run(settings).wait()
+    shutil.rmtree(expected["directory"])
+    summary = start_run(settings | {"cluster.standby_count": 1}).wait()
+    assert summary["term_count"] >= 2
+    assert get_outcome(summary) == get_outcome(expected)
 
 
 def test_leader_without_tensor_files_gets_them_from_other_hosts(start_host, soap_reference):
