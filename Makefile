@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 JOBS ?= auto
-FAST_TESTS := $(addprefix tests/,base records scenario constellation execution protocol golden)
+FAST_TESTS := $(addprefix tests/,base records scenario constellation datasets execution protocol golden)
 
 .PHONY: run test test-fast lint lock
 

@@ -1,4 +1,4 @@
-"""F2: the time to deliver the demand of floor:100 on hot_spot, beside its max-flow bound.
+"""The time to deliver the demand of floor:100 on hot_spot, beside its max-flow bound.
 
 Usage: python benchmarks/routing_hot_spot.py SCENARIO [--seeds 0 1 2] [--set KEY=VALUE ...]
 """

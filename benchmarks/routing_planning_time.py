@@ -1,4 +1,4 @@
-"""F1: CPU time, on one core, from snapshot to executable plan, over the epochs of fault-free runs.
+"""CPU time, on one core, from snapshot to executable plan, over the epochs of fault-free runs.
 
 The runs train nothing: each ends when the predictor's progress reaches the target.
 

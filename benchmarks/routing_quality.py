@@ -1,4 +1,4 @@
-"""F1: the net gain of the first epoch's transfers, relative to the joint linear program.
+"""The net gain of the first epoch's transfers, relative to the joint linear program.
 
 Usage: python benchmarks/routing_quality.py SCENARIO [--seeds 0 1 2] [--set KEY=VALUE ...]
 """
