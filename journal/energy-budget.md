@@ -56,7 +56,7 @@ starting formula, 4 seeds, `planned`):
 | 0.001 | 933 s | 937 s | 369 Wh |
 
 ## Energy for the fixed policies
-The starting design gives training its energy first, for every policy. In `low_energy` there is never a
+The first rule gives training its energy first, for every policy. In `low_energy` there is never a
 surplus, so a fixed policy then moves almost nothing. Predicted, starting formula, 2 seeds:
 
 | `low_energy` | Mission time | Moved |

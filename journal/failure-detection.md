@@ -7,7 +7,7 @@ wait ends when the planned slot passes. Here mission time is virtual, so somethi
 it, without ever mistaking load for failure: 600 processes may share 2 cores, and one of them can
 go unscheduled for ten seconds.
 
-The starting design used heartbeats between neighbours, and "the leader closes the epoch".
+The first candidate was heartbeats between neighbours, with the leader closing the epoch.
 
 ## Options
 

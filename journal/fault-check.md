@@ -4,7 +4,7 @@
 
 The protocol, its checker and its simulator come from one reading of one design. A mistake in that
 reading would pass all three, and neither SIGKILL nor a fake disk shows what real disks and TCP do.
-So the promises were listed again from the documents ([docs/guarantees.md](../docs/guarantees.md)),
+So the promises were listed again from the documents ([docs/faults.md](../docs/faults.md#the-promises)),
 and tested by a second audit under faults that the product does not schedule.
 
 ## Options for the record
@@ -103,7 +103,7 @@ One machine, 8 cores a run. On 4677ec9, the tables and the three launchers share
 `fault_hosts.py` reported the last run as failed, because it requires that no satellite is silent at
 the end. 44 were, while partitions of 35 satellites and other faults were still in force.
 
-Five 4-core machines and an observer ran 63716ab; [docs/guarantees.md](../docs/guarantees.md#five-machines)
+Five 4-core machines and an observer ran 63716ab; `git show 4d6373f:docs/guarantees.md`
 has the results. With two coordinators the leader alternates, so six failovers could be scheduled
 in advance, and etcd's leader was moved before each with `MoveLeader`.
 

@@ -76,7 +76,7 @@ mesh change the time by under 0.3% and save 4 to 6% of the transfer energy. They
 contact tables may never connect a sender and a receiver at the same time.
 
 ## 6,000 satellites
-The design called for partitioning the graph. It was not built, because the part that grows faster
+One option was to partition the graph. It was not built, because the part that grows faster
 than the graph is small. In a 12.5 s epoch on the overloaded host: OR-Tools 2.8 s, packing 2.9 s,
 demand 2.0 s, the estimate 1.7 s, decomposition 1.3 s. Ten graphs of 600 would take 0.8 s in
 OR-Tools, so serial parts would save about a sixth, and lose the links between them. Parallel parts

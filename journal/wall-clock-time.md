@@ -103,7 +103,7 @@ figures are CPU times, and probably high.
 The whole run takes 78 core-seconds, 6x the sum of the bounds. A satellite's profile is flat: no
 function has over 4% of its time. The likely cause is that each process runs some 2 MiB of code and
 data once and then sleeps, so nothing is ever in a cache; page faults and system calls take a quarter.
-Closing that gap needs many satellites in one process, which the design excludes.
+Closing that gap needs many satellites in one process, but faults must strike each satellite separately.
 
 | Change | Gain by itself |
 |---|---|

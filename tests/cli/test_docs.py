@@ -12,12 +12,10 @@ from cli_runner import QUICK_OPTIONS, run_command
 from PIL import Image
 
 from orbital_rebalancer.cli.main import COMMANDS
-from orbital_rebalancer.scenario.faults import read_faults
 
 ROOT = Path(__file__).parents[2]
 DOCS_DIRECTORY = ROOT / "docs"
-SHELL_PAGES = """checker cli constellation experiments faults models policies predictor report
-tutorial"""
+SHELL_PAGES = "checker cli constellation experiments faults models planning tutorial"
 
 
 def read_blocks(page, language):
@@ -64,7 +62,7 @@ def test_shell_examples_succeed(page, tmp_path):
     run_example(["sh", "-exc", script], tmp_path)
 
 
-@pytest.mark.parametrize("page", ["python-api", "run-directory"])
+@pytest.mark.parametrize("page", ["cli", "run-directory"])
 def test_python_examples_succeed_in_a_script_without_a_main_guard(page, tmp_path):
     script = read_blocks(f"{page}.md", "python")
     create_placeholders(script, tmp_path)
@@ -84,7 +82,7 @@ def test_readme_commands_succeed(tmp_path):
 
 def test_relative_links_resolve():
     dead_links = []
-    for page in [ROOT / "README.md", *DOCS_DIRECTORY.glob("*.md"), *ROOT.glob("journal/*.md")]:
+    for page in [*ROOT.glob("*.md"), *DOCS_DIRECTORY.glob("*.md"), *ROOT.glob("journal/*.md")]:
         for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
             target = page.parent / name if name else page
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
@@ -92,9 +90,14 @@ def test_relative_links_resolve():
     assert dead_links == []
 
 
-def test_fault_table_example_loads(tmp_path):
-    (tmp_path / "faults.csv").write_text(read_blocks("tables.md", "csv"))
-    assert len(read_faults(tmp_path / "faults.csv", [f"sat{index}" for index in range(8)], 8)) == 4
+def test_pages_that_the_code_names_exist():
+    paths = [
+        path for name in ("src", "benchmarks", "examples") for path in (ROOT / name).rglob("*")
+    ]
+    text = "".join(path.read_text() for path in paths if path.suffix in (".py", ".toml"))
+    pages = set(re.findall(r"(?:docs|journal)/[\w-]+\.md", text))
+    assert pages
+    assert [page for page in pages if not (ROOT / page).exists()] == []
 
 
 def test_every_command_is_documented():

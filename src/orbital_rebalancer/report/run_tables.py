@@ -1,4 +1,4 @@
-"""The tables of one run. docs/report.md lists their columns."""
+"""The tables of one run. docs/experiments.md lists their columns."""
 
 from collections.abc import Mapping
 from operator import attrgetter

@@ -23,7 +23,7 @@ scenario. This page is generated from the schema with
 `python -m orbital_rebalancer.scenario.reference > docs/scenario.md`.
 
 - An unknown key, a value out of range, `nan` and `inf` are errors (exit status 2).
-- Relative paths resolve against the scenario's directory. [Tables](tables.md) has their formats.
+- Relative paths resolve against the scenario's directory. See the [table forms](data.md#tables).
 - `reserve_wh <= initial_wh <= battery_wh` and `min_rate_bps <= max_rate_bps` must hold.
 - A scenario has at most 100,000 satellites.
 

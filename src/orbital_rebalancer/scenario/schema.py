@@ -207,7 +207,10 @@ class TrainingSettings(Section, frozen=True):
     """The model, the optimizer and the target."""
 
     model: Annotated[
-        str, describe_key('"patch_cnn", "mlp" or a PyTorch "package.module:factory".')
+        str,
+        describe_key(
+            '"patch_cnn", "mlp", "conv_net", "conv_net_bn" or a PyTorch "package.module:factory".'
+        ),
     ] = "patch_cnn"
     model_bytes: Annotated[Positive, describe_key("Nominal model size, charged to links.")] = 100e6
     initial_model: Annotated[

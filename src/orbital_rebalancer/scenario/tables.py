@@ -1,4 +1,4 @@
-"""The reader and writer behind every table. docs/tables.md lists the accepted forms."""
+"""The reader and writer behind every table. docs/data.md lists the accepted forms."""
 
 import contextlib
 import csv
