@@ -87,3 +87,12 @@ def test_a_variance_of_thousands_is_averaged_and_is_no_divergence():
         variances.append(fleet.layout.buffers[1].read(result.parameters))
     assert variances[1].max() > 5000
     np.testing.assert_allclose(variances[1], 1e4 * variances[0], rtol=0.03)
+
+
+def test_the_soap_rate_falls_with_the_root_of_the_inputs():
+    layout = Fleet("conv_net").layout
+    first, second = (
+        list_auto_recipes(replace(layout, matrices=layout.matrices * count))["soap"]
+        for count in (1, 16)
+    )
+    assert second.server_learning_rate == pytest.approx(first.server_learning_rate / 4, rel=0.02)

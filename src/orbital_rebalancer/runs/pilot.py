@@ -19,6 +19,9 @@ from orbital_rebalancer.scenario.schema import ClusterSettings, FaultSettings, P
 if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
 
+MAX_PARAMETER_COUNT = 1_000_000
+"""A trial uses one core, so the pilot of a larger model takes many times as long as its run."""
+
 
 class Pilot(msgspec.Struct, frozen=True):
     """The result of a pilot, and what it cost when it was trained."""
@@ -42,7 +45,10 @@ def needs_pilot(inputs: "Inputs") -> bool:
     """Return whether the built-in predictor would otherwise guess at the model or the images."""
     settings = inputs.scenario.planner
     is_enabled = settings.pilot and settings.predictor == "builtin" and not settings.calibration
-    return is_enabled and bool(list_job_differences(inputs.scenario, inputs.dataset.spec))
+    is_small = inputs.trainer.parameter_count <= MAX_PARAMETER_COUNT
+    return (
+        is_enabled and is_small and bool(list_job_differences(inputs.scenario, inputs.dataset.spec))
+    )
 
 
 def load_pilot(inputs: "Inputs") -> Pilot:

@@ -7,6 +7,8 @@ from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_SHALLOW_MATRIX_COUNT = 4
 MAX_SHALLOW_WIDTH = 128
+TUNED_INPUT_COUNT = 1400
+"""Inputs of all matrices of conv_net. SOAP's step per weight is shorter in a model with more."""
 
 SOAP_SETTINGS = {
     "batch_size": 64,
@@ -61,7 +63,9 @@ def list_deep_settings(
     scenario: Scenario, layout: ParameterLayout, has_slow_uplink: bool
 ) -> dict[str, dict[str, Any]]:
     """Return each candidate algorithm, with the settings that replace its defaults."""
-    candidates: dict[str, dict[str, Any]] = {"soap": SOAP_SETTINGS}
+    input_count = max(sum(matrix.input_count for matrix in layout.matrices), TUNED_INPUT_COUNT)
+    rate = SOAP_SETTINGS["server_learning_rate"] * (TUNED_INPUT_COUNT / input_count) ** 0.5
+    candidates: dict[str, dict[str, Any]] = {"soap": SOAP_SETTINGS | {"server_learning_rate": rate}}
     # K-FAC saves a third of the rounds, and its factors make an update five times as large.
     if has_slow_uplink and all(matrix.rows_per_tile for matrix in layout.matrices):
         candidates["kfac"] = KFAC_SETTINGS
