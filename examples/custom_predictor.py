@@ -8,7 +8,7 @@ import numpy as np
 
 class DistancePredictor:
     def __init__(self, scenario, class_count):
-        self.batch_size = scenario.training.batch_size
+        self.batch_size = scenario.training.batch_size or 32
         self.class_count = class_count
 
     def predict_rounds(self, sample_counts):  # [satellite, class]; a zero row takes no part

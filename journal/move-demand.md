@@ -1,5 +1,7 @@
 # What a tile is worth
 
+This is the design of commit 4d6373f. [joint-plan.md](joint-plan.md) replaced its valuation.
+
 ## Problem
 `planned` has to turn the predictor into a value per tile, with no setting tuned per scenario.
 Unless stated, times are from the real planner with the predictor standing in for training, at 60

@@ -1,5 +1,8 @@
 # Correcting the prediction during a run
 
+Measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
+[predictor-per-algorithm.md](predictor-per-algorithm.md).
+
 ## Problem
 
 Rounds vary between seeds, and on other data the constants can be wrong by a large factor. The

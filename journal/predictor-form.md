@@ -1,5 +1,8 @@
 # The predictor's form
 
+Measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
+[predictor-per-algorithm.md](predictor-per-algorithm.md).
+
 ## Problem
 
 The starting formula (mean KL divergence plus an absence term) was fitted to 131 runs of one

@@ -1,5 +1,8 @@
 # Tuning the trainer for both sides of the comparison
 
+Measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
+[predictor-per-algorithm.md](predictor-per-algorithm.md).
+
 ## Problem
 
 A gain over moving nothing is real only if that baseline is tuned as well as the planner's trainer.

@@ -1,5 +1,7 @@
 # When to solve, and what a move is worth
 
+This is the design of commit 4d6373f. [joint-plan.md](joint-plan.md) replaced its valuation.
+
 The method and the terms "predicted", "trained" and "starting formula" are those of
 [round-deadline.md](round-deadline.md).
 

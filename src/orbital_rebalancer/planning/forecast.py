@@ -242,6 +242,8 @@ def _complete_run(
     )
     reached, missed = "the target is predicted", "the target is not predicted"
     horizon = f"{missed} within training.horizon_s = {training.horizon_s:g}"
+    if totals.progress < 1 and totals.duration_s >= training.horizon_s:
+        return totals._replace(duration_s=training.horizon_s), horizon
     if totals.progress >= 1:
         excess_s = epochs[-1].duration_s * (totals.progress - 1) / epochs[-1].progress
         if totals.duration_s - excess_s <= training.horizon_s:
