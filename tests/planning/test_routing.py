@@ -191,6 +191,15 @@ def test_restorations_get_only_the_link_time_that_moves_leave():
     assert 45 <= counts[1] <= 50
 
 
+def test_moves_that_fill_a_link_do_not_starve_a_restoration():
+    held_counts, missing_counts = [[500, 0], [0, 0]], [[0, 0], [0, 900]]
+    contacts, targets = connect_pairs([(2, 0), (0, 1)]), [[0, 0], [500, 0]]
+    packed = route_to_targets(contacts, held_counts, targets, missing_counts=missing_counts)
+    moved_count, restored_count = apply_transfers(held_counts, packed.transfers)[1]
+    assert moved_count >= 190
+    assert restored_count >= 1
+
+
 def test_a_wiped_satellite_is_restored_completely():
     _, router = build_router(2, connect_pairs([(2, 0), (0, 1)]))
     held_counts, owned_counts = np.array([[5, 5], [0, 0]]), np.array([[5, 5], [301, 1]])

@@ -1,7 +1,9 @@
 """Uplinks of lost tiles from the ground archive, in the link time and energy that is left."""
 
+import math
 from bisect import bisect_left
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
@@ -13,9 +15,15 @@ MAX_PASS_COUNT = 6
 """Each pass gives every satellite one more route."""
 
 
-def restore_missing_tiles(state: RoutingState, reservations: Reservations) -> None:
-    """Reserve restorations that level each satellite's held counts from the rarest class up."""
+def restore_missing_tiles(
+    state: RoutingState, reservations: Reservations, max_tile_count: float = math.inf
+) -> RoutingState:
+    """Reserve restorations that level each satellite's held counts from the rarest class up.
+
+    Return state without the reserved tiles in its missing_counts.
+    """
     held_counts, missing_counts = state.held_counts.copy(), state.missing_counts.copy()
+    state = msgspec.structs.replace(state, missing_counts=missing_counts)
     links, channels = reservations.links, reservations.channels
     node_count, costs = reservations.node_count, reservations.costs
     stations = np.arange(len(held_counts), node_count)
@@ -42,13 +50,18 @@ def restore_missing_tiles(state: RoutingState, reservations: Reservations) -> No
             held, missing = held_counts[target], missing_counts[target]
             level = _find_level(held, missing, min(map(contact_capacities.__getitem__, contacts)))
             for class_index in np.lexsort((missing, held)).tolist():
-                max_count = int(min(missing[class_index], level - held[class_index]))
+                max_count = int(
+                    min(missing[class_index], level - held[class_index], max_tile_count)
+                )
                 count = reservations.reserve_transfer(path, class_index, max_count)
                 held[class_index] += count
                 missing[class_index] -= count
                 restored_count += count
+                if (max_tile_count := max_tile_count - count) == 0:
+                    return state
         if not restored_count or not missing_counts.any():
-            return
+            break
+    return state
 
 
 def _find_level(held_counts: IntArray, missing_counts: IntArray, capacity: float) -> int:

@@ -101,6 +101,8 @@ class Router:
         links = find_tile_links(self._world, state, state.start_s, end_s)
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)
+        if plan.routes and state.missing_counts.any():  # moves must not starve the restorations
+            state = restore_missing_tiles(state, reservations, max_tile_count=1)
         continued_count = len(reservations.transfers)
         later_contacts = set(links.contact[links.end_s > state.end_s].tolist())
         # The limit yields if it leaves nothing to move: no newer plan could arrive in time.
