@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -9,8 +10,9 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import admit_actions
 from orbital_rebalancer.protocol.messages import PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import Hop
-from orbital_rebalancer.records.arrays import SUNLIGHT, HopKind
+from orbital_rebalancer.records.arrays import HOP, SUNLIGHT, HopKind
 from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.store import Reservation
 
 RESERVE_WH, PLAN_DURATION_S = 50.0, 100.0
 VALUES = {
@@ -79,6 +81,14 @@ def test_plan_id_is_debited_once(bound_wh):
     repeated = admit_plan(first.account, 100, tag=Tag(2, 1, 0))
     assert repeated[1:] == first[1:]
     assert (repeated.account.term, repeated.account.level_wh) == (2, first.account.level_wh)
+
+
+def test_prepaid_energy_occupies_a_full_battery():
+    energy = dataclasses.replace(ENERGY, sunlit_income_w=np.array([36000.0]))
+    reservation = Reservation(1, 100, [(500, 520, 3600)], np.zeros(0, HOP), np.zeros(0))
+    account = admit_plan(None, 80, energy=energy).account
+    account = msgspec.structs.replace(account, reservations=[reservation])
+    assert admit_plan(account, 80, index=1, energy=energy).account.level_wh == pytest.approx(80)
 
 
 def test_amendment_is_debited_on_top_of_its_plan():

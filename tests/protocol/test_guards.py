@@ -16,6 +16,7 @@ from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
+from orbital_rebalancer.training.packing import add_updates
 
 NO_TRANSFERS = {"planner.policy": "none"}
 
@@ -113,6 +114,15 @@ def test_leader_refuses_a_report_that_names_another_commit(cluster):
 
     rewrite_messages(cluster, ReportMessage, change_commit)
     with pytest.raises(ConflictError, match="another commit"):
+        cluster.run_until_epoch(2)
+
+
+def test_leader_refuses_a_sum_that_counts_updates_twice(cluster):
+    def double_sum(message):
+        return msgspec.structs.replace(message, last_piece=add_updates([message.last_piece] * 2))
+
+    rewrite_messages(cluster, ReportMessage, double_sum)
+    with pytest.raises(AssertionError, match="not the sum of the reported contributions"):
         cluster.run_until_epoch(2)
 
 

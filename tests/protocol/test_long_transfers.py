@@ -1,5 +1,7 @@
 """Transfers that outlive their epoch, on the real state machines and stores."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from checker.recording import Recording, get_codes
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.protocol.lookahead import Lookahead
+from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import (
     Debited,
@@ -20,6 +23,7 @@ from orbital_rebalancer.records.history import (
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
+from orbital_rebalancer.storage.tile_store import TileStore
 
 SOURCE, RELAY, TARGET = 1, 2, 3
 LAST_EPOCH = 36
@@ -94,6 +98,9 @@ def test_forecast_and_lookahead_predict_each_commit(tmp_path, has_outage):
         lookahead = Lookahead(job.planner, job.world.energy, previous, plan)
         lookahead.prepare(lambda: 0.0)
         assert lookahead.find_prepared(committed)
+        if len(committed.ledger.transfers.rows):
+            without_transfers = dataclasses.replace(committed, ledger=TransferLedger())
+            assert lookahead.find_prepared(without_transfers) is None
 
 
 @pytest.mark.parametrize("has_outage", [False, True])
@@ -110,6 +117,23 @@ def test_old_disk_in_mid_transfer_only_delays_the_tiles(tmp_path, has_outage, sa
     is_resumed = any(0 < offset < FRAGMENT_COUNT for offset in offsets)
     assert is_resumed == (has_outage or satellite == TARGET)
     assert cluster.check_history().violations == []
+
+
+def test_no_receipt_is_repeated_for_a_disk_that_was_emptied_after_the_debit(tmp_path, monkeypatch):
+    cluster, reference = (start_cluster(tmp_path, True) for _ in range(2))
+    reference.run_until_epoch(LAST_EPOCH)
+    epoch = next(commit.epoch for commit in list_records(reference, Commit) if len(commit.handoffs))
+    cluster.run_until_epoch(epoch - 1)
+
+    def empty_target_disk(store, *_):
+        if store.disk is cluster.disks[TARGET]:
+            store.disk.replace_files({})
+
+    monkeypatch.setattr(TileStore, "reconcile", empty_target_disk)
+    cluster.run_until_epoch(epoch)
+    commit = cluster.read_records()[-1]
+    assert commit.reported[TARGET]
+    assert len(commit.handoffs) == 0
 
 
 def test_restoration_spans_many_rounds(tmp_path):
@@ -140,6 +164,16 @@ def omit_chunk_to_relay(run):
 def send_chunk_ahead_of_mission_time(run):
     sent = run.find_event(Sent, lambda sent: sent.plan_age > 2)[1]
     run.edit_event(sent, epoch=sent.epoch - 2, plan_age=sent.plan_age - 2)
+
+
+def charge_less_than_the_pace_of_the_hop(run):
+    sent = find_later_chunk(run)
+    run.edit_event(sent, bits=0.99 * sent.bits)
+
+
+def claim_report_from_out_of_reach(run):
+    _, commit = run.find_commit(lambda commit: not commit.reported.all())
+    run.edit_record(commit, reported=np.ones_like(commit.reported))
 
 
 def debit_only_until_deadline(run):
@@ -183,6 +217,8 @@ def continue_from_relay(run):
         (omit_chunk, "handoff-not-sent"),
         (omit_chunk_to_relay, "causality"),
         (send_chunk_ahead_of_mission_time, "unplanned-traffic"),
+        (charge_less_than_the_pace_of_the_hop, "wrong-nominal-size"),
+        (claim_report_from_out_of_reach, "unreported-knowledge"),
         (debit_only_until_deadline, "uncharged-energy"),
         (hand_off_partial_tile, "causality"),
         (rely_on_receipt_of_earlier_epoch, "missing-receipt"),

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -68,14 +69,15 @@ def test_piece_size_does_not_change_the_model(overrides):
 
 
 @pytest.mark.parametrize("overrides", [{}, SLOW_UPLINK])
-def test_satellite_with_part_of_the_model_reports_without_training(overrides):
+@pytest.mark.parametrize("change", [{"data": None}, {"index": 2}], ids=["ended", "gap"])
+def test_satellite_with_part_of_the_model_reports_without_training(overrides, change):
     cluster, receivers = build_cluster(overrides, 1000), []
 
     def decline_one_stream(endpoint, message):
         if receivers or not isinstance(message, ModelChunk) or message.index != 1:
             return message
         receivers.append(endpoint)
-        return ModelChunk(message.tag, message.source, message.time_s, message.transfer, 1, None)
+        return msgspec.structs.replace(message, **change)
 
     cluster.rewrite_message = decline_one_stream
     cluster.run_until_epoch(1)

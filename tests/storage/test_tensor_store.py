@@ -1,3 +1,4 @@
+import os
 from random import Random
 
 import numpy as np
@@ -16,6 +17,19 @@ def test_damaged_file_reads_as_absent(tmp_path):
     assert store.read_file(name) == b"content"
     store.write_files({name: b"damaged"})
     assert store.read_file(name) is None
+
+
+def test_content_is_synced_before_its_name(tmp_path, monkeypatch):
+    store, name = TensorStore(tmp_path / "tensors"), build_file_name(1, "state", b"content")
+    syncs = []
+
+    def record_sync(descriptor):
+        syncs.append((os.fstat(descriptor).st_ino, name in store.list_files()))
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    store.write_files({name: b"content"})
+    expected = [(tmp_path, False), (store.get_path(name), False), (store.directory, True)]
+    assert syncs == [(path.stat().st_ino, is_named) for path, is_named in expected]
 
 
 def test_name_cannot_leave_the_directory(tmp_path):
