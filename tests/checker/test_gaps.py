@@ -18,12 +18,12 @@ def find_epoch_start(events, epoch):
     return events.index(EpochStarted(1, epoch))
 
 
-def lose_power(run, recovered_ranges):
+def lose_power(run, recovered_ranges, *evidence):
     """Drop host 1's events from epoch 3 on, and restart it after the last epoch."""
     split_hosts(run)
     remote = run.files[1]
     del remote[find_epoch_start(remote, 3) + 1 :]
-    recovery = Recovered(FIRST_REMOTE_SATELLITE, recovered_ranges)
+    recovery = Recovered(FIRST_REMOTE_SATELLITE, recovered_ranges, *evidence)
     run.files.append([replace(remote[0], checksum_sums=None), recovery, HostStopped()])
 
 
@@ -57,6 +57,12 @@ def test_power_loss_does_not_excuse_lost_tiles(run):
     assert get_codes(result) == {"tile-lost"}
     assert result.verdict == result.promises["P1"] == "violated"
     assert result.promises["P3"] == "incomplete"
+
+
+def test_damage_that_a_missing_sync_could_explain_is_unverified(run):
+    lose_power(run, [], 0, True)
+    result = run.check()
+    assert (result.violations, result.unverified["tile-lost"]) == ([], 1)
 
 
 def test_lost_tail_may_hide_an_injected_disk_fault(run):

@@ -158,15 +158,18 @@ class Custody:
         self._held = TileSet(event.ranges)
         required = self._owned.seek_commit(self._epoch - 1).list_ranges() + self._list_receipted()
         absent = self._held.find_absent(required)
+        has_evidence = False
         if event.journal_byte_count is not None:
             is_older_copy = event.journal_byte_count < self._journal_byte_count
-            self._is_damaged |= is_older_copy or event.has_bad_tiles
+            has_evidence = is_older_copy or event.has_bad_tiles
             self._journal_byte_count = event.journal_byte_count
-        if self._is_damaged:
+        if self._is_damaged or has_evidence:
             self._rolled_back = TileSet(event.ranges)
-        elif unexplained := self._missing.find_absent(absent):
+        # After a power loss, a missing sync leaves the same evidence as a damaged disk.
+        is_explained = self._is_damaged or (has_evidence and not self._follows_gap)
+        if not is_explained and (unexplained := self._missing.find_absent(absent)):
             message = self._format_message(self._epoch, "had no disk fault, but lost", unexplained)
-            is_in_gap = self._has_faults and self._follows_gap
+            is_in_gap = (self._has_faults or has_evidence) and self._follows_gap
             self._findings.add_missing_evidence("tile-lost", message, is_in_gap)
         self._missing = TileSet(absent)
         self._ever_missing.add(absent)
