@@ -4,11 +4,10 @@
 
 Each case prints one JSON line, and exit status 1 means a violation. The first case must be "none",
 the reference of those that may not change the result. A fault strikes when the history shows a
-message in mid-stream. docs/guarantees.md lists the jobs.
+message in mid-stream. journal/fault-check.md lists the jobs.
 """
 
 import ctypes
-import itertools
 import json
 import os
 import random
@@ -37,8 +36,9 @@ from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 FATAL_SIGNALS = [signal.SIGKILL, signal.SIGSEGV, signal.SIGABRT, signal.SIGTERM, signal.SIGBUS]
+LAUNCHER_SIGNALS = [signal.SIGKILL, signal.SIGINT, signal.SIGSEGV]
 PORTS_PER_HOST = 300
-MAX_FAULT_COUNT = 12
+BUSY_PROCESS_COUNT = 8
 COMMIT_TIMEOUT_S = 240
 SUMMARY_KEYS = (
     "mission_time_s", "round_count", "moved_tile_count", "restored_tile_count", "term_count",
@@ -237,6 +237,19 @@ def freeze_job(job: Job, first_index: int = 0) -> None:
         time.sleep(3)
 
 
+def overload_job(job: Job) -> None:
+    """For two commits, the job shares one core with BUSY_PROCESS_COUNT busy loops."""
+    cores, command = psutil.Process().cpu_affinity(), [sys.executable, "-c", "while True: pass"]
+    with ExitStack() as stack:
+        loops = [stack.enter_context(psutil.Popen(command)) for _ in range(BUSY_PROCESS_COUNT)]
+        stack.callback(send_signal, loops, signal.SIGKILL)
+        for allowed_cores in [random.choice(cores)], cores:
+            for process in job.list_processes() + loops:
+                with suppress(psutil.NoSuchProcess):
+                    process.cpu_affinity(allowed_cores)
+            job.wait_for_commits(0 if allowed_cores is cores else 2)
+
+
 def damage_store(job: Job, kind: str) -> None:
     """The process is suspended only so that the audit knows exactly what was on its disk."""
     store, process = job.wait_for_message(HopKind.TILES)
@@ -298,16 +311,17 @@ DISK_FAULTS = [
 ]
 CASES: dict[str, list[Callable[[Job], None]]] = {
     "none": [],
-    "signals": [kill_satellite, kill_satellite, signal_leader],
-    "resume": [partial(restart_job, number=item) for item in (None, signal.SIGKILL, signal.SIGINT)],
-    "disks": DISK_FAULTS,
-    "hangs": [hang_satellite, partial(signal_leader, numbers=[signal.SIGSTOP])],
-    "freezes": [freeze_job, partial(freeze_job, first_index=1)],
-    "mixed": [*DISK_FAULTS[:2], signal_leader, restart_job, kill_satellite],
-    "hosts": [partial(restart_host, lost_name="tensors"), freeze_leader_host, restart_job],
+    "signals": 4 * [kill_satellite, kill_satellite, signal_leader],
+    "resume": 3 * [partial(restart_job, number=number) for number in (None, *LAUNCHER_SIGNALS)],
+    "disks": 2 * DISK_FAULTS,
+    "hangs": 4 * [hang_satellite, partial(signal_leader, numbers=[signal.SIGSTOP])],
+    "freezes": 4 * [freeze_job, partial(freeze_job, first_index=1)],
+    "overload": 2 * [overload_job],
+    "mixed": 2 * [*DISK_FAULTS[:2], signal_leader, restart_job, kill_satellite],
+    "hosts": 2 * [partial(restart_host, lost_name="tensors"), freeze_leader_host, restart_job],
     "hosts_erased": [partial(restart_host, offset=1, lost_name="satellites"), restart_host],
 }
-UNCHANGED_CASES = ("none", "resume", "freezes")
+UNCHANGED_CASES = ("none", "resume", "freezes", "overload")
 
 
 def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]) -> bool:
@@ -322,7 +336,7 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
         for index in range(len(job.directories)):
             job.start_host(index)
         with suppress(JobEndedError):
-            for apply_fault in itertools.islice(itertools.cycle(CASES[case]), MAX_FAULT_COUNT):
+            for apply_fault in CASES[case]:
                 job.wait_for_commits(random.randint(1, 2))
                 apply_fault(job)
                 fault_count += 1

@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import sqlite3
 import time
 
 import pytest
@@ -164,6 +165,19 @@ def test_unwritable_log_stops_the_run_with_its_cause(start_gated_run, start_laun
     assert "cannot write the commit log" in launcher.read_stderr()
     summary = start_launcher(launcher.directory, "resume", launcher.directory).wait()
     assert (get_outcome(summary), summary["term_count"]) == (get_outcome(reference), 2)
+
+
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_log_that_loses_its_last_epochs_stops_the_run(start_gated_run, start_launcher, is_stopped):
+    launcher = start_gated_run()
+    if is_stopped:
+        launcher.stop(signal.SIGKILL)
+    with contextlib.closing(sqlite3.connect(launcher.directory / "commit-log.sqlite")) as log, log:
+        log.execute("DELETE FROM entries WHERE entry_index >= 3")
+    if is_stopped:
+        launcher = start_launcher(launcher.directory, "resume", launcher.directory)
+    launcher.wait(exit_status=1)
+    assert "the commit log lost data" in launcher.read_stderr()
 
 
 def test_resume_without_the_log_does_not_start_the_job_again(start_gated_run, start_launcher):
