@@ -7,6 +7,9 @@ from checker.recording import Recording
 SETTINGS = {
     "data.tiles_per_satellite": 400,
     "data.tile_size": 8,
+    "data.tile_bytes": 27e6,
+    "ground.uplink_rate_bps": 1e9,
+    "training.tiles_per_s": 50,
     "planner.policy": "full",
     "training.algorithm": "fedavgm",
     "training.update_bits": 64,
