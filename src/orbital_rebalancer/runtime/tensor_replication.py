@@ -11,7 +11,8 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.protocol.effects import StoreTensors
-from orbital_rebalancer.records.tensor_files import is_intact
+from orbital_rebalancer.protocol.leader import ConflictError
+from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.control import FetchTensors
 from orbital_rebalancer.runtime.host import Host
@@ -39,6 +40,14 @@ class TensorReplicator:
         self._timeout_s = host.job.scenario.cluster.stall_timeout_s
         self._max_tick_count = round(self._timeout_s / TICK_S) + 1
         self._requests: dict[int, asyncio.Task[bool]] = {}
+
+    def verify_log_version(self, log_version: int) -> None:
+        """Raise ConflictError if a stored file proves that a later version was committed."""
+        for match in filter(None, map(FILE_NAME_PATTERN.match, self._store.list_files())):
+            if int(match[1]) > log_version + 1:
+                raise ConflictError(
+                    f"tensors/{match[0]} exists, but the log is at version {log_version}"
+                )
 
     async def load_file(self, name: str) -> bytes | None:
         """Return an intact copy of name, or None once all hosts have answered or timed out."""
