@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 from planning.scheduling_worlds import (
@@ -14,10 +15,12 @@ from planning.scheduling_worlds import (
     run_epochs,
 )
 
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.planning.forecast import forecast_run
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
+from orbital_rebalancer.planning.snapshots import advance_snapshot, build_initial_snapshot
 from orbital_rebalancer.planning.spending import EnergyBudgetError
-from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.inputs import load_inputs, require_plannable_size
 from orbital_rebalancer.runs.plan import build_plan_report
 from orbital_rebalancer.scenario.loader import load_scenario
 
@@ -125,6 +128,30 @@ def test_no_schedule_exceeds_the_energy_budget(policy):
 def test_missing_contacts_are_named_as_the_limit(overrides, expected_limit):
     overrides = overrides | {"planner.policy": "planned", "training.horizon_s": 3000}
     assert forecast_case(*build_walker_case(overrides)).limit == expected_limit
+
+
+def test_restorations_after_the_target_count_against_the_energy_budget():
+    scenario, world, label_counts = build_walker_case({"training.energy_budget_wh": 20})
+    missing_counts = label_counts * (np.arange(60) < 3)[:, None]
+    snapshot = msgspec.structs.replace(
+        build_initial_snapshot(world, label_counts - missing_counts),
+        missing_counts=missing_counts,
+        spent_wh=19.9,
+    )
+    with pytest.raises(EnergyBudgetError):
+        RestorationPlanner(scenario, world).schedule_epoch(snapshot)
+
+
+def test_a_server_step_beyond_the_horizon_is_named():
+    with pytest.raises(InfeasibleError, match=r"step takes .* at ground\.flops = 1,"):
+        forecast_builtin({"ground.flops": 1})
+
+
+def test_the_class_limit_depends_on_the_fleet():
+    require_plannable_size(180, 1000)
+    require_plannable_size(6000, 300)
+    with pytest.raises(InputError, match="with 600 satellites the planner handles at most 300"):
+        require_plannable_size(600, 301)
 
 
 def test_plan_refuses_a_target_above_the_ceiling_of_the_model():

@@ -30,6 +30,7 @@ class LimitFinder:
         self._moves: list[tuple[float, int]] = []
         self._last_round: PlannerInput | None = None
         self._has_uplink = False
+        self._no_uplink_s = 0.0
 
     def record_epoch(self, snapshot: PlannerInput, schedule: Schedule) -> None:
         """Add the epoch that was scheduled from snapshot."""
@@ -38,16 +39,21 @@ class LimitFinder:
             self._last_round = msgspec.structs.replace(
                 snapshot, planner_state=schedule.planner_state
             )
-        elif not self._has_uplink:
+        else:
             contacts = self._world.contacts
             indices = contacts.get_overlapping(schedule.start_s, schedule.deadline_s)
             sources = contacts.rows["source"][indices]
-            self._has_uplink = bool((sources >= self._world.satellite_count).any())
+            if (sources >= self._world.satellite_count).any():
+                self._has_uplink = True
+            else:
+                self._no_uplink_s += schedule.deadline_s - schedule.start_s
 
     def find_limit(self, final: PlannerInput) -> str:
         """Return the limit of the run that ends in the state final; docs/planning.md lists them."""
         if self._last_round is None:
             return "energy" if self._has_uplink else "ground contacts"
+        if self._no_uplink_s > final.time_s / 2:
+            return "ground contacts"
         redistributor = self._planner.redistributor
         snapshot = msgspec.structs.replace(self._last_round, held_counts=final.held_counts)
         state = decode_state(snapshot)

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.flow_pipeline import FlowPipeline
 from orbital_rebalancer.planning.planner_state import PlannerState, restore_state
@@ -36,9 +37,8 @@ from orbital_rebalancer.planning.snapshots import (
     delay_snapshot,
 )
 from orbital_rebalancer.planning.spending import (
-    EnergyBudgetError,
-    compute_schedule_energy,
     is_within_budget,
+    require_budget,
 )
 from orbital_rebalancer.planning.strategy import StrategySelector
 from orbital_rebalancer.planning.tuning import TUNING
@@ -120,13 +120,8 @@ class Planner:
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
-        schedule, budget_wh = self._build_schedule(snapshot), self._training.energy_budget_wh
-        if not is_within_budget(budget_wh, self._world, snapshot, schedule):
-            raise EnergyBudgetError(
-                f"training.energy_budget_wh = {budget_wh:g} is exhausted: {snapshot.spent_wh:.4g} "
-                f"Wh are spent, and the next epoch needs "
-                f"{compute_schedule_energy(self._world, schedule):.4g} Wh"
-            )
+        schedule = self._build_schedule(snapshot)
+        require_budget(self._training.energy_budget_wh, self._world, snapshot, schedule)
         return schedule
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
@@ -134,6 +129,12 @@ class Planner:
         if snapshot.round_count == 0:
             model_bits = min(cost.broadcast_bits for cost in self.selector.costs)
             require_model_capacity(self._scenario, self._world, model_bits)
+            server_s = min(cost.server_s for cost in self.selector.costs)
+            if server_s >= self._training.horizon_s:
+                raise InfeasibleError(
+                    f"the server's step takes {server_s:.3g} s at ground.flops = "
+                    f"{self._scenario.ground.flops:g}, which exceeds training.horizon_s"
+                )
         start_s = snapshot.time_s
         state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:

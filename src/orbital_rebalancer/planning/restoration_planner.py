@@ -12,6 +12,7 @@ from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
+from orbital_rebalancer.planning.spending import require_budget
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -32,7 +33,7 @@ class RestorationPlanner:
         self._router = Router(world, scenario.data.tile_bytes)
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
-        """Plan the next epoch. Raise InfeasibleError if the contact plan is exhausted."""
+        """Plan the next epoch. Raise InfeasibleError if contacts or budget are exhausted."""
         world, count = self._world, self._world.satellite_count
         require_feasibility(world, snapshot)
         hop_counts = RESERVED_HOP_COUNT * np.count_nonzero(snapshot.missing_counts, axis=1)
@@ -63,7 +64,7 @@ class RestorationPlanner:
         hops, transfers = limit_transfers(
             snapshot, forest.sizes, draft.eligible, hops, packed.transfers
         )
-        return Schedule(
+        schedule = Schedule(
             start_s=snapshot.time_s,
             deadline_s=forest.deadline_s,
             hops=hops,
@@ -74,6 +75,8 @@ class RestorationPlanner:
             spans=packed.spans[: len(transfers)],
             is_restoration=True,
         )
+        require_budget(self._scenario.training.energy_budget_wh, world, snapshot, schedule)
+        return schedule
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """An epoch without a round has no updates to collect again."""

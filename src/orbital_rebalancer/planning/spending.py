@@ -23,3 +23,14 @@ def is_within_budget(
     return budget_wh is None or (
         snapshot.spent_wh + compute_schedule_energy(world, schedule) <= budget_wh
     )
+
+
+def require_budget(
+    budget_wh: float | None, world: World, snapshot: PlannerInput, schedule: Schedule
+) -> None:
+    """Raise EnergyBudgetError unless is_within_budget."""
+    if not is_within_budget(budget_wh, world, snapshot, schedule):
+        raise EnergyBudgetError(
+            f"training.energy_budget_wh = {budget_wh:g} is exhausted: {snapshot.spent_wh:.4g} Wh "
+            f"are spent, and the next epoch needs {compute_schedule_energy(world, schedule):.4g} Wh"
+        )

@@ -21,6 +21,10 @@ from orbital_rebalancer.scenario.validation import validate_files
 from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
 from orbital_rebalancer.training.trainer import Trainer
 
+MAX_PLANNED_CLASS_COUNT = 300
+MAX_PLANNED_CELL_COUNT = 600 * MAX_PLANNED_CLASS_COUNT
+"""Planning time grows with satellites x classes, so smaller fleets may have more classes."""
+
 
 @dataclass(frozen=True)
 class Inputs:
@@ -78,6 +82,16 @@ class Inputs:
         )
 
 
+def require_plannable_size(satellite_count: int, class_count: int) -> None:
+    """Raise InputError if planning would take many minutes."""
+    max_class_count = max(MAX_PLANNED_CELL_COUNT // satellite_count, MAX_PLANNED_CLASS_COUNT)
+    if class_count > max_class_count:
+        raise InputError(
+            f"data.source has {class_count:,} classes; with {satellite_count:,} satellites the "
+            f"planner handles at most {max_class_count:,}. Merge classes or use fewer satellites."
+        )
+
+
 @enter_stage("Reading the orbits and tables")
 def load_inputs(scenario: Scenario) -> Inputs:
     """Read every input file of scenario. Raise InputError for the first bad one."""
@@ -89,5 +103,6 @@ def load_inputs(scenario: Scenario) -> Inputs:
     )
     with enter_stage(f"Preparing the images of {scenario.data.source}"):
         dataset = load_dataset(scenario)
+    require_plannable_size(world.satellite_count, dataset.spec.class_count)
     label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
     return Inputs(scenario, world, dataset, label_counts, faults)
