@@ -76,6 +76,8 @@ class Audit:
         self._plans: dict[int, Plan] = {}
         self.destroyed: dict[int, set[int]] = defaultdict(set)
         """Per satellite, the tiles that were on its disk when the driver damaged it."""
+        self.restart_count = 0
+        """Of the whole job. Only these permit a rewind."""
 
     def require(self, condition: Any, code: str, detail: object) -> None:
         """Count one comparison, and record a violation unless condition holds."""
@@ -166,7 +168,9 @@ class Audit:
         self.require(numbers == list(range(1, len(numbers) + 1)), "P2 versions", numbers)
         digest = hashlib.sha256(read_file(self._directories[0] / "model.safetensors")).hexdigest()
         self.require(digest in versions[-1].files.model, "P2 final model", digest)
-        self.counts.update(missing_tile_count=missing_count, rewind_count=len(events["Rewound"]))
+        rewind_count = len({event["term"] for event in events["Rewound"]})
+        self.require(rewind_count <= self.restart_count, "P4 free repeats", rewind_count)
+        self.counts.update(missing_tile_count=missing_count, rewind_count=rewind_count)
 
     def _replay_commits(self, trainings: list[dict[str, Any]] | None) -> tuple[Any, Any]:
         """Return each tile's owner, and whether the log calls it missing."""

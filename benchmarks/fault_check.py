@@ -225,6 +225,7 @@ def restart_job(job: Job, number: int | None = None) -> None:
     job.kill_hosts(number=number)
     job.follow_log()
     job.audit.audit_stopped_job()
+    job.audit.restart_count += 1
     for index in job.launchers:
         job.start_host(index)
 

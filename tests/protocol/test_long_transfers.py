@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.protocol.lookahead import Lookahead
+from orbital_rebalancer.protocol.messages import PlanMessage
+from orbital_rebalancer.protocol.tile_relay import TileRelay
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import (
@@ -20,10 +22,9 @@ from orbital_rebalancer.records.history import (
     Sent,
     Stored,
 )
-from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.log import Admission, Commit, Plan
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
-from orbital_rebalancer.storage.tile_store import TileStore
 
 SOURCE, RELAY, TARGET = 1, 2, 3
 LAST_EPOCH = 36
@@ -125,15 +126,42 @@ def test_no_receipt_is_repeated_for_a_disk_that_was_emptied_after_the_debit(tmp_
     epoch = next(commit.epoch for commit in list_records(reference, Commit) if len(commit.handoffs))
     cluster.run_until_epoch(epoch - 1)
 
-    def empty_target_disk(store, *_):
-        if store.disk is cluster.disks[TARGET]:
-            store.disk.replace_files({})
+    def sync_emptied_disk(relay, time_s, sync_buffer=TileRelay.sync_buffer):
+        if relay.scope.satellite == TARGET:
+            cluster.disks[TARGET].replace_files({})
+        return sync_buffer(relay, time_s)
 
-    monkeypatch.setattr(TileStore, "reconcile", empty_target_disk)
+    monkeypatch.setattr(TileRelay, "sync_buffer", sync_emptied_disk)
     cluster.run_until_epoch(epoch)
     commit = cluster.read_records()[-1]
     assert commit.reported[TARGET]
     assert len(commit.handoffs) == 0
+
+
+@pytest.mark.parametrize("satellite", [SOURCE, RELAY, TARGET])
+def test_reservation_is_refused_for_its_energy_after_the_deadline(tmp_path, satellite):
+    overrides = {"energy.allowance_wh_per_orbit": 40, "energy.initial_wh": 120}
+    cluster, reference = (start_cluster(tmp_path, True, overrides) for _ in range(2))
+    reference.run_until_epoch(LAST_EPOCH)
+    plan = max(
+        list_records(reference, Plan),
+        key=lambda plan: plan.schedule.hops["end_s"].max() - plan.schedule.deadline_s,
+    )
+    floor_wh = cluster.job.world.energy.get_floors(plan.schedule.deadline_s)[satellite]
+
+    def lower_level(_, message):
+        if isinstance(message, PlanMessage):
+            nodes = message.parts.nodes  # 0.25 Wh pays for the epoch itself
+            nodes["level_wh"][nodes["satellite"] == satellite] = floor_wh + 0.25
+        return message
+
+    cluster.run_until_epoch(plan.epoch - 1)
+    keep_message, cluster.rewrite_message = cluster.rewrite_message, lower_level
+    cluster.run_until_epoch(plan.epoch)
+    assert cluster.read_records()[-1].refusals == ((0, satellite, Admission.NO_TRANSFERS),)
+    cluster.rewrite_message = keep_message
+    cluster.run_until_epoch(LAST_EPOCH)
+    assert cluster.check_history().violations == []
 
 
 def test_restoration_spans_many_rounds(tmp_path):
