@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.world import World, build_world
