@@ -5,16 +5,17 @@ algorithm's measured communication time plus its samples.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cache, cached_property, partial
+from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.planning.tuning import TUNING
-from orbital_rebalancer.prediction.predictor import Predictor, bind_held_counts
+from orbital_rebalancer.prediction.predictor import Predictor, bind_held_counts, bind_samples
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
@@ -66,6 +67,16 @@ class Strategy(NamedTuple):
         return self.round_count * self.round_s
 
 
+class _Placement(NamedTuple):
+    """held_counts[N, C], and the results that the searches on it share."""
+
+    held_counts: FloatArray
+    rankings: dict[float, tuple[FloatArray, FloatArray, IntArray]]
+    """Per sample total: the expected samples, their row sums, and the satellites, best first."""
+    strategies: dict[tuple[int, GridPoint], Strategy]
+    """Per option index and grid point."""
+
+
 @dataclass(frozen=True, kw_only=True, eq=False)
 class JobModel:
     """The model at one snapshot."""
@@ -86,6 +97,8 @@ class JobModel:
     tile_wh: float
     """Time and energy of one tile on a typical hop."""
     _start_points: dict[int, GridPoint] = field(default_factory=dict)
+    _placements: deque[_Placement] = field(default_factory=lambda: deque(maxlen=2))
+    """The latest ones. Policies alternate between the actual and the balanced placement."""
 
     def compute_objective(self, time_s: float, energy_wh: float) -> float:
         """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
@@ -115,18 +128,18 @@ class JobModel:
 
     def choose_strategy(self, held_counts: IntArray | FloatArray) -> Strategy:
         """Return the best algorithm, round size and trainer share for held_counts[N, C]."""
-        rank_satellites = cache(partial(self._rank_satellites, held_counts))
+        placement = self._get_placement(held_counts)
         strategies: list[Strategy] = []
         for index in self._list_feasible_options():
             bound = min(map(self._score_strategy, strategies), default=math.inf)
-            strategies.append(self._optimize_option(index, held_counts, rank_satellites, bound))
+            strategies.append(self._optimize_option(index, placement, bound))
         return min(strategies, key=self._score_strategy)
 
     def list_strategies(self, held_counts: IntArray | FloatArray) -> list[Strategy]:
         """Return the best strategy of each option that can be scheduled."""
-        rank_satellites = cache(partial(self._rank_satellites, held_counts))
+        placement = self._get_placement(held_counts)
         return [
-            self._optimize_option(index, held_counts, rank_satellites, math.inf)
+            self._optimize_option(index, placement, math.inf)
             for index in self._list_feasible_options()
         ]
 
@@ -197,16 +210,25 @@ class JobModel:
         total = self.training.samples_per_round
         return self.training.max_samples_per_round if total == "auto" else total
 
-    def _optimize_option(
-        self,
-        index: int,
-        held_counts: IntArray | FloatArray,
-        rank_satellites: Callable[[float], tuple[FloatArray, IntArray, IntArray]],
-        bound: float,
-    ) -> Strategy:
+    def _get_placement(self, held_counts: IntArray | FloatArray) -> _Placement:
+        for placement in self._placements:
+            if np.array_equal(placement.held_counts, held_counts):
+                return placement
+        self._placements.append(_Placement(held_counts.astype(np.float64), {}, {}))
+        return self._placements[-1]
+
+    def _get_ranking(
+        self, placement: _Placement, sample_total: float
+    ) -> tuple[FloatArray, FloatArray, IntArray]:
+        if sample_total not in placement.rankings:
+            samples, _, order = self._rank_satellites(placement.held_counts, sample_total)
+            placement.rankings[sample_total] = samples, samples.sum(1), order
+        return placement.rankings[sample_total]
+
+    def _optimize_option(self, index: int, placement: _Placement, bound: float) -> Strategy:
         """Search round sizes and shares, unless the option's score is far above bound."""
         option, training = self.options[index], self.training
-        predictor = bind_held_counts(option.predictor, held_counts * self.reach.turnover)
+        predictor = bind_held_counts(option.predictor, placement.held_counts * self.reach.turnover)
         size_count = share_count = 1
         if training.samples_per_round == "auto":
             size_ratio = max(self._max_sample_total / option.min_sample_total, 1)
@@ -214,17 +236,26 @@ class JobModel:
         if training.min_participation == "auto":
             share_count += int(math.log2(self.reach.can_train.sum(1).max()))
 
-        @cache
+        @lru_cache(3)  # A point and its neighbors have three round sizes.
+        def bind_sample_total(total: float) -> Callable[[BoolArray], float]:
+            return bind_samples(predictor, self._get_ranking(placement, total)[0])
+
         def build_strategy(point: GridPoint) -> Strategy:
+            if (index, point) not in placement.strategies:
+                placement.strategies[index, point] = evaluate_point(point)
+            return placement.strategies[index, point]
+
+        def evaluate_point(point: GridPoint) -> Strategy:
             total, share = self._max_sample_total / SAMPLE_RATIO ** point[0], 0.5 ** point[1]
-            samples, _, order = rank_satellites(total)
-            costs = option.fixed_sample_cost + option.sample_cost * samples.sum(1)
+            _, sample_totals, order = self._get_ranking(placement, total)
+            predict_rounds = bind_sample_total(total)
+            costs = option.fixed_sample_cost + option.sample_cost * sample_totals
             energies_wh = costs * self.sample_wh + option.trainer_wh
             progress = round_wh = 0.0
             for can_train, weight in self._slices:
-                trains = np.zeros(len(order))
-                trains[_take_share(order, can_train, share)] = 1
-                progress += weight / predictor.predict_rounds(samples * trains[:, None])
+                trains = np.zeros(len(order), bool)
+                trains[_take_share(order, can_train, share)] = True
+                progress += weight / predict_rounds(trains)
                 round_wh += weight * float((energies_wh * trains).sum())
             cost = option.fixed_sample_cost + option.sample_cost * total
             round_s = option.overhead_s + cost / self._median_tiles_per_s

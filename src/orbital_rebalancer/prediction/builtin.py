@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.prediction import formula
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.defaults import (
@@ -32,13 +32,39 @@ class BuiltinPredictor(msgspec.Struct, frozen=True):
 
     def summarize(self, sample_counts: FloatArray) -> formula.Summary:
         """Return the statistics of a round that the formula reads."""
-        counts = np.asarray(sample_counts, np.float64)
-        rows = np.flatnonzero(np.einsum("nc->n", counts))
-        summary = formula.summarize_samples(counts[rows], self.step_sample_count, self.constants)
-        if self.held_counts is not None:
-            reuse = formula.compute_reuse(counts[rows], self.held_counts[rows])
-            summary = summary._replace(reuse=reuse)
-        return summary
+        return RoundContributions(self, sample_counts).summarize_subset(None)
+
+
+class RoundContributions:
+    """Evaluates each row of sample_counts[N, C] once, for any number of participant sets."""
+
+    def __init__(self, predictor: BuiltinPredictor, sample_counts: FloatArray) -> None:
+        counts, constants = np.asarray(sample_counts, np.float64), predictor.constants
+        self._predictor, self._satellites = predictor, np.flatnonzero(np.einsum("nc->n", counts))
+        self._counts = counts.take(self._satellites, 0)
+        self._contributions = formula.compute_contributions(
+            self._counts,
+            np.array([predictor.step_sample_count]),
+            {name: np.atleast_1d(constants[name]) for name in formula.SUMMARY_CONSTANT_NAMES},
+        )
+
+    def predict_rounds(self, is_chosen: BoolArray) -> float:
+        """Return the rounds to target if only the satellites with is_chosen[N] took part."""
+        summary = self.summarize_subset(is_chosen)
+        return float(formula.compute_rounds(summary, self._predictor.constants))
+
+    def summarize_subset(self, is_chosen: BoolArray | None) -> formula.Summary:
+        """Return the statistics of the satellites with is_chosen[N], or of all if it is None."""
+        satellites, counts, contributions = self._satellites, self._counts, self._contributions
+        if is_chosen is not None and len(rows := is_chosen[satellites].nonzero()[0]) < len(counts):
+            satellites, counts = satellites[rows], counts.take(rows, 0)
+            contributions = formula.Contributions(*(part.take(rows, 0) for part in contributions))
+        summary = formula.summarize_contributions(contributions, self._predictor.constants)
+        if (held_counts := self._predictor.held_counts) is None:
+            return summary
+        return summary._replace(
+            reuse=formula.compute_reuse(counts, held_counts.take(satellites, 0))
+        )
 
 
 def build_builtin_predictor(

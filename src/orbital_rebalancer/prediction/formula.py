@@ -15,7 +15,7 @@ from orbital_rebalancer.base.arrays import FloatArray
 Constants: TypeAlias = Mapping[str, FloatArray]
 
 SUMMARY_CONSTANT_NAMES = ("pair_exponent", "sharing", "sharing_decay", "step_power", "pair_floor")
-"""The constants that summarize_samples reads. compute_rounds reads the others."""
+"""The constants that a Summary depends on. compute_rounds reads the others."""
 
 REFERENCE_STEP_COUNT = 16
 REFERENCE_SATELLITE_COUNT = 6
@@ -114,12 +114,8 @@ def build_summary(sums: FloatArray, log_coverage: FloatArray, constants: Constan
     )
 
 
-def summarize_samples(
-    sample_counts: FloatArray, batch_size: FloatArray | float, constants: Constants
-) -> Summary:
-    """Summarize sample_counts[..., N, C]. batch_size and the constants broadcast against [...]."""
-    per_row = {name: np.asarray(constants[name])[..., None] for name in SUMMARY_CONSTANT_NAMES}
-    contributions = compute_contributions(sample_counts, np.asarray(batch_size)[..., None], per_row)
+def summarize_contributions(contributions: Contributions, constants: Constants) -> Summary:
+    """Summarize contributions[..., N, :]. The constants broadcast against [...]."""
     log_coverage = compute_log_coverage(compute_pair_coverage(contributions, constants))
     return build_summary(contributions.sums.sum(axis=-2), log_coverage, constants)
 

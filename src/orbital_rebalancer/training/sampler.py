@@ -48,10 +48,15 @@ def _compute_quotas(held: FloatArray, totals: FloatArray) -> FloatArray:
     The left side is the minimum over k of (sum of the k smallest counts) + (C - k) * quota, so
     the solution is the maximum of the C linear solutions.
     """
-    ascending = np.sort(held, axis=-1)
-    exhausted_totals = np.cumsum(ascending, axis=-1) - ascending
-    remaining_class_counts = np.arange(held.shape[-1], 0, -1)
-    return np.asarray(((totals[..., None] - exhausted_totals) / remaining_class_counts).max(-1))
+    class_count = held.shape[-1]
+    # Reductions are faster along the first axis than along a short last one.
+    ascending = np.sort(
+        np.broadcast_to(held, (*totals.shape, class_count)).reshape(-1, class_count)
+    ).T.copy()
+    exhausted_totals = np.cumsum(ascending, axis=0) - ascending
+    remaining_class_counts = np.arange(class_count, 0, -1)[:, None]
+    quotas = ((totals.ravel() - exhausted_totals) / remaining_class_counts).max(0)
+    return np.asarray(quotas.reshape(totals.shape))
 
 
 def _draw_quota_counts(held: IntArray, totals: IntArray, rng: np.random.Generator) -> IntArray:

@@ -1,11 +1,12 @@
 """Chooses which of the satellites that could train in a round do."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
-from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.predictor import Predictor, bind_samples
 
 ROUNDS_TOLERANCE = 1.01
 """Fewer participants are preferred while they need at most this multiple of the rounds."""
@@ -32,13 +33,14 @@ def choose_participants(
     turns = rng.exponential(1 / weights)
     # Rounding makes equally balanced satellites take turns too.
     imbalances = np.round(np.log2((mixes**2).sum(1)) * 8)
-    rotated = _choose_prefix(predictor, samples, available[turns.argsort()])
-    balanced = _choose_prefix(predictor, samples, available[np.lexsort((turns, imbalances))])
+    predict_rounds = bind_samples(predictor, samples)
+    rotated = _choose_prefix(predict_rounds, samples, available[turns.argsort()])
+    balanced = _choose_prefix(predict_rounds, samples, available[np.lexsort((turns, imbalances))])
     return balanced if ROUNDS_TOLERANCE**2 * balanced[1] < rotated[1] else rotated
 
 
 def _choose_prefix(
-    predictor: Predictor, samples: FloatArray, order: IntArray
+    predict_rounds: Callable[[BoolArray], float], samples: FloatArray, order: IntArray
 ) -> tuple[BoolArray, float]:
     """Return the shortest prefix of order that covers all classes and is about the fastest."""
     covering_count = int((samples[order] > 0).argmax(0).max()) + 1
@@ -47,7 +49,7 @@ def _choose_prefix(
     while count >= min_count:
         is_chosen = np.zeros(len(samples), bool)
         is_chosen[order[:count]] = True
-        rounds = predictor.predict_rounds(samples * is_chosen[:, None])
+        rounds = predict_rounds(is_chosen)
         fewest_rounds = min(fewest_rounds, rounds)
         if rounds <= ROUNDS_TOLERANCE * fewest_rounds:
             choice = is_chosen, rounds
