@@ -142,6 +142,7 @@ class ForestSearch:
         self._may_relay[: world.satellite_count] = roles.may_relay & roles.may_join
         self._load_links(self.start_s + max_wait_s)
         self._broadcast = self._search_broadcast(self._may_join)
+        self._rerouted_broadcasts: dict[bytes, Broadcast] = {}
         self.arrivals_s = self._broadcast.model_arrivals_s[: world.satellite_count]
 
     def build_forest(self, deadline_s: float) -> Forest:
@@ -159,7 +160,10 @@ class ForestSearch:
             if broadcast.includes_relays(is_member):
                 break
             # A relay that cannot report may not act: route around it.
-            broadcast = self._search_broadcast(is_member & self._may_join)
+            may_join = is_member & self._may_join
+            if (key := may_join.tobytes()) not in self._rerouted_broadcasts:
+                self._rerouted_broadcasts[key] = self._search_broadcast(may_join)
+            broadcast = self._rerouted_broadcasts[key]
         trains = is_member & np.isfinite(broadcast.model_arrivals_s)
         forest = _place_hops(
             broadcast, reduce_links, self.sizes, deadline_s, is_member, trains, trains
@@ -169,6 +173,8 @@ class ForestSearch:
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
         self.links = get_links(self.world, self.start_s, end_s, self.snapshot.failed_links)
+        self._reduce_links: tuple[FloatArray, Links, FloatArray] | None = None
+        """The last ready_s, the reversed links that it allows, and their contacts' start_s."""
 
     def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
         links, sizes, end_s = self.links, self.sizes, self.start_s + self.max_wait_s
@@ -185,10 +191,13 @@ class ForestSearch:
 
     def _search_reduce(self, ready_s: FloatArray, deadline_s: float) -> tuple[FloatArray, Links]:
         """Run the earliest-arrival search backwards in time, from the deadline."""
-        links, sizes = self.links, self.sizes
-        is_usable = self._may_join[links.source] & self._may_relay[links.target]
-        links = links.select((is_usable & (links.start_s < deadline_s)).nonzero()[0])
-        links = links.delay_until(ready_s).reverse_time()
+        sizes = self.sizes
+        if self._reduce_links is None or self._reduce_links[0] is not ready_s:
+            is_usable = self._may_join[self.links.source] & self._may_relay[self.links.target]
+            links = self.links.select(is_usable.nonzero()[0]).delay_until(ready_s).reverse_time()
+            self._reduce_links = ready_s, links, self.world.contacts.rows["start_s"][links.contact]
+        _, links, contact_starts_s = self._reduce_links
+        links = links.select((contact_starts_s < deadline_s).nonzero()[0])
         return search_arrivals(
             np.where(self._is_station, -deadline_s, np.inf),
             links,
