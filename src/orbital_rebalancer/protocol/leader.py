@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 
 import msgspec
 import numpy as np
@@ -25,7 +25,12 @@ from orbital_rebalancer.protocol.effects import (
     StartTimeouts,
 )
 from orbital_rebalancer.protocol.epoch import EpochOutcome
-from orbital_rebalancer.protocol.lookahead import EpochPlanner, Lookahead, prepare_epoch
+from orbital_rebalancer.protocol.lookahead import (
+    EpochPlanner,
+    Lookahead,
+    PreparedEpoch,
+    prepare_epoch,
+)
 from orbital_rebalancer.protocol.messages import (
     HASH_PREFIX_BYTES,
     Conflict,
@@ -111,6 +116,7 @@ class Leader:
         self._commit_clock_s = config.read_clock_s()
         self._finish: Finish | None = None
         self._lookahead: Lookahead | None = None
+        self._is_speculative = True
 
     def run(self, payloads: Iterable[bytes]) -> Effects[Finish]:
         """Replay the log's payloads, complete its open epoch, and run to the end."""
@@ -173,6 +179,22 @@ class Leader:
         finish = Finish(previous_hash=self._head_hash, status=status, reason=reason)
         yield from self._append(finish)
 
+    @cached_property
+    def _restoration_planner(self) -> EpochPlanner:
+        return self._config.build_restoration_planner()
+
+    def _prepare_epoch(self) -> PreparedEpoch:
+        config, committed = self._config, self.committed
+        lookahead, self._lookahead = self._lookahead, None
+        if self._stopping.is_restoring:
+            return prepare_epoch(self._restoration_planner, committed, config.read_clock_s)
+        if lookahead is not None:
+            # Mispredictions come in series, and each speculative plan would delay the correct one.
+            self._is_speculative = not lookahead.has_mispredicted
+            if prepared := lookahead.find_prepared(committed):
+                return prepared
+        return prepare_epoch(config.planner, committed, config.read_clock_s)
+
     def _run_epoch(self) -> Effects[None]:
         config, committed, parts = self._config, self.committed, None
         if not self._open_plans:
@@ -180,11 +202,7 @@ class Leader:
                 yield from self._append_finish(stop)
                 return
             yield JoinBackground()
-            planner = config.planner
-            if self._stopping.is_restoring:
-                planner, self._lookahead = config.build_restoration_planner(), None
-            prepared = self._lookahead and self._lookahead.find_prepared(committed)
-            prepared = prepared or prepare_epoch(planner, committed, config.read_clock_s)
+            prepared = self._prepare_epoch()
             if stop := self._stopping.find_deadline_stop(prepared.plan.schedule.deadline_s):
                 yield from self._append_finish(stop)
                 return
@@ -201,16 +219,24 @@ class Leader:
                 yield from self._amend_if_useful(outcome)
         model, update_sum = None, outcome.total.update_sum
         diverged_count = sum(report.has_diverged for report in outcome.total.reports.values())
-        if has_min_participation and not diverged_count:
+        has_model = has_min_participation and not diverged_count
+        commit = outcome.build_commit(self._head_hash, None)
+        if self._lookahead is not None:
+            correct_prediction = self._lookahead.correct_prediction
+            yield RunInBackground(
+                partial(correct_prediction, commit, has_model, config.read_clock_s)
+            )
+        if has_model:
             assert update_sum is not None, "min_participation needs at least one contributor"
             recipe, contributions = (
                 outcome.plans[0].schedule.get_recipe(),
                 outcome.list_contributions(),
             )
             model = yield from self.server.apply_round(recipe, update_sum, contributions)
-        commit = outcome.build_commit(self._head_hash, model)
         previous_s, self._commit_clock_s = self._commit_clock_s, config.read_clock_s()
-        commit = msgspec.structs.replace(commit, wall_s=self._commit_clock_s - previous_s)
+        commit = msgspec.structs.replace(
+            commit, model=model, wall_s=self._commit_clock_s - previous_s
+        )
         yield from self._append(commit)
         if diverged_count:
             reason = (
@@ -281,7 +307,9 @@ class Leader:
         reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers)
         yield StartTimeouts(np.concatenate((schedule.hops, reserved_hops)), ticks)
         if plan.attempt == 0 and not self._stopping.is_restoring:
-            self._lookahead = Lookahead(config.planner, config.energy, committed, plan)
+            self._lookahead = Lookahead(
+                config.planner, config.energy, committed, plan, self._is_speculative
+            )
             yield RunInBackground(partial(self._lookahead.prepare, config.read_clock_s))
         yield from self._receive_reports(outcome, header.round)
 

@@ -16,7 +16,7 @@ from orbital_rebalancer.protocol.messages import PlanParts
 from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.protocol.transfer_ledger import convert_to_handoffs
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
 
@@ -37,6 +37,10 @@ class PreparedEpoch:
     committed: CommittedState
     plan: Plan
     parts: PlanParts
+
+    def follows_state(self, committed: CommittedState) -> bool:
+        """Return whether the plan is also the one that follows committed."""
+        return _is_equal(self.committed, committed)
 
 
 def prepare_epoch(
@@ -64,7 +68,7 @@ def prepare_epoch(
 
 
 class Lookahead:
-    """The epoch that follows plan if nothing else fails. Using it never changes a result."""
+    """The epoch that follows plan, prepared in the background. It never changes a result."""
 
     def __init__(
         self,
@@ -72,11 +76,38 @@ class Lookahead:
         energy: EnergyModel,
         committed: CommittedState,
         plan: Plan,
+        is_speculative: bool = True,
     ) -> None:
+        """Unless is_speculative, only correct_prediction calls planner."""
         self._planner, self._energy, self._committed, self._plan = planner, energy, committed, plan
+        self._is_speculative = is_speculative
+        self._predicted: CommittedState | None = None
         self._prepared: PreparedEpoch | None = None
+        self.has_mispredicted = False
 
     def prepare(self, read_clock_s: Callable[[], float]) -> None:
+        """Predict the state after plan and, if is_speculative, plan from it."""
+        has_model = len(self._plan.schedule.training) > 0
+        self._predicted = self._apply_commit(self._predict_commit(), has_model)
+        if self._is_speculative:
+            self._plan_epoch(self._predicted, read_clock_s)
+
+    def correct_prediction(
+        self, commit: Commit, has_model: bool, read_clock_s: Callable[[], float]
+    ) -> None:
+        """Plan from the actual commit unless prepare has. If has_model, its model is pending."""
+        actual = self._apply_commit(commit, has_model)
+        self.has_mispredicted = bool(self._predicted and not _is_equal(self._predicted, actual))
+        if self.find_prepared(actual) is None:
+            self._plan_epoch(actual, read_clock_s)
+
+    def find_prepared(self, committed: CommittedState) -> PreparedEpoch | None:
+        """Return the prepared epoch if committed is the state that it assumed."""
+        return (
+            self._prepared if self._prepared and self._prepared.follows_state(committed) else None
+        )
+
+    def _predict_commit(self) -> Commit:
         """Assume that the suspects miss their probes, and that all others complete their parts."""
         committed, plan, hops = self._committed, self._plan, self._plan.schedule.hops
         outcome = EpochOutcome(committed, self._energy)
@@ -88,36 +119,37 @@ class Lookahead:
         probes = probes[committed.suspects[probes["source"]]]
         outcome.add_missed_hops(probes[["kind", "source", "target"]].tolist())
         handoffs, epochs = convert_to_handoffs(outcome.ledger.list_due_tiles(answers))
-        commit = msgspec.structs.replace(
+        return msgspec.structs.replace(
             outcome.build_commit(b"", None),
             handoffs=handoffs,
             handoff_epochs=epochs,
             reported=answers,
         )
-        committed = committed.apply_commit(plan, commit)
-        if len(plan.schedule.training):
+
+    def _apply_commit(self, commit: Commit, has_model: bool) -> CommittedState:
+        committed = self._committed.apply_commit(self._plan, commit)
+        if has_model:
             # A snapshot leaves out the newest accuracy, so any value will do.
             committed = replace(committed, accuracies=(*committed.accuracies, 0.0))
+        return committed
+
+    def _plan_epoch(self, committed: CommittedState, read_clock_s: Callable[[], float]) -> None:
         try:
             self._prepared = prepare_epoch(self._planner, committed, read_clock_s)
         except InfeasibleError:
             self._prepared = None  # raised again if this state is reached
 
-    def find_prepared(self, committed: CommittedState) -> PreparedEpoch | None:
-        """Return the prepared epoch if committed is the state that it assumed."""
-        if self._prepared is None:
-            return None
-        assumed = self._prepared.committed
-        is_equal = (
-            (assumed.time_s, assumed.model_version, assumed.failed_links)
-            == (committed.time_s, committed.model_version, committed.failed_links)
-            and assumed.spent_wh == committed.spent_wh
-            and np.array_equal(assumed.levels_wh, committed.levels_wh)
-            and assumed.ledger.transfers == committed.ledger.transfers
-            and np.array_equal(assumed.silent, committed.silent)
-            and np.array_equal(assumed.suspects, committed.suspects)
-            and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)
-            and np.array_equal(assumed.ownership.owners, committed.ownership.owners)
-            and np.array_equal(assumed.ownership.is_missing, committed.ownership.is_missing)
-        )
-        return self._prepared if is_equal else None
+
+def _is_equal(assumed: CommittedState, committed: CommittedState) -> bool:
+    return (
+        (assumed.time_s, assumed.model_version, assumed.failed_links)
+        == (committed.time_s, committed.model_version, committed.failed_links)
+        and (assumed.epoch, assumed.spent_wh) == (committed.epoch, committed.spent_wh)
+        and np.array_equal(assumed.levels_wh, committed.levels_wh)
+        and assumed.ledger.transfers == committed.ledger.transfers
+        and np.array_equal(assumed.silent, committed.silent)
+        and np.array_equal(assumed.suspects, committed.suspects)
+        and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)
+        and np.array_equal(assumed.ownership.owners, committed.ownership.owners)
+        and np.array_equal(assumed.ownership.is_missing, committed.ownership.is_missing)
+    )
