@@ -1,4 +1,6 @@
 import os
+import subprocess
+import sys
 from random import Random
 
 import numpy as np
@@ -8,6 +10,13 @@ from orbital_rebalancer.records.tensor_files import build_file_name
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
 from orbital_rebalancer.storage.tensor_store import TensorStore
+
+STOP_BEFORE_SYNC = """
+import os, pathlib, signal, sys
+from orbital_rebalancer.storage.tensor_store import TensorStore
+os.fsync = lambda descriptor: signal.raise_signal(signal.SIGSTOP)
+TensorStore(pathlib.Path()).write_files({sys.argv[1]: b"content"})
+"""
 
 
 def test_damaged_file_reads_as_absent(tmp_path):
@@ -44,6 +53,21 @@ def test_uncommitted_files_are_removed_but_not_those_of_later_versions(tmp_path)
     store.write_files({committed: b"a", uncommitted: b"b", later: b"c"})
     store.remove_obsolete_files([committed])
     assert sorted(store.list_files()) == [committed, later]
+
+
+@pytest.mark.parametrize("wait_option", [0, os.WNOWAIT], ids=["reaped", "zombie"])
+def test_temporary_file_is_removed_once_its_writer_was_killed(tmp_path, wait_option):
+    store, name = TensorStore(tmp_path), build_file_name(1, "state", b"content")
+    command = [sys.executable, "-c", STOP_BEFORE_SYNC, name]
+    with subprocess.Popen(command, cwd=tmp_path) as writer:
+        os.waitid(os.P_PID, writer.pid, os.WSTOPPED | os.WEXITED)
+        store.remove_obsolete_files([name])
+        names_while_running = store.list_files()
+        writer.kill()
+        os.waitid(os.P_PID, writer.pid, os.WEXITED | wait_option)
+        store.remove_obsolete_files([name])
+    assert len(names_while_running) == 1
+    assert store.list_files() == []
 
 
 def read_variate(disk, model_version):

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import psutil
+
 TEMPORARY_PATTERN = ".*.tmp"
 
 
@@ -27,6 +29,21 @@ def replace_file(path: Path, is_durable: bool = True) -> Iterator[Path]:
     finally:
         if os.path.lexists(temporary_path):
             temporary_path.unlink()
+
+
+def remove_abandoned_files(directory: Path) -> None:
+    """Delete the temporary files in directory of processes that were killed in replace_file."""
+    for path in directory.glob(TEMPORARY_PATTERN):
+        process_id = path.stem.rpartition(".")[2]
+        if process_id.isdecimal() and not _is_running(int(process_id)):
+            path.unlink(missing_ok=True)
+
+
+def _is_running(process_id: int) -> bool:
+    try:
+        return psutil.Process(process_id).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
 
 
 def publish_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.files import publish_file, remove_abandoned_files, sync_path
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 
 
@@ -14,13 +14,10 @@ def list_obsolete_files(names: Iterable[str], retained: list[str]) -> list[str]:
     Files of later versions are spared, so a deposed leader cannot delete its successor's.
     """
     committed_version = int(retained[0].partition("-")[0]) if retained else -1
-    retained_names = set(retained)
     return [
         name
-        for name in set(names) - retained_names
-        if (match := FILE_NAME_PATTERN.match(name))
-        and int(match[1]) <= committed_version
-        and match[0] not in retained_names  # a temporary file that is being written
+        for name in set(names) - set(retained)
+        if (match := FILE_NAME_PATTERN.fullmatch(name)) and int(match[1]) <= committed_version
     ]
 
 
@@ -56,5 +53,6 @@ class TensorStore:
         sync_path(self.directory)
 
     def remove_obsolete_files(self, retained: list[str]) -> None:
+        remove_abandoned_files(self.directory)
         for name in list_obsolete_files(self.list_files(), retained):
             (self.directory / name).unlink(missing_ok=True)
