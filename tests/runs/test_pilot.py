@@ -59,3 +59,11 @@ def test_a_pilot_finds_that_a_target_is_not_reachable():
 
 def test_a_job_inside_the_fit_needs_no_pilot():
     assert load_inputs(load_scenario(None)).pilot is None
+
+
+@pytest.mark.parametrize(("parameter_count", "has_pilot"), [(10**6, True), (10**6 + 1, False)])
+def test_a_model_above_a_million_parameters_gets_no_pilot(monkeypatch, parameter_count, has_pilot):
+    job = load_job({})
+    monkeypatch.setattr(job.trainer, "parameter_count", parameter_count)
+    assert (job.pilot is not None) == has_pilot
+    assert (job.profile.calibration is not None) == has_pilot

@@ -122,6 +122,36 @@ def test_a_negative_variance_gives_finite_logits():
     assert np.isfinite(model.compute_logits(TILES)).all()
 
 
+def build_instance_norm_module(tracks_statistics):
+    norm = nn.InstanceNorm2d(2, affine=True, track_running_stats=tracks_statistics)
+    return nn.Sequential(norm, nn.Flatten(), nn.Linear(128, 3))
+
+
+@pytest.mark.parametrize("tracks_statistics", [False, True])
+def test_instance_norm_normalizes_a_single_tile_as_in_a_batch(tracks_statistics):
+    model = start_model(lambda: build_instance_norm_module(tracks_statistics))
+    assert not model.layout.has_batch_statistics
+    assert len(model.layout.buffers) == 2 * tracks_statistics
+    expected = model.compute_gradient(TILES, LABELS, OFFSETS).copy()
+    gradients = [
+        model.compute_gradient(TILES[[index]], LABELS[[index]], OFFSETS).copy()
+        for index in range(len(TILES))
+    ]
+    assert all(part.read(expected).any() for part in model.layout.trainable)
+    np.testing.assert_allclose(np.mean(gradients, axis=0), expected, atol=1e-5)
+
+
+def test_the_first_batch_replaces_the_running_statistics_of_instance_norm():
+    model = start_model(lambda: build_instance_norm_module(True))
+    model.compute_gradient(TILES, LABELS, OFFSETS)
+    images = (SPEC.to_images(TILES) - np.array(SPEC.pixel_mean)) / SPEC.pixel_scale
+    mean, variance = (buffer.read(model.parameters) for buffer in model.layout.buffers)
+    np.testing.assert_allclose(mean, images.mean(axis=(0, 1, 2)), atol=1e-5)
+    np.testing.assert_allclose(variance, images.var(axis=(1, 2), ddof=1).mean(axis=0), atol=1e-5)
+    variance[0] = -0.01
+    assert np.isfinite(model.compute_logits(TILES)).all()
+
+
 class ReassignedBuffer(nn.Module):
     def __init__(self):
         super().__init__()
