@@ -58,7 +58,9 @@ def measure_failover(cluster, log):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work_directory", type=Path)
-    with tempfile.TemporaryDirectory(dir=parser.parse_args().work_directory) as directory:
+    work_directory = parser.parse_args().work_directory
+    work_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=work_directory) as directory:
         with closing(SqliteLog(Path(directory, "log.sqlite"))) as log:
             measure_appends("sqlite", log)
         with (

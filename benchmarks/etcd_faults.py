@@ -60,6 +60,7 @@ def main():
     parser.add_argument("--duration-s", type=float, default=120)
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
+    arguments.work_directory.mkdir(parents=True, exist_ok=True)
     rng, stop_event, damages, recoveries_s = (
         random.Random(arguments.seed),
         threading.Event(),

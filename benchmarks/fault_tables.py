@@ -56,6 +56,8 @@ class CaseBuilder:
         epochs = dict(tile_counts.most_common(PEAK_EPOCH_COUNT))
         transfers = [row for row in self._transfers if row["epoch"] in epochs]
         direct = [row for row in transfers if row["hop_count"] == "1"]
+        if not direct:
+            raise SystemExit("case peak needs a baseline that moves tiles over a single link")
         rows = []
         for index in range(PEAK_FAULT_COUNT):
             kind = PEAK_KINDS[index % len(PEAK_KINDS)]

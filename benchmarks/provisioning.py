@@ -31,6 +31,7 @@ def time_call(label, function, *arguments):
 
 def main():
     scenario_path, scratch_directory, *overrides = sys.argv[1:]
+    os.makedirs(scratch_directory, exist_ok=True)
     scenario = load_scenario(scenario_path, overrides)
     world = build_world(scenario)
     satellites = range(world.satellite_count)

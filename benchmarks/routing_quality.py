@@ -67,6 +67,8 @@ def compare_first_epoch(instance):
     router_s = time.perf_counter() - start_s
     bounds_s = np.array([state.start_s, state.end_s])
     network, market = router.build_problem(demand, state, bounds_s, state.end_s)
+    if not len(market.requests.classes):
+        return "the policy requests no tiles"
     start_s = time.perf_counter()
     optimum_s = solve_joint_program(network, market)
     reference_s = time.perf_counter() - start_s
