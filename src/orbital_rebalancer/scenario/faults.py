@@ -48,34 +48,38 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
     durations_s = table.get_numbers("duration_s", minimum=0, allow_empty=True)
     is_instant = np.isin(kinds, [FAULT_KINDS.index(kind) for kind in INSTANT_FAULT_KINDS])
     table.require(is_instant | ~np.isnan(durations_s), "duration_s", "this kind needs a duration.")
-    target_names = [
-        [name.strip() for name in cell.split(";") if name.strip()]
-        for cell in table.get_text("target")
-    ]
+    cells = table.get_text("target")
+    target_names = {
+        cell: [name.strip() for name in cell.split(";") if name.strip()] for cell in set(cells)
+    }
     names = (*node_names, "coordinator", "all")
-    all_names = sorted({name for row in target_names for name in row})
+    all_names = sorted({name for row in target_names.values() for name in row})
     indices = dict(zip(all_names, find_names(all_names, names).tolist(), strict=True))
-    faults = []
-    for row_index, row_names in enumerate(target_names):
-        for name in row_names:
+    coordinator_index, all_index = len(node_names), len(node_names) + 1
+
+    def build_template(row_index: int, kind: str, cell: str) -> Fault:
+        for name in target_names[cell]:
             if indices[name] < 0:
                 table.reject_row(row_index, f"unknown target {name!r}.{suggest_name(name, names)}")
-        targets = {indices[name] for name in row_names}
-        coordinator_index, all_index = len(node_names), len(node_names) + 1
-        kind = FAULT_KINDS[kinds[row_index]]
+        targets = {indices[name] for name in target_names[cell]}
         if all_index in targets:
             targets |= set(range(satellite_count))
             if kind not in DISK_FAULT_KINDS:
                 targets.add(coordinator_index)
-        fault = Fault(
-            time_s=float(times_s[row_index]),
-            kind=kind,
-            targets=tuple(sorted(targets - {coordinator_index, all_index})),
-            includes_coordinator=coordinator_index in targets,
-            duration_s=float(np.nan_to_num(durations_s[row_index])),
-        )
-        _validate_targets(table, row_index, fault, satellite_count)
-        faults.append(fault)
+        nodes = tuple(sorted(targets - {coordinator_index, all_index}))
+        template = Fault(0.0, kind, nodes, coordinator_index in targets, 0.0)
+        _validate_targets(table, row_index, template, satellite_count)
+        return template
+
+    faults = []
+    templates: dict[tuple[int, str], Fault] = {}
+    rows = zip(
+        times_s.tolist(), kinds.tolist(), cells, np.nan_to_num(durations_s).tolist(), strict=True
+    )
+    for row_index, (time_s, kind_index, cell, duration_s) in enumerate(rows):
+        if (key := (kind_index, cell)) not in templates:
+            templates[key] = build_template(row_index, FAULT_KINDS[kind_index], cell)
+        faults.append(msgspec.structs.replace(templates[key], time_s=time_s, duration_s=duration_s))
     return sorted(faults, key=lambda fault: fault.time_s)
 
 
