@@ -79,15 +79,20 @@ def list_commits(summary):
     ]
 
 
-def test_runs_with_all_fault_kinds_commit_the_same_despite_a_resume(start_launcher, tmp_path):
-    settings = {"faults.random_per_epoch": 3, "faults.random_max_duration_s": 20}
+@pytest.mark.parametrize(
+    ("signal_number", "max_duration_s"), [(signal.SIGKILL, 20), (signal.SIGINT, 60)]
+)
+def test_runs_with_all_fault_kinds_commit_the_same_despite_a_resume(
+    start_launcher, tmp_path, signal_number, max_duration_s
+):
+    settings = {"faults.random_per_epoch": 3, "faults.random_max_duration_s": max_duration_s}
     settings |= {"faults.random_kinds": json.dumps(FAULT_KINDS), "training.min_participation": 0.5}
     arguments = ["run", SCENARIO, *build_options(settings), "--output"]
     uninterrupted = start_launcher(tmp_path / "first", *arguments, tmp_path / "first")
     directory = tmp_path / "second"
     killed = start_launcher(directory, *arguments, directory, is_gated=True)
     killed.wait_for_middle_epoch()
-    killed.stop(signal.SIGKILL)
+    killed.stop(signal_number)
     second = start_launcher(directory, "resume", directory).wait()
     first = uninterrupted.wait()
     assert first["fault_count"] >= 2 * len(FAULT_KINDS)

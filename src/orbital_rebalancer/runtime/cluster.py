@@ -167,8 +167,6 @@ def run_host(
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))
         return await launcher.run(is_fresh)
 
-    try:
-        raise_for_stop(asyncio.run(run_launcher()))
-    finally:
-        shutil.rmtree(host.fault_directory, ignore_errors=True)
+    raise_for_stop(asyncio.run(run_launcher()))
+    shutil.rmtree(host.fault_directory, ignore_errors=True)  # a stopped run needs it to resume
     return provisioning_wall_s
