@@ -1,7 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 JOBS ?= auto
-FAST_TESTS := $(addprefix tests/,base records scenario constellation datasets execution protocol golden)
+FAST_TESTS := $(addprefix tests/,base records scenario constellation execution golden) \
+	$(patsubst %,tests/protocol/test_%.py,admission guards ownership plan_parts stopping)
 
 .PHONY: run test test-fast lint lock
 

@@ -86,7 +86,7 @@ on the rounds that do not depend on the steps, 2,441 (kept).
 
 ## Checks after the form was chosen
 
-Trials with seeds from 2,000 finished after the choice. `docs/predictor.md` has their errors. At 600
+Trials with seeds from 2,000 finished after the choice. The manual of 0.1.0 has their errors. At 600
 satellites, the 12 trials that reached 0.80 were 4% from the final fit at the median and 19% at
 worst (in sample).
 
@@ -128,3 +128,27 @@ coverage overstated the gain of 25 tiles by 3.4 times at 4 satellites, by 7% at 
 because one satellite can be the only one to cover a pair. Exact evaluation took 62 ms at 60
 satellites against 9 ms (both on a loaded machine). So it is exact up to 100 satellites of 10
 classes, and linearized above.
+
+## The present formula
+
+    rounds = 3 + (A · work^-γ · exp(penalty) + B · exp(κ · penalty)) · (1 + r / distinct)^ρ
+
+`penalty` is a weighted sum of the last five terms below. Means are over satellites, weighted by
+their samples.
+
+| Term | Meaning | Matters for |
+|---|---|---|
+| `work` | Mean of a concave power of the local steps a round | Local steps |
+| `distinct` | Effective number of held tiles of a class that the samples come from | All |
+| `deficit` | Mean over class pairs of −log(coverage). A satellite covers a pair only if it samples both classes. | Local steps, BatchNorm |
+| `drift` | Mean squared Hellinger distance of a satellite's mix from uniform | Local steps |
+| `imbalance` | Divergence of the pooled class mix from uniform | All |
+| `satellites` | Reciprocal of the effective number of participants | Local steps |
+| `noise` | log(1 + critical batch / samples of the round). Imbalance raises the critical batch. | All |
+
+Each algorithm has its own constants. They follow the model, the target, the broadcast width and
+whether the data is synthetic; those of `fedavgm` also follow its trainer keys, and serve every
+algorithm without its own. Each round adds `1 / rounds` of progress, and the run is predicted to end
+at progress 1.
+
+A round that lacks classes is predicted to add little; in fact it can undo progress.

@@ -92,3 +92,41 @@ slowest epoch took 1.4 s at 600 satellites and 19 s at 6,000 in wall-clock time.
 ## A bug worth remembering
 Packing kept one tile of energy as a rounding margin, while the planner passed exactly the plan's
 energy as the budget. Routes of one tile never moved, and `full-first` waited for orbits.
+
+## The present design
+
+`solve` finds routes for the next rounds; its result is stored in the commit log and
+may be adopted later. `pack` runs in every epoch and gives those routes their times.
+
+### Solve
+
+| Step | Module in `planning/routing/` | What it does |
+|---|---|---|
+| Network | `network.py` | Expands the contacts over 1 to 4 time slots. An arc's capacity is the link time that model traffic leaves, and its cost is the energy of both ends in mission seconds. A contact that covers only part of its slot costs more. A split mesh gets slots beyond the solved interval. |
+| Market | `market.py` | Drops requests that are unreachable, cost more than they gain or exceed the free storage. Limits what a request may spend on detours, since it can also be served later. |
+| Joint estimate | `relaxation.py`, `primal_dual.py` | Approximates the linear program of all classes with 75 to 200 first-order iterations. This decides how classes share links and batteries. |
+| Flows | `flows.py` | One OR-Tools min-cost flow per class, on the capacity that later classes do not need. Flow stops where the gain no longer covers the cost. |
+| Routes | `decomposition.py` | Splits each flow into few paths. |
+
+A slot is a third of the median contact, and a solve covers a quarter of a slot, or one round or four
+tiles if those take longer. The other constants are in `planning/tuning.py`.
+Slots and iterations are budgeted by problem size, never by the clock, so the result does not
+depend on the core count or the host's load. A solve runs on one core, on the whole graph.
+
+### Pack
+
+- A satellite's links are free from the arrival of its plan to the commit, around the model hops. If
+  it has no path to a station then, they are free until it has one again. Rounds are not lengthened.
+- Partial tiles continue first, on their last route or else the shortest one.
+- Routes are then placed first-fit, each receiver's rarest class first. Where no whole tile fits, a
+  part of one begins, if it fills an eighth of the epoch.
+- A route is revalidated against the sender's tiles, the receiver's storage, every node's energy and
+  the open contacts. One whose contact has ended or failed is dropped, and a later solve replaces it.
+- A new transfer's hops start within 230 s of that, unless the limit would leave nothing to move.
+- Relays never own tiles. If the next contact opens in a later epoch and the ground can still reach
+  the relay, the tiles are handed off to it.
+- Lost tiles are uplinked from the ground archive one ahead of the moves, and then in the link time and energy that is left,
+  rarest class first and over relays where needed. This applies to every policy.
+
+Only satellites in the epoch's forests get new transfers. Rounds of about 1 s leave out up to half of
+600 satellites.
