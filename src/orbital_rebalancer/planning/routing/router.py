@@ -96,6 +96,9 @@ class Router:
     def pack(self, plan: FlowPlan | None, state: RoutingState) -> PackedTransfers:
         """Continue the open transfers, and then place the plan's routes and restorations."""
         plan = plan or FlowPlan()
+        is_continuing = state.open_transfers.is_incomplete.any()
+        if not (plan.routes or state.missing_counts.any() or is_continuing):
+            return PackedTransfers(plan)
         end_s = max(state.end_s, plan.look_ahead_end_s)
         state = _exclude_open_transfers(self._extend_windows(state, end_s))
         links = find_tile_links(self._world, state, state.start_s, end_s)
