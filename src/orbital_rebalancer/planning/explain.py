@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.base.parallel import map_in_workers, start_map
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -62,9 +62,6 @@ def explain_plan(
     """Forecast scenario.planner.policy and its alternatives. May raise InfeasibleError."""
     replace, policy = msgspec.structs.replace, scenario.planner.policy
     budget_wh = scenario.training.energy_budget_wh
-    started_s = time.perf_counter()
-    chosen = forecast_run(scenario, world, label_counts, class_names, profile, has_details=True)
-    planning_wall_s = time.perf_counter() - started_s
 
     def forecast_variant(variant: tuple[str, float | None]) -> Forecast:
         planner = replace(scenario.planner, policy=variant[0])
@@ -74,9 +71,15 @@ def explain_plan(
 
     floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
     variants = [(name, budget_wh) for name in ("full", *floors, "none") if name != policy]
-    if chosen.reaches_target and chosen.energy_wh > 0:
-        variants += [(policy, share * chosen.energy_wh) for share in CURVE_BUDGET_SHARES]
-    results = map_in_workers(forecast_variant, variants, len(variants))
+    with start_map(forecast_variant, variants, len(variants)) as policy_forecasts:
+        started_s = time.perf_counter()
+        chosen = forecast_run(scenario, world, label_counts, class_names, profile, has_details=True)
+        planning_wall_s = time.perf_counter() - started_s
+        shares = CURVE_BUDGET_SHARES if chosen.reaches_target and chosen.energy_wh > 0 else ()
+        budget_variants = [(policy, share * chosen.energy_wh) for share in shares]
+        budget_forecasts = map_in_workers(forecast_variant, budget_variants, len(shares))
+        results = [*policy_forecasts, *budget_forecasts]
+    variants += budget_variants
     forecasts = dict(zip(variants, results, strict=True)) | {(policy, budget_wh): chosen}
     points = [
         CurvePoint(forecast.moved_share, forecast.mission_time_s, name, forecast.reaches_target)
