@@ -1,10 +1,14 @@
 """Background planning leaves the log unchanged, and discards few plans."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
-from orbital_rebalancer.protocol.effects import RunInBackground
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.effects import BeginAttempt, RunInBackground
+from orbital_rebalancer.protocol.leader import Leader
+from orbital_rebalancer.protocol.lookahead import prepare_epoch
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
 
@@ -53,3 +57,17 @@ def test_no_plan_is_speculative_after_a_misprediction():
     replanned_epochs = {epoch for epoch, count in plan_counts.items() if count > 1}
     assert replanned_epochs
     assert replanned_epochs.isdisjoint(epoch + 1 for epoch in replanned_epochs)
+
+
+@pytest.mark.parametrize(("initial_time_s", "expected_plan_count"), [(0.0, 0), (1.0, 1)])
+def test_prepared_first_epoch_is_used_only_if_its_state_matches(
+    initial_time_s, expected_plan_count
+):
+    job = build_custom_job({})
+    planner = CountingPlanner(job.planner)
+    config = replace(job.build_leader_config(0), planner=planner)
+    committed = replace(CommittedState.from_genesis(config.genesis), time_s=initial_time_s)
+    prepared = prepare_epoch(job.planner, committed, config.read_clock_s)
+    effects = Leader(config, 1, lambda: prepared).run([])
+    attempt = next(effect for effect in effects if isinstance(effect, BeginAttempt))
+    assert (attempt.plan.schedule.start_s, planner.plan_counts[1]) == (0, expected_plan_count)

@@ -100,8 +100,15 @@ class LeaderConfig:
 class Leader:
     """One term of leadership."""
 
-    def __init__(self, config: LeaderConfig, term: int) -> None:
+    def __init__(
+        self,
+        config: LeaderConfig,
+        term: int,
+        get_first_epoch: Callable[[], PreparedEpoch | None] = lambda: None,
+    ) -> None:
+        """get_first_epoch is called after JoinBackground, and may return a prepared epoch 1."""
         self._config = config
+        self._get_first_epoch = get_first_epoch
         self._term = term
         self.committed = CommittedState.from_genesis(config.genesis)
         self._stopping = StoppingRule(config.scenario, self.committed)
@@ -193,6 +200,8 @@ class Leader:
             self._is_speculative = not lookahead.has_mispredicted
             if prepared := lookahead.find_prepared(committed):
                 return prepared
+        elif (prepared := self._get_first_epoch()) and prepared.follows_state(committed):
+            return prepared
         return prepare_epoch(config.planner, committed, config.read_clock_s)
 
     def _run_epoch(self) -> Effects[None]:

@@ -67,6 +67,16 @@ def prepare_epoch(
     )
 
 
+def prepare_feasible_epoch(
+    planner: EpochPlanner, committed: CommittedState, read_clock_s: Callable[[], float]
+) -> PreparedEpoch | None:
+    """Return None for InfeasibleError, which is raised again if the leader reaches committed."""
+    try:
+        return prepare_epoch(planner, committed, read_clock_s)
+    except InfeasibleError:
+        return None
+
+
 class Lookahead:
     """The epoch that follows plan, prepared in the background. It never changes a result."""
 
@@ -90,7 +100,7 @@ class Lookahead:
         has_model = len(self._plan.schedule.training) > 0
         self._predicted = self._apply_commit(self._predict_commit(), has_model)
         if self._is_speculative:
-            self._plan_epoch(self._predicted, read_clock_s)
+            self._prepared = prepare_feasible_epoch(self._planner, self._predicted, read_clock_s)
 
     def correct_prediction(
         self, commit: Commit, has_model: bool, read_clock_s: Callable[[], float]
@@ -99,7 +109,7 @@ class Lookahead:
         actual = self._apply_commit(commit, has_model)
         self.has_mispredicted = bool(self._predicted and not _is_equal(self._predicted, actual))
         if self.find_prepared(actual) is None:
-            self._plan_epoch(actual, read_clock_s)
+            self._prepared = prepare_feasible_epoch(self._planner, actual, read_clock_s)
 
     def find_prepared(self, committed: CommittedState) -> PreparedEpoch | None:
         """Return the prepared epoch if committed is the state that it assumed."""
@@ -132,12 +142,6 @@ class Lookahead:
             # A snapshot leaves out the newest accuracy, so any value will do.
             committed = replace(committed, accuracies=(*committed.accuracies, 0.0))
         return committed
-
-    def _plan_epoch(self, committed: CommittedState, read_clock_s: Callable[[], float]) -> None:
-        try:
-            self._prepared = prepare_epoch(self._planner, committed, read_clock_s)
-        except InfeasibleError:
-            self._prepared = None  # raised again if this state is reached
 
 
 def _is_equal(assumed: CommittedState, committed: CommittedState) -> bool:

@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -14,7 +15,9 @@ from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.random_faults import draw_faults
 from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
+from orbital_rebalancer.protocol.lookahead import PreparedEpoch, prepare_feasible_epoch
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     Notification,
@@ -65,7 +68,8 @@ class CoordinatorProcess:
         )
         self.send_frame = self._links.queue_frame
         self._thread = ThreadPoolExecutor(1)
-        self._background: asyncio.Future[None] | None = None
+        self._background: asyncio.Future[Any] | None = None
+        self._get_first_epoch: Callable[[], PreparedEpoch | None] = lambda: None
         self._leader: Leader | None = None
         self._executor = self._build_executor(0)
         self._fault: Fault | None = None
@@ -77,6 +81,14 @@ class CoordinatorProcess:
     @property
     def _tag(self) -> Tag:
         return self._executor.tag
+
+    def prepare_first_epoch(self) -> None:
+        """Plan epoch 1 in the background, while the hosts start and join."""
+        config, committed = self._config, CommittedState.from_genesis(self._config.genesis)
+        task = self._thread.submit(
+            prepare_feasible_epoch, config.planner, committed, config.read_clock_s
+        )
+        self._background, self._get_first_epoch = asyncio.wrap_future(task), task.result
 
     async def serve(self, coordinator_id: str, is_first_start: bool) -> None:
         """Lead whenever nobody else does, and tell every launcher when the run is over."""
@@ -106,7 +118,7 @@ class CoordinatorProcess:
             self._host.topology.satellite_count + self._slot,
         )
         set_parity(transitions, endpoint, True)
-        self._leader = Leader(self._config, term)
+        self._leader = Leader(self._config, term, self._get_first_epoch)
         handler = self._leader.run(entry.payload for entry in self._log.read_entries())
         result = None
         try:
@@ -160,7 +172,8 @@ class CoordinatorProcess:
                 return await self._receive_event()
             case effects.RunInBackground():
                 self._flush()  # the plan leaves before the thread competes
-                self._background = asyncio.wrap_future(self._thread.submit(effect.task))
+                task = asyncio.wrap_future(self._thread.submit(effect.task))
+                self._background = asyncio.gather(*filter(None, (self._background, task)))
             case effects.JoinBackground():
                 await self._join_background()
             case _:
@@ -282,14 +295,22 @@ class CoordinatorProcess:
 
 
 def run_coordinator(
-    host: Host, slot: int, coordinator_id: str, is_first_start: bool, control: socket.socket
+    host: Host,
+    slot: int,
+    coordinator_id: str,
+    is_first_start: bool,
+    is_fresh: bool,
+    control: socket.socket,
 ) -> None:
-    """The main function of a coordinator's process."""
+    """The main function of a coordinator's process. is_fresh means that the log was empty."""
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     if slot == 0 and is_first_start:  # loads the solvers while the launchers still fork
         importlib.import_module("orbital_rebalancer.planning.planner")
 
     async def serve() -> None:
-        await CoordinatorProcess(host, slot, control).serve(coordinator_id, is_first_start)
+        coordinator = CoordinatorProcess(host, slot, control)
+        if slot == 0 and is_fresh:
+            coordinator.prepare_first_epoch()
+        await coordinator.serve(coordinator_id, is_first_start)
 
     asyncio.run(serve())

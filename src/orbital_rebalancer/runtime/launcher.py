@@ -96,7 +96,7 @@ class Launcher:
         host, launcher_id = self._host, os.getpid()
         try:
             gc.freeze()
-            self._supervisor.start_children(host.coordinators)
+            self._supervisor.start_children(host.coordinators, is_fresh)
             self._supervisor.start_service(lambda _: sync_history_forever(host.directory.history))
             if topology.host_count > 1:
                 self._supervisor.start_service(lambda _: send_heartbeats_forever(host, launcher_id))

@@ -94,7 +94,7 @@ class Supervisor:
             return partial(run_satellite, self._host, endpoint, is_fresh)
         slot, is_first = endpoint - self._satellite_count, endpoint not in self._coordinator_ids
         coordinator_id = self._coordinator_ids[endpoint] = f"{slot}-{secrets.token_hex(8)}"
-        return partial(run_coordinator, self._host, slot, coordinator_id, is_first)
+        return partial(run_coordinator, self._host, slot, coordinator_id, is_first, is_fresh)
 
     def kill_child(self, endpoint: int) -> None:
         """Kill the process of endpoint, if it has one, without restarting it."""
