@@ -50,5 +50,5 @@ the mean. An extra scale for the first rounds fitted to 0 and was removed.
 
 With the right constants the first half of the curve adds nothing, and the interval covers 85%
 there rather than 90% (74 to 86% for `mlp`). With wrong constants the curve overrules the prior
-only in the second half. That is why jobs that visibly differ from the study get a wide prior, and
+only in the second half. That is why jobs that visibly differ from the fitted trials get a wide prior, and
 why `calibrate` exists.

@@ -171,7 +171,7 @@ def list_unmeasured_settings(scenario: Scenario) -> list[str]:
 
 
 def compute_default_error_model(scenario: Scenario, class_count: int) -> ErrorModel:
-    """Return the measured error model, or the generic one if the job differs from the study's."""
+    """Return the measured error model, or the generic one if the job is outside the fit."""
     if list_unmeasured_inputs(scenario, class_count) or list_unmeasured_settings(scenario):
         return GENERIC_ERROR_MODEL
     return get_profile(scenario).error_model

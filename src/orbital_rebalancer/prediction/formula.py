@@ -1,4 +1,4 @@
-"""The built-in formula for the rounds to target. docs/predictor.md writes it out.
+"""The built-in formula for the rounds to target. journal/predictor-form.md writes it out.
 
 A satellite teaches the model to separate two classes only if it samples both, so the skew is
 measured per pair of classes. Every function broadcasts over leading axes, constants included.
