@@ -4,7 +4,8 @@
 
 Each case prints one JSON line, and exit status 1 means a violation. The first case must be "none",
 the reference of those that may not change the result. A fault strikes when the history shows a
-message in mid-stream. journal/fault-check.md lists the jobs.
+message in mid-stream. The scenario may schedule faults, except ones that destroy tiles.
+journal/fault-check.md lists the jobs and their results.
 """
 
 import ctypes
@@ -349,6 +350,9 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
     check = json.loads(
         subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True).stdout
     )
+    if "error" in check or not (run / "summary.json").exists():
+        print(json.dumps({"case": case, "violations": [*audit.violations, "no result"]}))
+        return False
     audit.require(not check["violations"], "check", check["violations"][:3])
     summary = json.loads((run / "summary.json").read_text()) | check
     audit.audit_finished_job(job.read_payloads(0), summary)

@@ -1,4 +1,6 @@
 import os
+import subprocess
+import sys
 import time
 
 import psutil
@@ -37,3 +39,15 @@ def test_leaving_the_context_ends_a_busy_worker():
     with start_call(lambda: time.sleep(600)):
         assert set(psutil.Process().children()) - children
     assert set(psutil.Process().children()) <= children
+
+
+def test_worker_ends_in_mid_item_when_its_parent_is_killed():
+    program = """
+import os, time
+from orbital_rebalancer.base.parallel import call_in_worker
+call_in_worker(lambda: (os.write(1, b"started\\n"), time.sleep(30), os.write(1, b"orphaned")))
+"""
+    with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as parent:
+        assert parent.stdout.readline() == b"started\n"
+        parent.kill()
+        assert parent.stdout.read() == b""

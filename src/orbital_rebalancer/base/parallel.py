@@ -1,5 +1,6 @@
 """A parallel map over forked processes that leaves no thread or process behind."""
 
+import ctypes
 import mmap
 import os
 import pickle
@@ -15,6 +16,8 @@ import psutil
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 SIZE_BYTES = 8
+_PR_SET_PDEATHSIG = 1
+_PRCTL = ctypes.CDLL(None).prctl if psutil.LINUX else None
 
 
 class WorkerExitError(RuntimeError):
@@ -28,6 +31,12 @@ def get_core_count() -> int:
     return os.cpu_count() or 1
 
 
+def set_parent_death_signal() -> None:
+    """On Linux, have the kernel kill this process when its parent's thread ends."""
+    if _PRCTL is not None:
+        _PRCTL(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
 @contextmanager
 def start_map(
     function: Callable[[Item], Result], items: Sequence[Item], max_worker_count: int
@@ -35,7 +44,7 @@ def start_map(
     """Yield map(function, items). With two or more workers, it is computed in the background.
 
     Unlike multiprocessing's pools, this accepts closures, works in a daemonic process, and its
-    workers exit after their current item when the parent is killed.
+    workers end when the parent is killed.
     """
     if (worker_count := min(max_worker_count, get_core_count(), len(items))) <= 1:
         yield map(function, items)
@@ -138,6 +147,7 @@ def _run_worker(
         os.write(size_writer, size.to_bytes(SIZE_BYTES))
 
     try:
+        set_parent_death_signal()  # a worker has inherited its parent's locks and ports
         for item in items:
             if os.getppid() != parent_pid:
                 break

@@ -21,7 +21,7 @@ from typing import NoReturn
 import psutil
 
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
-from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.parallel import get_core_count, set_parent_death_signal
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
@@ -29,7 +29,6 @@ from orbital_rebalancer.storage.commit_log import LogUnavailableError
 Main = Callable[[socket.socket], None]
 
 _MIN_FORKS_PER_FORKER = 12
-_PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _LIBC = ctypes.CDLL(None)
 _PRCTL = _LIBC.prctl
@@ -180,7 +179,7 @@ def _run_child(
         _close_other_descriptors([control, *kept])
         os.setpgid(0, 0)  # terminal signals reach only the launcher
         control.recv(1)  # the launcher has become the parent, or has died
-        _PRCTL(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        set_parent_death_signal()
         if os.getppid() == launcher_id:
             for number in _LAUNCHER_SIGNALS:
                 signal.signal(number, signal.SIG_DFL)
