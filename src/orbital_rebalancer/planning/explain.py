@@ -10,6 +10,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.parallel import map_in_workers, start_map
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
+from orbital_rebalancer.planning.scheduling.budget import TYPICAL_LINK_WINDOW_S
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -71,6 +72,7 @@ def explain_plan(
 
     floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
     variants = [(name, budget_wh) for name in ("full", *floors, "none") if name != policy]
+    world.contacts.get_overlapping(0.0, TYPICAL_LINK_WINDOW_S)  # once, before the workers fork
     with start_map(forecast_variant, variants, len(variants)) as policy_forecasts:
         started_s = time.perf_counter()
         chosen = forecast_run(scenario, world, label_counts, class_names, profile, has_details=True)
