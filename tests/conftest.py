@@ -8,6 +8,13 @@ from threadpoolctl import threadpool_limits
 DATA_DIRECTORY = Path(
     os.environ.get("ORBITAL_REBALANCER_TEST_DATA", Path(__file__).parents[2] / "shared" / "data")
 )
+SLOW_DIRECTORIES = ("simulation", "cluster", "cli", "experiments", "runs", "report", "planning")
+
+
+def pytest_collection_modifyitems(items):
+    """Start the slowest files first, so that all pytest-xdist workers finish together."""
+    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
 
 
 @pytest.fixture(scope="session")
