@@ -85,7 +85,14 @@ class Launcher:
     def advance_to_epoch(self, epoch):
         """Move the gate, and wait until epoch is committed and the next one has begun."""
         self._gate_path.write_text(str(epoch + 2))
-        wait_until(lambda: self.read_progress()["epoch"] >= epoch)
+
+        def is_committed():
+            # The gate also holds the forecast, so the launcher of a finished job does not exit.
+            stderr = self.read_stderr()
+            assert "Waiting for the forecast" not in stderr, stderr
+            return self.read_progress()["epoch"] >= epoch
+
+        wait_until(is_committed)
 
     def stop(self, signal_number):
         """Signal the launcher alone, and wait until all its processes have ended."""

@@ -1,3 +1,5 @@
+from itertools import accumulate
+
 import pytest
 
 from orbital_rebalancer.runtime.control import HostStatus
@@ -58,3 +60,13 @@ def test_straggler_is_named_at_once_and_left_out_after_three_rounds():
         statuses = dict.fromkeys(range(3), build_status(self_test_s=self_test_s))
         excluded.update_problems(statuses, TIMEOUT_S)
         assert excluded.problems == expected
+
+
+@pytest.mark.parametrize(
+    ("times_s", "expected"), [([6, 4, 6, 4, 6], {2}), ([6, 1, 1, 6, 1, 1, 6], set())]
+)
+def test_host_is_left_out_if_three_of_five_rounds_are_slow(times_s, expected):
+    health = HostHealth(3, 0, TIMEOUT_S)
+    for index, busy_s in enumerate(accumulate(times_s, initial=0)):
+        health.begin_attempt(dict(enumerate(map(build_status, [index, index, busy_s]))), [1, 1, 1])
+    assert health.problems.keys() == expected

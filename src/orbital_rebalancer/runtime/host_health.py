@@ -1,7 +1,7 @@
 """Decides from the launchers' statuses which hosts the leader leaves out. It does no I/O."""
 
 import statistics
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
 
@@ -10,6 +10,8 @@ from orbital_rebalancer.runtime.control import HostStatus
 SLOWDOWN_FACTOR = 5
 """A host is slow if it works this many times as long as the others."""
 MAX_SLOW_ROUND_COUNT = 3
+WINDOW_ROUND_COUNT = 5
+"""A host is left out if it was slow in MAX_SLOW_ROUND_COUNT of this many recent rounds."""
 
 
 class HostProblem(StrEnum):
@@ -32,7 +34,8 @@ class HostHealth:
         """Shorter times are within the scheduling noise of a loaded machine."""
         self._loads: dict[int, float] = {}
         self._initial_busy_s: dict[int, float] = {}
-        self._slow_round_counts: Counter[int] = Counter()
+        self._windows = [deque[bool](maxlen=WINDOW_ROUND_COUNT) for _ in range(host_count)]
+        """Per host, whether it was slow in each of its recent rounds."""
         self._exclusion_counts: Counter[int] = Counter()
         self._stragglers: dict[int, float] = {}
         """Per straggler, the longest self-test that counts as a recovery."""
@@ -60,19 +63,18 @@ class HostHealth:
             if 2 * (len(problems) + 1) <= self._host_count:
                 problems.setdefault(index, HostProblem.STRAGGLER)
         self.problems = problems
-        slow_hosts = self._find_slow(statuses).keys() | +self._slow_round_counts
-        self.slow_hosts = slow_hosts - problems.keys()
+        slow_hosts = {index for index, window in enumerate(self._windows) if window and window[-1]}
+        self.slow_hosts = (slow_hosts | self._find_slow(statuses).keys()) - problems.keys()
 
     def begin_attempt(self, statuses: Mapping[int, HostStatus], loads: Sequence[float]) -> None:
         """Judge the attempt that has ended. loads are the next one's samples per host."""
         expected_s = self._find_slow(statuses)
         for index, load in self._loads.items():
-            if index in expected_s:
-                self._slow_round_counts[index] += 1
-            elif load:
-                del self._slow_round_counts[index]
-            if self._slow_round_counts[index] >= MAX_SLOW_ROUND_COUNT:
-                del self._slow_round_counts[index]
+            window = self._windows[index]
+            if load or index in expected_s:
+                window.append(index in expected_s)
+            if sum(window) >= MAX_SLOW_ROUND_COUNT:
+                window.clear()
                 self._exclusion_counts[index] += 1
                 self._stragglers[index], self._recovered_s[index] = expected_s[index], 0.0
         self._loads = {}
