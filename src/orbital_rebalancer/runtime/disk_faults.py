@@ -5,6 +5,7 @@ import shutil
 import zlib
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
@@ -13,6 +14,13 @@ from orbital_rebalancer.records.tiles import get_stored_checksums
 
 CORRUPT_BYTE_COUNT = 8
 """Bytes that corrupt_disk inverts in each file."""
+
+
+class _AccountDebits(msgspec.Struct):
+    debits: dict[bytes, msgspec.Raw]
+
+
+_ACCOUNT_DECODER = msgspec.msgpack.Decoder(_AccountDebits)
 
 
 def copy_directory(directory: Path, destination: Path) -> None:
@@ -56,9 +64,20 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
 
 
 def _list_frames(journal: ByteArray) -> tuple[IntArray, IntArray]:
-    """Return the first and the stop offset of each frame."""
-    bounds = [0]
-    while bounds[-1] + FRAME_HEADER.size <= len(journal):
-        payload_byte_count, _ = FRAME_HEADER.unpack_from(journal.data, bounds[-1])
-        bounds.append(min(bounds[-1] + FRAME_HEADER.size + payload_byte_count, len(journal)))
-    return np.array(bounds[:-1]), np.array(bounds[1:])
+    """Return the first and the stop offset of each frame, except the repeats after a rewind."""
+    frames: dict[object, tuple[int, int]] = {}
+    first = 0
+    while (start := first + FRAME_HEADER.size) <= len(journal):
+        stop = min(start + FRAME_HEADER.unpack_from(journal.data, first)[0], len(journal))
+        frames.setdefault(_identify_record(journal[start:stop].tobytes()), (first, stop))
+        first = stop
+    firsts, stops = np.array(list(frames.values()), np.int64).reshape(-1, 2).T
+    return firsts, stops
+
+
+def _identify_record(payload: bytes) -> object:
+    """An Account that a later term saves again has other bytes, but the same plan ids."""
+    try:
+        return tuple(_ACCOUNT_DECODER.decode(payload).debits)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return payload

@@ -1,0 +1,27 @@
+import contextlib
+
+import pytest
+
+from orbital_rebalancer.records.store import Account
+from orbital_rebalancer.runtime.disk_faults import corrupt_directory
+from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.journal import Journal
+
+
+def list_surviving_epochs(directory, rewound_epochs, fault_id):
+    with contextlib.closing(DirectoryDisk(directory)) as disk:
+        disk.open_directory()
+        journal = Journal(disk)
+        for epoch in range(100):
+            for term in range(1 + (epoch in rewound_epochs)):
+                debits = {b"plan-%d" % epoch: (0.0, 0)}
+                journal.append(Account(term, epoch, b"", 0.0, 0.0, debits), must_sync=False)
+        corrupt_directory(directory, 24, fault_id)
+        return {record.epoch for record in Journal(disk).recover()}
+
+
+@pytest.mark.parametrize("fault_id", ["row-0", "row-1", "row-2"])
+def test_corruption_cuts_the_journal_at_the_same_epoch_after_rewinds(tmp_path, fault_id):
+    expected = list_surviving_epochs(tmp_path / "uninterrupted", (), fault_id)
+    assert len(expected) < 100
+    assert list_surviving_epochs(tmp_path / "resumed", range(20), fault_id) == expected
