@@ -4,7 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.catalog import build_model
-from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.packing import add_updates, compute_sum_width, unpack_values
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
 from orbital_rebalancer.training.server_state import initialize_state
 
@@ -17,6 +17,13 @@ def draw_tiles(labels, rng):
     colors = np.array([[90, 130], [130, 90], [160, 160]])[labels]
     pixels = colors[:, None] + rng.normal(0, 30, (len(labels), SPEC.tile_size**2, SPEC.band_count))
     return pixels.clip(0, 255).astype(np.uint8).reshape(len(labels), -1)
+
+
+def unpack_update(update):
+    """Return the whole integer vector of a PackedUpdate."""
+    width = compute_sum_width(update.value_bits, update.term_count)
+    values = unpack_values(update.packed, update.value_count, width)
+    return np.concatenate([update.exact, values], dtype=np.int64, casting="unsafe")
 
 
 class Fleet:

@@ -5,6 +5,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
+from round_support import unpack_update
 
 from orbital_rebalancer.protocol.messages import (
     ModelChunk,
@@ -23,7 +24,7 @@ from orbital_rebalancer.records.history import Sent, Trained
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job
-from orbital_rebalancer.training.packing import add_updates, pack_values, unpack_update
+from orbital_rebalancer.training.packing import add_updates, pack_values
 from orbital_rebalancer.training.update_pieces import join_update, slice_update
 
 RELAYS = {"planner.policy": "none", "constellation.satellites_per_plane": 3}

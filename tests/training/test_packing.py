@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from round_support import unpack_update
 
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.updates import PackedUpdate
@@ -10,7 +11,6 @@ from orbital_rebalancer.training.packing import (
     add_updates,
     compute_checksum,
     pack_values,
-    unpack_update,
 )
 
 

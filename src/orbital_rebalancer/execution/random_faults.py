@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.schema import Scenario
@@ -22,7 +21,7 @@ def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[st
     if schedule.is_restoration:  # new losses in every epoch would never let the job finish
         return {}
     rng = np.random.default_rng([scenario.seed, plan.epoch, *b"faults"])
-    tile_hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
+    tile_hops = schedule.select_tile_hops()
     faults = {}
     for index in range(rng.poisson(settings.random_per_epoch)):
         hops = tile_hops if len(tile_hops) and rng.random() < TRANSFER_SHARE else schedule.hops

@@ -3,6 +3,7 @@
 import msgspec
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.transfers import OpenTransfers
@@ -99,3 +100,8 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     def get_recipe(self) -> Recipe:
         """Return recipe, or without a round the default, which encodes to nothing."""
         return self.recipe or Recipe()
+
+    def select_tile_hops(self) -> RecordArray:
+        """Return a copy of the rows of hops that carry tiles."""
+        tile_hops: RecordArray = self.hops[self.hops["kind"] == HopKind.TILES]
+        return tile_hops

@@ -96,7 +96,7 @@ class OpenTransfers(msgspec.Struct, frozen=True, kw_only=True, eq=False):
         indices = rows["id"].searchsorted(spans["transfer_id"])
         np.maximum.at(rows["reserved_count"], indices, spans["stop"])
         np.maximum.at(rows["expiry_s"], indices, spans["expiry_s"])
-        hops, routes = schedule.hops[schedule.hops["kind"] == HopKind.TILES], dict(self.routes)
+        hops, routes = schedule.select_tile_hops(), dict(self.routes)
         bounds = hops["transfer"].searchsorted(np.arange(len(spans) + 1)).tolist()
         for row in np.flatnonzero(spans["stop"] % FRAGMENT_COUNT).tolist():
             contacts = hops["contact"][bounds[row] : bounds[row + 1]]

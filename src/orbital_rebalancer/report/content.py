@@ -14,6 +14,7 @@ FigureFormat = Literal["svg", "pdf"]
 FigureFiles = dict[FigureFormat, bytes]
 State = Literal["passed", "warning", "failed", "neutral"]
 BYTE_UNITS = ("B", "kB", "MB", "GB", "TB", "PB")
+SYNTHETIC_CAVEAT = "The images are synthetic. Set data.source for results on real ones."
 
 
 class ReportTable(NamedTuple):

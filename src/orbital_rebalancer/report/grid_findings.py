@@ -6,6 +6,7 @@ from statistics import fmean, geometric_mean
 from orbital_rebalancer.experiments.grid_table import count_statuses
 from orbital_rebalancer.experiments.ranking import rank_comparison, rank_settings
 from orbital_rebalancer.report.content import (
+    SYNTHETIC_CAVEAT,
     Badge,
     Finding,
     State,
@@ -90,5 +91,5 @@ def list_caveats(runs: Sequence[GridRun]) -> list[str]:
     if count := sum(bool(run.row.get("unscheduled_fault_count")) for run in runs):
         caveats.append(f"Unscheduled faults of the machines touched {format_count(count, 'run')}.")
     if any(run.scenario and run.scenario.data.source == "synthetic" for run in runs):
-        caveats.append("The images are synthetic. Set data.source for results on real ones.")
+        caveats.append(SYNTHETIC_CAVEAT)
     return list(dict.fromkeys(caveats))

@@ -5,6 +5,7 @@ from typing import Any
 
 from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.content import (
+    SYNTHETIC_CAVEAT,
     Badge,
     Finding,
     State,
@@ -203,7 +204,7 @@ def list_caveats(
         if recalls[name] < LOW_RECALL * summary["test_accuracy"]:
             caveats.append(f"The test recall of the class {name} is only {recalls[name]:.0%}.")
     if scenario.data.source == "synthetic":
-        caveats.append("The images are synthetic. Set data.source for results on real ones.")
+        caveats.append(SYNTHETIC_CAVEAT)
     if scenario.training.initial_model:
         caveats.append(
             "The run started from training.initial_model, whose training is not counted."

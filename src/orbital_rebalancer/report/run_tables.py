@@ -80,18 +80,6 @@ def build_phase_table(run: RunData) -> ReportTable:
     )
 
 
-def build_fault_table(run: RunData) -> ReportTable:
-    """The columns are those of a scenario's fault schedule."""
-    rows = []
-    for fault in run.faults:
-        names = [run.node_names[target] for target in fault.targets]
-        names += ["coordinator"] * fault.includes_coordinator
-        is_all = fault.includes_coordinator and len(fault.targets) == run.satellite_count
-        target = "all" if is_all else ";".join(names)
-        rows.append((fault.time_s, fault.kind, target, fault.duration_s))
-    return build_table("faults", ("time_s", "kind", "target", "duration_s"), rows)
-
-
 def build_value_table(table_name: str, values: Mapping[str, object]) -> ReportTable:
     """Return one row per value of a JSON object. Nested values get dotted names."""
     rows: list[tuple[str, object]] = []

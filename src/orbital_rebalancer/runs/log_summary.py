@@ -7,7 +7,6 @@ import numpy as np
 from orbital_rebalancer.checker.inventory import list_uninventoried_satellites
 from orbital_rebalancer.checker.run_files import read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -68,7 +67,7 @@ class TransferRow(NamedTuple):
 def _update_transfers(rows: dict[int, TransferRow], reader: LogReader, epoch: LoggedEpoch) -> None:
     """Add the transfers that epoch opens to rows, which are by id, and update the others."""
     plan, names, class_names = epoch.plans[0], reader.genesis.node_names, reader.genesis.class_names
-    hops = plan.schedule.hops[plan.schedule.hops["kind"] == HopKind.TILES]
+    hops = plan.schedule.select_tile_hops()
     _, first_hops, hop_counts = np.unique(hops["transfer"], return_index=True, return_counts=True)
     columns = (
         get_spans(plan.schedule, plan.epoch)["transfer_id"],

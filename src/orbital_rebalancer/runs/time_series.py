@@ -71,7 +71,7 @@ def compute_link_columns(epoch: LoggedEpoch) -> LinkColumns:
     )
     parts = [by_hop]
     for plan, counts in epoch.deliveries:
-        hops = plan.schedule.hops[plan.schedule.hops["kind"] == HopKind.TILES]
+        hops = plan.schedule.select_tile_hops()
         zeros = np.zeros((4, len(hops)))
         parts.append(LinkColumns(hops["source"], hops["target"], counts[hops["transfer"]], *zeros))
     return sum_link_columns(parts)

@@ -12,7 +12,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray
 from orbital_rebalancer.records.tiles import compute_splitmix64
 from orbital_rebalancer.records.updates import PackedUpdate
 
@@ -94,13 +94,6 @@ def compute_sum_width(value_bits: int, term_count: int) -> int:
 def _view_values(update: PackedUpdate) -> PackedValues:
     width = compute_sum_width(update.value_bits, update.term_count)
     return PackedValues(update.value_count, width, update.packed)
-
-
-def unpack_update(update: PackedUpdate) -> IntArray:
-    """Return the whole integer vector."""
-    width = compute_sum_width(update.value_bits, update.term_count)
-    values = unpack_values(update.packed, update.value_count, width)
-    return np.concatenate([update.exact, values], dtype=np.int64, casting="unsafe")
 
 
 def add_updates(updates: Sequence[PackedUpdate]) -> PackedUpdate:

@@ -19,11 +19,6 @@ def initialize_state(parameters: Float32Array) -> ServerState:
     return {"parameters": parameters}
 
 
-def build_fedavgm_state(parameters: Float32Array, momentum: Float32Array) -> ServerState:
-    """Return the state from which Recipe() continues with these parameters and momentum."""
-    return {"parameters": parameters, "fedavgm/momentum": momentum}
-
-
 def get_published_parameters(state: ServerState) -> Float32Array:
     """Return the model that is evaluated and exported."""
     return state.get("average", state["parameters"])

@@ -63,6 +63,11 @@ def unpack_factor(triangle: Float32Array, size: int) -> Float32Array:
     return factor
 
 
+def count_refresh_steps(recipe: Recipe) -> int:
+    """Return the local steps between two inversions of a satellite's own factors."""
+    return max(recipe.refresh_samples // recipe.batch_size, 1)
+
+
 def get_layer_ratio(layout: ParameterLayout, recipe: Recipe, matrix: Matrix) -> float:
     """Return the factor on the step size of matrix."""
     if matrix is layout.matrices[-1]:

@@ -13,6 +13,7 @@ from orbital_rebalancer.training.algorithms.factors import (
     FactorEstimator,
     apply_inverses,
     count_factor_flops,
+    count_refresh_steps,
     get_layer_ratio,
     list_blocks,
 )
@@ -28,7 +29,7 @@ class LocalKfac(ClientAlgorithm):
 
     def train(self, task: LocalTask) -> Float32Array:
         recipe, sample_count = self.recipe, len(task.labels)
-        period, window = self._count_refresh_steps()
+        period, window = self._plan_factor_steps()
         first_batch = task.order[: window * recipe.batch_size]
         batches = [first_batch, *task.iterate_batches(recipe.batch_size, len(first_batch))]
         estimator = FactorEstimator(recipe, len(first_batch))
@@ -52,9 +53,9 @@ class LocalKfac(ClientAlgorithm):
             used_count += len(batch)
         return task.model.parameters - task.start_parameters
 
-    def _count_refresh_steps(self) -> tuple[int, int]:
+    def _plan_factor_steps(self) -> tuple[int, int]:
         """Return the steps between two inversions, and how many of them yield the factors."""
-        period = max(self.recipe.refresh_samples // self.recipe.batch_size, 1)
+        period = count_refresh_steps(self.recipe)
         return period, math.ceil(self.recipe.statistics_share * period)
 
     def _invert_factors(self, factors: Tensors) -> Tensors:
@@ -82,7 +83,7 @@ class LocalKfac(ClientAlgorithm):
 
     def count_flops(self) -> tuple[float, float]:
         flops, batch_size = count_factor_flops(self.layout, self.recipe), self.recipe.batch_size
-        period, window = self._count_refresh_steps()
+        period, window = self._plan_factor_steps()
         refresh = window * batch_size * flops.estimation + flops.inversion
         step = flops.application + (4 if self.recipe.local_momentum else 1) * self.layout.size
         return (step + refresh / period) / batch_size, refresh

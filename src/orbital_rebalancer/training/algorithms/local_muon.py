@@ -13,6 +13,7 @@ from orbital_rebalancer.training.algorithms.factors import (
     FactorEstimator,
     apply_inverses,
     count_factor_flops,
+    count_refresh_steps,
     get_layer_ratio,
     list_blocks,
 )
@@ -55,7 +56,7 @@ class LocalMuon(ClientAlgorithm):
         factors: Tensors = {}
         inverses: Tensors = {}
         for index, batch in enumerate(task.iterate_batches(recipe.batch_size)):
-            is_refresh = index % self._count_refresh_steps() == 0
+            is_refresh = index % count_refresh_steps(recipe) == 0
             estimator = FactorEstimator(recipe, len(batch) * is_refresh)
             step = estimator.compute_gradient(task, batch)
             for name, factor in estimator.factors.items():
@@ -85,9 +86,6 @@ class LocalMuon(ClientAlgorithm):
         ratio = get_layer_ratio(self.layout, self.recipe, matrix)
         return _scale_norm(direction, ratio * math.sqrt(matrix.output_count))
 
-    def _count_refresh_steps(self) -> int:
-        return max(self.recipe.refresh_samples // self.recipe.batch_size, 1)
-
     def count_flops(self) -> tuple[float, float]:
         flops, batch_size = count_factor_flops(self.layout, self.recipe), self.recipe.batch_size
         step = flops.application + ELEMENTWISE_FLOPS * self.layout.size
@@ -95,4 +93,4 @@ class LocalMuon(ClientAlgorithm):
             # The Gram matrix is symmetric, so it takes half the operations of the last product.
             step += NEWTON_SCHULZ_STEP_COUNT * (3 * long + 2 * short + 6) * short**2
         refresh = batch_size * flops.estimation + flops.inversion
-        return (step + refresh / self._count_refresh_steps()) / batch_size, refresh
+        return (step + refresh / count_refresh_steps(self.recipe)) / batch_size, refresh
