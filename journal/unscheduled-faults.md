@@ -93,9 +93,10 @@ follows `etcd --version`. No build newer than 3.4 could be run.
 - **The lower limit for a slow round was a whole failure timeout.** A host that took 1 s for each
   sync, many times the others' round, was named only in rounds with transfers. It is now half.
 - **The three slow rounds had to be consecutive.** With three test clusters on two cores, the peers
-  of that host took 0.2 s or more in some rounds, and each such round reset its count. In 2 of 8 runs it
-  was named again and again but never left out. Three of the last five rounds now suffice. A count
-  that never resets was rejected: rare delays would exclude a healthy host from a long run.
+  of that host took 0.2 s or more in some rounds, and each such round reset its count. In 2 of 10
+  runs it was named repeatedly but never left out. Three of the last five rounds now suffice, and 9
+  of 9 runs passed, under less background load. A count that never resets was rejected: rare delays
+  would exclude a healthy host from a long run.
 - **Only connections to a readmitted host were renewed.** Its own were still in TCP's back-off, which
   is the likely cause of first rounds of 2.3 and 4.3 s after two partitions. Both ends now reconnect.
 - **Satellites in a long step were probed too**, and then did not count as work for the stall timeout.
