@@ -135,3 +135,87 @@ Not repeated on several machines: the fault tables, a replaced machine and a lat
   in 0.96x of its fault-free time (46 rounds against 51), and seed 101 in 1.06x.
 - The first attempt to destroy a machine came after its job had finished. Faults on several machines
   are now triggered by the observer's commits, not by the clock.
+
+## The check of the rewritten protocol
+
+Failure discovery, charged repeats, tensor streams, the tensor store, long transfers and the watchdog
+were new, and the scripts above had been deleted with the old log format. The author of this check
+wrote none of that code. `benchmarks/fault_check.py` applies the faults, and `fault_audit.py` keeps
+the record. A fault strikes an end of the message that the history has just recorded.
+
+| Promise | Compared with |
+|---|---|
+| P1 | The stores, read with the audit's own code after each kill of the job and at the end. Only tiles that were on a disk when the driver damaged it may ever be logged as lost. |
+| P2 | Entries read from SQLite or etcd during the run must be the final log. Every model and the newest state must match its hash. |
+| P3 | Each round's stored sum, read before it is deleted, and the sampled ids against an array of owners. |
+| P4 | A battery integral over all recorded sends and training steps. No more rewinds than kills of the whole job. |
+| Progress | The same model, time and energy after resumes, freezes and overload. No orphan. The longest gap between commits. |
+
+The audit can fail: on real processes it reported each of three seeded bugs, namely no test for a
+replaced store, a new leader that executes the open plan again, and a doubled partial sum.
+
+All jobs are `examples/lab.toml` on EuroSAT with 60 satellites, `--policy full` and no pilot, on a
+32-core machine with a load average of 40 to 400.
+
+| Job | Options |
+|---|---|
+| Default | `--variant shards --variant small`, 2,000 tiles a satellite, target 0.86 |
+| Stripes | `--variant slow_uplink --variant small`, 2,000 tiles, target 0.85 |
+| Large tiles | `--variant sparse --variant small_sparse`, 200 tiles of 1e9 bytes, target 0.835 to 0.85 |
+
+Some cases also ran with `conv_net`, with `scaffold` on `low_energy`, and with four scheduled random
+faults an epoch. The last found the most, so combine scheduled and real faults in a repetition.
+
+### Findings
+
+No run lost a tile that the driver had not destroyed, rolled a model back, counted a tile twice or
+broke a reserve. Each fix has a test.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 18 | On stripes, both runs with leader failures ended `violated`: plans of 6,508 bytes on hops of 47,493 bits. | An amendment was sized from the previous commit's transfers, but requests receipts for its own epoch's too. Fast links hid it in their 64 kB of slack. | Its snapshot has the epoch's transfers. |
+| 19 | `check` passed an understated `energy_wh` or `transfer_energy_wh`, and overstated lowest levels. The summary is built from these. | It compared only the levels with the debits. | All three are recomputed. |
+| 20 | `check` passed a partial sum that was charged at its real size. | Bytes that a message did not declare as tensor bytes still counted as carrying the sum. | Only tensor bytes count. |
+| 21 | A missing sync would have passed after a power loss, once the tiles were restored. | A shorter journal excused any loss. The test of this rule used an event without the evidence that real stores give. | Across a gap, the loss is unverified. |
+| 22 | Simulator seed 1000014: a satellite got no restoration in 50 epochs, while moves kept arriving. | Restorations were packed last, and long tiles leave no gap. | One tile an epoch goes first. One for each damaged satellite was rejected untried: it would displace many moves after a host loss. |
+| 23 | A log that lost its last epochs under a running job exited 2 and asked for a tensor file. | The old version's state was already deleted. | A stored version beyond the log's next one exits 1 as a violation of P2. |
+| 24 | With random faults, resumes changed the commits of 4 of 4 runs, in one from 3,216 to 3,395 s. | Ctrl-C deleted the faults' checkpoint and the old disk copies. The test used SIGKILL, and faults shorter than a round. | They are deleted only when the job finishes. |
+| 25 | Once, `resume` after a fatal signal to the launcher said that the run was in use. | The forecast's worker inherits the lock, and ran on until its item ended. This is inferred from the code; the process was gone when sought. | Workers get a parent-death signal. |
+| 26 | After fix 24, one run still diverged at epoch 50, long after its last resume. | `corrupt_disk` draws journal frames, and a rewind appends repeated ones. | Repeats are not drawn. Both runs then had equal logs up to the restoration's timeout. |
+
+What still passes `check`, as [its limits](../docs/checker.md#limits) now say: an algorithm that
+understates its own operation count, a broadcast that is not the committed model, a wrong server step
+of the default algorithms, and a charge that is too high. These are by reading. A doubled update is
+refused by the leader, and otherwise changes the logged checksum. It passes only if the leader also
+logs a false checksum, and not in the newest round.
+
+### Mutations
+
+One at a time, against the fast tests of their package and, outside `checker/`, the simulator's tests.
+The nine guards that release 0.1.0 left untested now all fail a test; the minimum of distinct tiles
+has become the predictor's reuse term. Of 20 new mutations, **12 failed a test on the first pass**.
+
+| Package | Caught | Survived, and caught by a new test |
+|---|---|---|
+| `protocol/` | A broken sum is forwarded; a duplicate chunk of a sum; a recomputed state with another hash; a receipt for tiles not held; unsettled tiles deleted | A gap in a model stream; no `verify_sum`; a receipt repeated without a test of the disk; a look-ahead with other open transfers; prepaid energy ignored |
+| `storage/` | A renamed directory; no test of the disk after a sync; later versions' files deleted; a repeated round's client state | No sync of the tensor directory |
+| `checker/` | Repeated training; a receipt before arrival; no light time before the commit | An invented `reported`; a chunk below its hop's pace |
+
+Six survivors first looked caught, because one simulator test failed without any mutation. Always run
+the unchanged code too. The first test for the repeated receipt passed under its mutation, and
+catches it only since it empties the disk just before the report.
+
+### Fault tests that changed with the rewrite
+
+| Change | Judgement |
+|---|---|
+| A failover's mission time: from equal to merely greater | Weaker. It must now exceed the reference by its amendments, within 5%. |
+| The relay that dies in mid-stream: from four pieces to two | Weaker. Four again, of which exactly two are sent. |
+| The standby's optimizer state: the crash moved into the training interval | Justified, since a crash in the broadcast now costs the round. The old time is back as a second test, against a restarted leader. |
+| `corrupt_disk` gained a second row | It hid the first. Both satellites must now find bad tiles. |
+| The test of heartbeats during forks was deleted | Replaced for the heartbeat process. |
+| The scripts for overload, log rollback and a stopped leader host were deleted | Replaced by a test (finding 23) and two cases. |
+| A store's evidence excuses its loss | Right for an old disk, too weak after a power loss (finding 21). |
+| A hop's size: from exact to at least | Follows from charging plans by a bound. Listed as a limit. |
+| Long-transfer seeds restart their 30 epochs at each restored tile | Accepted: one tile takes several epochs, and the rule still found finding 22. |
+| The floor for a slow round was halved after a test failed | Accepted: the system changed, and the test did not. |
