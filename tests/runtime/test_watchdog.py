@@ -15,7 +15,7 @@ STATES = {
 }
 
 
-def run_watchdog(codes, duration_s):
+def run_watchdog(codes, duration_s, is_leader_stopped=False):
     """Each code is the state in which a satellite stays inside a handler, or "." if idle."""
     counters, restarted = SharedCounters(len(codes), 1), []
     host = mock.Mock(satellites=range(len(codes)), coordinators=[], counters=counters)
@@ -31,6 +31,9 @@ def run_watchdog(codes, duration_s):
     for satellite, code in enumerate(codes):
         counters.transitions[satellite] = code != "."
         supervisor.children[satellite] = mock.Mock(read_state=lambda code=code: STATES[code])
+    if is_leader_stopped:
+        host.coordinators = [len(codes)]
+        supervisor.children[len(codes)] = mock.Mock(read_state=lambda: ProcessState.STOPPED)
     watchdog = Watchdog(host, supervisor)
     for _ in range(4 * duration_s):
         watchdog.inspect_processes(0.25)
@@ -56,3 +59,11 @@ def run_watchdog(codes, duration_s):
 )
 def test_only_a_satellite_that_hangs_while_its_peers_run_is_restarted(codes, duration_s, expected):
     assert run_watchdog(codes, duration_s) == expected
+
+
+@pytest.mark.parametrize(
+    ("codes", "duration_s", "expected"),
+    [(".....", 2, [5]), ("T....", 4, [0, 5]), ("TTTTT", 100, []), ("RRTTT", 100, [])],
+)
+def test_stopped_leader_is_restarted_only_if_the_satellites_answer(codes, duration_s, expected):
+    assert run_watchdog(codes, duration_s, is_leader_stopped=True)[0] == expected

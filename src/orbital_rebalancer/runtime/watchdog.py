@@ -70,7 +70,8 @@ class Watchdog:
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
         self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
         self._time_out_satellites(state, stalled, elapsed_s)
-        self._time_out_coordinators(elapsed_s)
+        # On a loaded machine, a satellite with a pending SIGSTOP still looks runnable.
+        self._time_out_coordinators(0.0 if pending else elapsed_s)
         if self._host.counters.exclusions[self._host.topology.host_index] % 2:
             self._continue_self_test(elapsed_s, is_complete=not pending)
             return
