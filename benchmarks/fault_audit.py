@@ -34,7 +34,7 @@ def compute_keys(count: int) -> Any:
 
 
 def list_ids(ranges: Iterable[Any]) -> Any:
-    return np.concatenate([np.empty(0, np.int64), *(np.arange(*item) for item in ranges)])
+    return np.concatenate([np.empty(0, np.int64), *(np.arange(*bounds) for bounds in ranges)])
 
 
 def read_file(path: Path) -> bytes:
@@ -79,7 +79,7 @@ class Audit:
         self.restart_count = 0
         """Of the whole job. Only these permit a rewind."""
 
-    def require(self, condition: Any, code: str, detail: object) -> None:
+    def require_valid(self, condition: Any, code: str, detail: object) -> None:
         """Count one comparison, and record a violation unless condition holds."""
         self.counts[code] += 1
         if not condition:
@@ -95,7 +95,7 @@ class Audit:
             self._initial_owners = satellites.repeat(counts.T.ravel())
         else:
             is_chained = record.previous_hash == hashlib.sha256(self.payloads[-1]).digest()
-            self.require(is_chained, "P2 hash chain", len(self.payloads))
+            self.require_valid(is_chained, "P2 hash chain", len(self.payloads))
         self.payloads.append(payload)
         if isinstance(record, Plan) and record.attempt == 0:
             self._plans[record.epoch] = record
@@ -104,7 +104,9 @@ class Audit:
             for data in self._read_tensor_copies(record.model.files.update) if record.model else ():
                 tensors, rows = safetensors.numpy.load(data), record.model.contributions
                 actual = compute_sum_checksum(tensors), tensors["header"][0]
-                self.require(actual == (rows["checksum"].sum(), len(rows)), "P3 sum", record.epoch)
+                self.require_valid(
+                    actual == (rows["checksum"].sum(), len(rows)), "P3 sum", record.epoch
+                )
 
     def _read_tensor_copies(self, name: str) -> list[bytes]:
         copies = (read_file(directory / "tensors" / name) for directory in self._directories)
@@ -144,18 +146,20 @@ class Audit:
             ids = np.fromiter(destroyed, np.int64)
             is_excused[ids[owners[ids] == satellite]] = True
         lost_counts = Counter(owners[~is_held & ~is_excused].tolist())
-        self.require(not lost_counts, "P1 owner holds its tiles", lost_counts)
+        self.require_valid(not lost_counts, "P1 owner holds its tiles", lost_counts)
         versions = [commit.model.files for commit in self.commits if commit.model]
         for name in [files.model for files in versions] + [files.state for files in versions[-1:]]:
-            self.require(self._read_tensor_copies(name), "P2 file is intact", name)
+            self.require_valid(self._read_tensor_copies(name), "P2 file is intact", name)
         return int(np.count_nonzero(~is_held))
 
     def audit_finished_job(self, payloads: list[bytes], summary: dict[str, Any]) -> None:
         """payloads is the final log."""
-        self.require(payloads == self.payloads, "P2 confirmed entries are final", len(payloads))
+        self.require_valid(
+            payloads == self.payloads, "P2 confirmed entries are final", len(payloads)
+        )
         missing_count = self.audit_stopped_job()
         is_stated = missing_count == 0 or summary["verdict"] != "passed"
-        self.require(is_stated, "P1 verdict", f"{missing_count} tiles are missing")
+        self.require_valid(is_stated, "P1 verdict", f"{missing_count} tiles are missing")
         events = defaultdict(list)
         for index, directory in enumerate(self._directories):
             for path in sorted(directory.glob(f"history/host-{index}-*.jsonl")):
@@ -165,11 +169,11 @@ class Audit:
         self._audit_batteries(events)
         versions = [commit.model for commit in self.commits if commit.model]
         numbers = [model.version for model in versions]
-        self.require(numbers == list(range(1, len(numbers) + 1)), "P2 versions", numbers)
+        self.require_valid(numbers == list(range(1, len(numbers) + 1)), "P2 versions", numbers)
         digest = hashlib.sha256(read_file(self._directories[0] / "model.safetensors")).hexdigest()
-        self.require(digest in versions[-1].files.model, "P2 final model", digest)
+        self.require_valid(digest in versions[-1].files.model, "P2 final model", digest)
         rewind_count = len({event["term"] for event in events["Rewound"]})
-        self.require(rewind_count <= self.restart_count, "P4 free repeats", rewind_count)
+        self.require_valid(rewind_count <= self.restart_count, "P4 free repeats", rewind_count)
         self.counts.update(missing_tile_count=missing_count, rewind_count=rewind_count)
 
     def _replay_commits(self, trainings: list[dict[str, Any]] | None) -> tuple[Any, Any]:
@@ -184,13 +188,15 @@ class Audit:
                 self._audit_round(commit, owners, samples)
             for satellite, first, stop in commit.lost.tolist():
                 is_destroyed = self.destroyed[satellite].issuperset(range(first, stop))
-                self.require(is_destroyed, "P1 only destroyed tiles are lost", (satellite, first))
+                self.require_valid(
+                    is_destroyed, "P1 only destroyed tiles are lost", (satellite, first)
+                )
                 is_missing[first:stop] = True
             rows = zip(commit.handoffs.tolist(), commit.handoff_epochs.tolist(), strict=True)
             for (transfer, first, stop), epoch in rows:
                 source, target = self._plans[epoch].schedule.transfers[transfer].item()[:2]
                 owner = source if source < self.satellite_count else target
-                self.require((owners[first:stop] == owner).all(), "P1 handoff", commit.epoch)
+                self.require_valid((owners[first:stop] == owner).all(), "P1 handoff", commit.epoch)
                 owners[first:stop], is_missing[first:stop] = target, False
         return owners, is_missing
 
@@ -199,34 +205,34 @@ class Audit:
         for satellite, sample_count, checksum in commit.model.contributions.tolist():
             sampled.append(ids := list_ids(samples.get((commit.epoch, satellite, checksum), ())))
             is_owned = len(ids) == sample_count and (owners[ids] == satellite).all()
-            self.require(is_owned, "P3 trained by the owner", (commit.epoch, satellite))
-        self.require(np.bincount(np.concatenate(sampled)).max() == 1, "P3 once", commit.epoch)
+            self.require_valid(is_owned, "P3 trained by the owner", (commit.epoch, satellite))
+        self.require_valid(np.bincount(np.concatenate(sampled)).max() == 1, "P3 once", commit.epoch)
 
     def _audit_batteries(self, events: dict[str, list[dict[str, Any]]]) -> None:
         """Charge every recorded send and training step that no rewind made void."""
         world = build_decoder(WorldRecord).decode(read_file(self._directories[0] / "world.msgpack"))
-        terms = {(item["epoch"], item["attempt"]): item["term"] for item in events["Rewound"]}
+        terms = {(event["epoch"], event["attempt"]): event["term"] for event in events["Rewound"]}
         admissions = {
-            (item["satellite"], item["epoch"], item["attempt"]): item["admission"]
-            for item in events["Debited"]
+            (event["satellite"], event["epoch"], event["attempt"]): event["admission"]
+            for event in events["Debited"]
         }
         loads = defaultdict(list)
-        for item in events["Sent"]:
-            if item["term"] >= terms.get((item["epoch"], item["attempt"]), 0):
+        for event in events["Sent"]:
+            if event["term"] >= terms.get((event["epoch"], event["attempt"]), 0):
                 interval_s, source, target = (
-                    (item["start_s"], item["end_s"]),
-                    item["source"],
-                    item["target"],
+                    (event["start_s"], event["end_s"]),
+                    event["source"],
+                    event["target"],
                 )
                 if source < self.satellite_count:
                     loads[source].append((*interval_s, world.transmit_w[source]))
-                key = (target, item["epoch"] - item.get("plan_age", 0), item["attempt"])
-                if key in admissions and not (admissions[key] and item["kind"] == HopKind.TILES):
+                key = (target, event["epoch"] - event.get("plan_age", 0), event["attempt"])
+                if key in admissions and not (admissions[key] and event["kind"] == HopKind.TILES):
                     loads[target].append((*interval_s, world.receive_w[target]))
-        for item in events["Trained"]:
-            load = (item["start_s"], item["end_s"], world.compute_w[item["satellite"]])
-            if (item["epoch"], 0) not in terms or load not in loads[item["satellite"]]:
-                loads[item["satellite"]].append(load)
+        for event in events["Trained"]:
+            load = (event["start_s"], event["end_s"], world.compute_w[event["satellite"]])
+            if (event["epoch"], 0) not in terms or load not in loads[event["satellite"]]:
+                loads[event["satellite"]].append(load)
         gains_w = world.sunlit_income_w - world.eclipse_income_w
         for satellite, start_s, end_s in world.sunlight.tolist():
             loads[satellite].append((start_s, end_s, -gains_w[satellite]))
@@ -249,5 +255,5 @@ class Audit:
             min_level_wh = min(min_level_wh, level_wh)
             max_excess_wh = max(max_excess_wh, logged_wh.get(time_s, 0.0) - level_wh)
         margin_wh = min_level_wh - world.reserve_wh[satellite]
-        self.require(margin_wh > -TOLERANCE_WH, "P4 reserve", (satellite, margin_wh))
-        self.require(max_excess_wh < TOLERANCE_WH, "P4 charged", (satellite, max_excess_wh))
+        self.require_valid(margin_wh > -TOLERANCE_WH, "P4 reserve", (satellite, margin_wh))
+        self.require_valid(max_excess_wh < TOLERANCE_WH, "P4 charged", (satellite, max_excess_wh))

@@ -79,8 +79,12 @@ class Job:
     def list_processes(self, *hosts: int) -> list[psutil.Process]:
         """Return each running launcher among hosts, followed by its descendants."""
         launchers = [self.launchers[index] for index in hosts or self.launchers]
-        parents = [psutil.Process(item.pid) for item in launchers if item.poll() is None]
-        return [item for parent in parents for item in (parent, *parent.children(recursive=True))]
+        parents = [
+            psutil.Process(launcher.pid) for launcher in launchers if launcher.poll() is None
+        ]
+        return [
+            process for parent in parents for process in (parent, *parent.children(recursive=True))
+        ]
 
     def map_open_paths(self) -> dict[Path, psutil.Process]:
         """Return a process for each file or directory that the job has open."""
@@ -346,19 +350,19 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
     audit, run = job.audit, job.directories[0]
     for index, launcher in job.launchers.items():
         detail = launcher.returncode, read_last_message(job.directories[index])
-        audit.require(launcher.returncode in (0, 4, -signal.SIGKILL), "exit status", detail)
+        audit.require_valid(launcher.returncode in (0, 4, -signal.SIGKILL), "exit status", detail)
     check = json.loads(
         subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True).stdout
     )
     if "error" in check or not (run / "summary.json").exists():
         print(json.dumps({"case": case, "violations": [*audit.violations, "no result"]}))
         return False
-    audit.require(not check["violations"], "check", check["violations"][:3])
+    audit.require_valid(not check["violations"], "check", check["violations"][:3])
     summary = json.loads((run / "summary.json").read_text()) | check
     audit.audit_finished_job(job.read_payloads(0), summary)
     outcomes += [(summary["model_sha256"], summary["mission_time_s"], summary["energy_wh"])]
     if case in UNCHANGED_CASES:
-        audit.require(outcomes[-1] == outcomes[0], "same result", outcomes[-1])
+        audit.require_valid(outcomes[-1] == outcomes[0], "same result", outcomes[-1])
     result = {"case": case, "fault_count": fault_count} | {
         key: summary[key] for key in SUMMARY_KEYS
     }

@@ -47,14 +47,20 @@ class Case:
 
 def build_case(values):
     """Split flat values into the fields of Case, dotted scenario keys and Recipe fields."""
-    own = {item.name: values[item.name] for item in fields(Case) if item.name in values}
+    own = {
+        case_field.name: values[case_field.name]
+        for case_field in fields(Case)
+        if case_field.name in values
+    }
     overrides = {key: value for key, value in values.items() if "." in key}
     settings = {key: value for key, value in values.items() if key not in own | overrides}
     return Case(**own, overrides=overrides, settings=settings)
 
 
 def load_images(case):
-    return _load_images(tuple(item for item in case.overrides.items() if item[0] in IMAGE_KEYS))
+    return _load_images(
+        tuple(override for override in case.overrides.items() if override[0] in IMAGE_KEYS)
+    )
 
 
 @cache

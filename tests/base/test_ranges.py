@@ -13,7 +13,7 @@ from orbital_rebalancer.base.ranges import (
 )
 
 DETERMINISTIC = settings(derandomize=True, deadline=None, database=None)
-RANGE = st.tuples(st.integers(0, 40), st.integers(0, 8)).map(lambda item: (item[0], sum(item)))
+RANGE = st.tuples(st.integers(0, 40), st.integers(0, 8)).map(lambda pair: (pair[0], sum(pair)))
 MERGED_RANGES = st.lists(RANGE, max_size=6).map(merge_ranges)
 
 
@@ -23,7 +23,7 @@ def expand_ids(ranges):
 
 def assert_canonical(ranges, expected_ids):
     assert expand_ids(ranges) == sorted(expected_ids)
-    assert all(low < high for low, high in pairwise(bound for item in ranges for bound in item))
+    assert all(low < high for low, high in pairwise(bound for bounds in ranges for bound in bounds))
 
 
 @DETERMINISTIC
@@ -33,7 +33,7 @@ def test_merge_is_set_union(ranges):
 
 
 @DETERMINISTIC
-@given(MERGED_RANGES, RANGE.filter(lambda item: item[0] < item[1]))
+@given(MERGED_RANGES, RANGE.filter(lambda bounds: bounds[0] < bounds[1]))
 def test_clip_is_set_intersection(ranges, bounds):
     assert_canonical(clip_ranges(ranges, *bounds), set(expand_ids(ranges)) & set(range(*bounds)))
 

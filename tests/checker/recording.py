@@ -77,18 +77,26 @@ class Recording:
         self.events[self.events.index(original)] = replace(original, **changes)
 
     def remove_events(self, event_type, predicate=lambda event: True):
-        kept = [item for item in self.events if not (type(item) is event_type and predicate(item))]
+        kept = [
+            event for event in self.events if not (type(event) is event_type and predicate(event))
+        ]
         assert len(kept) < len(self.events)
         self.files[0] = kept
 
     def find_commit(self, predicate):
         """Return the plan and the commit of the first matching epoch."""
-        commit = next(item for item in self.records if type(item) is Commit and predicate(item))
-        plans = (item for item in self.records if type(item) is Plan and item.epoch == commit.epoch)
+        commit = next(
+            record for record in self.records if type(record) is Commit and predicate(record)
+        )
+        plans = (
+            record
+            for record in self.records
+            if type(record) is Plan and record.epoch == commit.epoch
+        )
         return next(plans), commit
 
     def edit_record(self, original, **changes):
-        index = next(index for index, item in enumerate(self.records) if item is original)
+        index = next(index for index, record in enumerate(self.records) if record is original)
         self.records[index] = replace(original, **changes)
 
     def edit_scenario(self, section, **changes):

@@ -110,7 +110,9 @@ def test_model_that_was_not_sent_completely(transfer):
     cluster = run_round(overrides=SLOW_UPLINK)
     key = (HopKind.MODEL, transfer)
     *_, last = (
-        item for item in cluster.events if type(item) is Sent and (item.kind, item.transfer) == key
+        event
+        for event in cluster.events
+        if type(event) is Sent and (event.kind, event.transfer) == key
     )
     index = cluster.events.index(last)
     cluster.events[index] = msgspec.structs.replace(

@@ -16,7 +16,7 @@ def test_tile_set_agrees_with_a_set_of_ids(operations, query):
     for is_addition, ranges in operations:
         (tiles.add if is_addition else tiles.remove)(ranges)
         (expected.update if is_addition else expected.difference_update)(list_ids(ranges))
-    bounds = [bound for item in tiles.list_ranges() for bound in item]
+    bounds = [bound for tile_range in tiles.list_ranges() for bound in tile_range]
     assert bounds == sorted(set(bounds))
     assert list_ids(tiles.list_ranges()) == sorted(expected)
     assert list_ids(tiles.find_present(query)) == [i for i in list_ids(query) if i in expected]

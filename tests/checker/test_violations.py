@@ -33,11 +33,11 @@ CODES_TESTED_SEPARATELY = {"broken-hash-chain", "summary-mismatch"}
 
 
 def expect_code(code):
-    def register(edit):
+    def register_edit(edit):
         EDITS.append(pytest.param(code, edit, id=edit.__name__))
         return edit
 
-    return register
+    return register_edit
 
 
 def find_handoff(run):
@@ -369,7 +369,9 @@ def shrink_partial_sum(run):
 
 @expect_code("below-reserve")
 def raise_reserve(run):
-    lowest_wh = min(item.min_levels_wh[3] for item in run.records if hasattr(item, "min_levels_wh"))
+    lowest_wh = min(
+        record.min_levels_wh[3] for record in run.records if hasattr(record, "min_levels_wh")
+    )
     run.world.reserve_wh[3] = lowest_wh + 1e-4
 
 
@@ -565,7 +567,11 @@ def test_losses_need_a_disk_fault_or_evidence_of_one(faulty_run):
             faulty_run.events[index] = replace(
                 event, journal_byte_count=COMPLETE_JOURNAL_BYTES, has_bad_tiles=False
             )
-    messages = [item.message for item in faulty_run.check().violations if item.code == "tile-lost"]
+    messages = [
+        violation.message
+        for violation in faulty_run.check().violations
+        if violation.code == "tile-lost"
+    ]
     assert any("satellite 2 " in message for message in messages)
 
 

@@ -48,7 +48,7 @@ def test_rewritten_result_keeps_an_edit_and_a_hard_link(tmp_path):
     write_rounds("second")
     path.write_text("edited")
     write_rounds("third")
-    assert {item.name: item.read_text() for item in tmp_path.glob("*.csv")} == {
+    assert {csv_path.name: csv_path.read_text() for csv_path in tmp_path.glob("*.csv")} == {
         "backup.csv": "first",
         "previous-1-rounds.csv": "edited",
         "rounds.csv": "third",

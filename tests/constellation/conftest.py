@@ -9,18 +9,18 @@ from orbital_rebalancer.scenario.schema import Scenario
 def create_world():
     """Build the default scenario's world. Keywords are [constellation] keys."""
 
-    def create(overrides=None, /, **settings):
+    def build_test_world(overrides=None, /, **settings):
         keys = {f"constellation.{key}": value for key, value in settings.items()}
         return build_world(apply_overrides(Scenario(), keys | (overrides or {})))
 
-    return create
+    return build_test_world
 
 
 @pytest.fixture
 def write_file(tmp_path):
-    def write(name, text):
+    def write_text_file(name, text):
         path = tmp_path / name
         path.write_bytes(text.encode())
         return path
 
-    return write
+    return write_text_file

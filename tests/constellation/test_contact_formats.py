@@ -21,12 +21,12 @@ a contcat +0 +9 1 2 5
 
 @pytest.fixture
 def load_plan(create_world):
-    def load(path, ground_nodes=("1",), **settings):
+    def load_contact_world(path, ground_nodes=("1",), **settings):
         return create_world(
             {"ground.nodes": ground_nodes}, contacts=path, period_s=5730, **settings
         )
 
-    return load
+    return load_contact_world
 
 
 def list_contacts(world):

@@ -17,11 +17,11 @@ WALKER_CONTACTS = HEADER + "sat30,sat2,0,100,1e9\ngs1,sat2,50,400,1e9\n"
 
 @pytest.fixture
 def load_tables(create_world, write_file):
-    def load(settings=None, period_s=3600, **tables):
+    def load_table_world(settings=None, period_s=3600, **tables):
         paths = {key: write_file(f"{key}.csv", text) for key, text in tables.items()}
         return create_world(settings, period_s=period_s, **paths)
 
-    return load
+    return load_table_world
 
 
 def test_rows_are_full_duplex_and_mirrored_rows_are_one_contact(load_tables):

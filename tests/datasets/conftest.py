@@ -15,7 +15,7 @@ def cache_directory(tmp_path, monkeypatch):
 def build_scenario():
     """Return a function that builds a 4 x 5 constellation with the given data.* keys."""
 
-    def build(seed=0, **data):
+    def build_test_scenario(seed=0, **data):
         overrides = {
             "seed": seed,
             "constellation.planes": 4,
@@ -26,7 +26,7 @@ def build_scenario():
             overrides[f"data.{key}"] = str(value) if hasattr(value, "parts") else value
         return load_scenario(None, overrides)
 
-    return build
+    return build_test_scenario
 
 
 @pytest.fixture

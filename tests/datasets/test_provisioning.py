@@ -25,11 +25,11 @@ COUNTS = np.array([[0, 0, 0], [0, 1, 0]] + [[50, 0, 70], [30, 90, 0]] * 9)
 def build_archive(build_scenario, image_directory, cache_directory, monkeypatch):
     monkeypatch.setattr(parallel, "get_core_count", lambda: 3)
 
-    def build(counts=COUNTS, **keys):
+    def build_test_archive(counts=COUNTS, **keys):
         scenario = build_scenario(source=image_directory, **keys)
         return TileArchive(load_dataset(scenario), counts, scenario, build_world(scenario))
 
-    return build
+    return build_test_archive
 
 
 def provision(archive, directory, satellites=range(20)):

@@ -9,11 +9,11 @@ from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
 
 @pytest.fixture
 def build_counts(build_scenario):
-    def build(class_names=CLASS_NAMES, **keys):
+    def build_test_counts(class_names=CLASS_NAMES, **keys):
         scenario = build_scenario(**keys)
         return build_label_counts(scenario, class_names, build_world(scenario))
 
-    return build
+    return build_test_counts
 
 
 @pytest.mark.parametrize("skew", ["ocean", "dirichlet", "shards", "hot_spot", "iid"])

@@ -59,7 +59,7 @@ def test_leader_faults_fire_once_in_order_and_their_outages_add_up():
     attempts = [(1, 1, 10), (2, 10, 20), (2, 10, 20), (2, 32, 35), (3, 35, 40)]
     boundaries = [schedule.begin_attempt(*attempt, {}) for attempt in attempts]
     expected = [(None, 0), (early, 5), (late, 12), (None, 12), (None, 0)]
-    assert [(item.leader_fault, item.outage_s) for item in boundaries] == expected
+    assert [(boundary.leader_fault, boundary.outage_s) for boundary in boundaries] == expected
 
 
 def test_restarted_launcher_continues_from_its_checkpoint():
@@ -67,7 +67,9 @@ def test_restarted_launcher_continues_from_its_checkpoint():
     schedule.begin_attempt(2, 1, 10, {"random-2-0": Fault(5, "wipe_disk", (1,), False, 100)})
     schedule.begin_attempt(3, 10, 20, {"random-3-0": Fault(15, "wipe_disk", (2,), False, 0)})
     restarted = FaultSchedule([], LOCAL_SATELLITES, schedule.checkpoint)
-    expected, boundary = (item.begin_attempt(4, 20, 30, {}) for item in (schedule, restarted))
+    expected, boundary = (
+        instance.begin_attempt(4, 20, 30, {}) for instance in (schedule, restarted)
+    )
     assert (len(expected.fired), expected.dead) == (1, {1})
     assert boundary._replace(begun=[]) == expected
 

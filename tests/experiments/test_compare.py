@@ -67,7 +67,9 @@ def test_other_accuracies_use_the_curve_or_their_own_runs(tmp_path):
         "mission_time_s,validation_accuracy\n10,0.7\n20,0.7\n30,0.7\n40,0.8\n50,0.8\n60,0.8\n"
     )
     results = [build_result("a", 0, 60, directory=tmp_path), build_result("a", 0, 90, target=0.9)]
-    times_s = [compute_ratios(results, ["a"], item)[0]["mission_time_s"] for item in (0.7, 0.9)]
+    times_s = [
+        compute_ratios(results, ["a"], accuracy)[0]["mission_time_s"] for accuracy in (0.7, 0.9)
+    ]
     assert times_s == pytest.approx([30, 90])
 
 

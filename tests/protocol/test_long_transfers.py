@@ -114,7 +114,7 @@ def test_old_disk_in_mid_transfer_only_delays_the_tiles(tmp_path, has_outage, sa
     replace_disk(cluster, satellite, files)
     cluster.run_until_epoch(2 * LAST_EPOCH)
     assert cluster.leader.committed.moved_tile_count == 3
-    offsets = [item[1] for commit in list_records(cluster, Commit) for item in commit.rewinds]
+    offsets = [rewind[1] for commit in list_records(cluster, Commit) for rewind in commit.rewinds]
     is_resumed = any(0 < offset < FRAGMENT_COUNT for offset in offsets)
     assert is_resumed == (has_outage or satellite == TARGET)
     assert cluster.check_history().violations == []
@@ -208,7 +208,7 @@ def debit_only_until_deadline(run):
     sent = find_later_chunk(run)
     plan, _ = run.find_commit(lambda commit: commit.epoch == sent.epoch - sent.plan_age)
     _, debit = run.find_event(
-        Debited, lambda item: (item.satellite, item.epoch) == (RELAY, plan.epoch)
+        Debited, lambda event: (event.satellite, event.epoch) == (RELAY, plan.epoch)
     )
     end_s = plan.schedule.deadline_s
     loads = [(min(first, end_s), min(last, end_s), power_w) for first, last, power_w in debit.loads]

@@ -28,7 +28,7 @@ def generate_states(seed):
     counts = rng.integers(1, 20, shape) * (rng.random(shape) < 0.7)
     ownership, tiles = Ownership.from_counts(counts), TileArrays(counts)
     for satellite, ranges in enumerate(compute_initial_ranges(counts)):
-        tile_ids = [tile_id for item in ranges for tile_id in range(*item)]
+        tile_ids = [tile_id for bounds in ranges for tile_id in range(*bounds)]
         assert tile_ids == np.flatnonzero(tiles.owners == satellite).tolist()
     for _ in range(12):
         yield rng, ownership, tiles
@@ -72,7 +72,7 @@ def test_shipments_are_disjoint_tiles_of_the_right_owner_and_class(seed):
                 rows.append((*ends, class_index, tile_count))
                 groups.append(group)
         shipments = ownership.select_shipments(np.array(rows, TRANSFER), locked).tolist()
-        shipped = [(index, tile_id) for index, *item in shipments for tile_id in range(*item)]
+        shipped = [(index, tile_id) for index, *bounds in shipments for tile_id in range(*bounds)]
         assert len({tile_id for _, tile_id in shipped}) == len(shipped)
         assert not any(first <= tile_id < stop for _, tile_id in shipped)
         assert [

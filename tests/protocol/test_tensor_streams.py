@@ -52,7 +52,9 @@ def build_report(satellite, lost=()):
 @pytest.mark.parametrize("value_bits", [3, 7, 15])
 def test_sum_of_pieces_is_the_sum_of_updates(value_count, value_bits):
     updates = [draw_update(seed, value_count, value_bits) for seed in range(3)]
-    pieces = [add_updates([slice_update(item, index, 7) for item in updates]) for index in range(7)]
+    pieces = [
+        add_updates([slice_update(update, index, 7) for update in updates]) for index in range(7)
+    ]
     assert np.array_equal(unpack_update(join_update(pieces)), sum(map(unpack_update, updates)))
 
 

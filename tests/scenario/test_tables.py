@@ -9,12 +9,12 @@ NODE_NAMES = ("sat0", "sat1", "gs0")
 
 @pytest.fixture
 def write_csv(tmp_path):
-    def write(text):
+    def write_table_file(text):
         path = tmp_path / "table.csv"
         path.write_bytes(text.encode())
         return path
 
-    return write
+    return write_table_file
 
 
 def read_rows(path):

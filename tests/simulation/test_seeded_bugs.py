@@ -107,7 +107,7 @@ def add_contribution_twice_after_relay_failure(patch):
 
 
 def train_from_stale_index(patch):
-    patch.setattr(TileStore, "reconcile", lambda *args: None)
+    patch.setattr(TileStore, "reconcile_ownership", lambda *args: None)
 
     @wrap_function(patch, satellite, "train_round")
     def train_round(original, model, header, broadcast, owned, *args):
@@ -246,7 +246,7 @@ def test_checker_reports_seeded_bug(insert_bug):
     with pytest.MonkeyPatch.context() as patch:
         insert_bug(patch)
         for seed in range(MAX_SEED_COUNT):
-            reported_codes.update(item.code for item in run_seed(seed).check.violations)
+            reported_codes.update(violation.code for violation in run_seed(seed).check.violations)
             if expected_code in reported_codes:
                 break
     assert expected_code in reported_codes

@@ -126,7 +126,7 @@ def test_repeated_append_succeeds_only_for_its_own_term(open_log, payload):
 
 
 def test_competing_leaders_agree_on_the_acknowledged_entries(open_log):
-    def compete(leader_id, log):
+    def append_concurrently(leader_id, log):
         acknowledged = []
         while len(acknowledged) < 5:
             if term := log.acquire_term(log.get_leadership().term, leader_id):
@@ -139,7 +139,7 @@ def test_competing_leaders_agree_on_the_acknowledged_entries(open_log):
         return acknowledged
 
     with ThreadPoolExecutor() as pool:
-        results = list(pool.map(compete, "abc", [open_log() for _ in range(3)]))
+        results = list(pool.map(append_concurrently, "abc", [open_log() for _ in range(3)]))
     log = open_log()
     assert list(log.read_entries()) == sorted(entry for result in results for entry in result)
     leader_ids = {record.term: record.leader_id for record in log.read_terms()}
@@ -162,7 +162,7 @@ def test_copy_log_is_incremental_and_refuses_another_log(open_log, tmp_path):
 
 
 def list_chunks(log):
-    return list(log._scan(etcd_log._build_prefix_request(log._root + b"chunks/", 8)))
+    return list(log._scan_range(etcd_log._build_prefix_request(log._root + b"chunks/", 8)))
 
 
 def intercept_final_transaction(monkeypatch, log, action):

@@ -79,7 +79,7 @@ def test_other_writers_are_excluded_until_the_commit_has_returned(tmp_path):
 
 def test_commits_are_synced(tmp_path):
     with closing(SqliteLog(tmp_path / "log.sqlite")) as log:
-        assert log._query("PRAGMA synchronous") == [(2,)]
+        assert log._query_rows("PRAGMA synchronous") == [(2,)]
 
 
 def test_use_in_another_process_is_refused(tmp_path, monkeypatch):

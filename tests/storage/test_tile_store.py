@@ -60,7 +60,7 @@ def run_epochs(store, confirmed):
         if store.save_account(Account(1, epoch, b"", 0.0, 0.0, {})):
             confirmed["epoch"] = epoch
         confirmed["held"] = subtract_ranges(owned, subtract_ranges(owned, store.held))
-        store.reconcile(owned, epoch - 1)
+        store.reconcile_ownership(owned, epoch - 1)
         store_tiles(store, epoch, *incoming)
         confirmed["held"] = store.held
 
@@ -142,9 +142,9 @@ def test_corrupt_misnumbered_and_misshapen_chunks_are_refused(disk):
 def test_copy_is_deleted_only_after_the_commit_of_its_epoch(disk):
     store = open_store(disk)
     store_tiles(store, 2, (20, 30))
-    store.reconcile([(0, 5)], 1)
+    store.reconcile_ownership([(0, 5)], 1)
     assert store.held == [(0, 5), (20, 30)]
-    store.reconcile([(0, 5)], 2)
+    store.reconcile_ownership([(0, 5)], 2)
     assert store.held == open_store(disk).held == [(0, 5)]
     assert sorted(disk.list_files()) == [JOURNAL_NAME, *INITIAL_FILES]
 

@@ -36,7 +36,7 @@ def differentiate_loss(vector, tiles, labels, weights=1.0):
     losses = -outputs[-1][:, 0].log_softmax(1)[range(len(labels)), labels]
     loss = (losses * weights).mean()
     gradient, *output_gradients = torch.autograd.grad(loss, [vector, *outputs])
-    return loss.item(), gradient, [item.detach() for item in inputs], output_gradients
+    return loss.item(), gradient, [tensor.detach() for tensor in inputs], output_gradients
 
 
 def list_samples(fleet):
@@ -122,10 +122,10 @@ def test_scaffold_matches_algorithm_1_of_its_paper():
 def compute_factors(inputs, output_gradients, weights):
     """Return the weighted means over tiles. output_gradients are those of the mean loss."""
     tile_count, row_count = inputs.shape[:2]
-    errors = output_gradients * tile_count / weights[:, None, None]
+    tile_gradients = output_gradients * tile_count / weights[:, None, None]
     rows = torch.einsum("t,tri,trj->ij", weights, inputs, inputs) / row_count
     pooled = torch.einsum("t,ti,tj->ij", weights, inputs.mean(1), inputs.mean(1))
-    outputs = torch.einsum("t,tri,trj->ij", weights, errors, errors)
+    outputs = torch.einsum("t,tri,trj->ij", weights, tile_gradients, tile_gradients)
     return (rows + 2 * pooled) / 3 / tile_count, outputs / tile_count
 
 
@@ -152,10 +152,10 @@ def test_kfac_matches_the_natural_gradient_of_the_pooled_samples(max_factor_size
     vector = initial = get_parameters(fleet)
     momentum = 0.0
     for _ in range(2):
-        loss, gradient, inputs, errors = differentiate_loss(vector, tiles, labels, weights)
+        loss, gradient, inputs, tile_gradients = differentiate_loss(vector, tiles, labels, weights)
         steps = []
         for index, layer_gradient in enumerate(split_layers(gradient)):
-            left, right = compute_factors(inputs[index], errors[index], weights)
+            left, right = compute_factors(inputs[index], tile_gradients[index], weights)
             blocks = [left] if len(left) <= max_factor_size else [left[:64, :64], left[64:, 64:]]
             left = torch.block_diag(*(damp_factor(block, 0.05) for block in blocks))
             step = torch.linalg.solve(left, layer_gradient)
@@ -188,7 +188,10 @@ def test_local_kfac_matches_preconditioned_steps():
         if batch.stop in (8, 24):
             factors = [
                 compute_factors(
-                    *(torch.cat([item[side][index] for item in observed[-2:]]) for side in (0, 1)),
+                    *(
+                        torch.cat([observation[side][index] for observation in observed[-2:]])
+                        for side in (0, 1)
+                    ),
                     torch.ones(8).double(),
                 )
                 for index in range(4)

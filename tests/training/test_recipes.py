@@ -51,13 +51,17 @@ def test_keys_apply_to_every_candidate(load_recipes):
         "training.broadcast_bits=7",
         "ground.uplink_rate_bps=250e3",
     )
-    values = {(item.logit_adjustment, item.update_bits, item.broadcast_bits) for item in recipes}
+    values = {
+        (recipe.logit_adjustment, recipe.update_bits, recipe.broadcast_bits) for recipe in recipes
+    }
     assert values == {(0, 5, 7)}
 
 
 def test_slow_uplink_narrows_the_broadcast(load_recipes):
-    assert max(item.broadcast_bits for item in load_recipes("ground.uplink_rate_bps=250e3")) == 3
-    assert min(item.broadcast_bits for item in load_recipes("ground.uplink_rate_bps=1e8")) == 8
+    assert (
+        max(recipe.broadcast_bits for recipe in load_recipes("ground.uplink_rate_bps=250e3")) == 3
+    )
+    assert min(recipe.broadcast_bits for recipe in load_recipes("ground.uplink_rate_bps=1e8")) == 8
 
 
 def test_uplink_asymmetry_comes_from_a_contact_table(tmp_path):

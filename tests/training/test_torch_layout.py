@@ -66,7 +66,10 @@ def test_the_layout_covers_each_trainable_element_once():
     counts = np.zeros(layout.size, np.float32)
     for part in layout.trainable:
         part.write(counts, part.read(counts) + 1)
-    expected = [np.full(item.numel(), item.requires_grad) for item in MixedLayers().parameters()]
+    expected = [
+        np.full(parameter.numel(), parameter.requires_grad)
+        for parameter in MixedLayers().parameters()
+    ]
     assert np.array_equal(counts, np.concatenate(expected))
     assert layout.matrices[-1].name == "output"
     assert [vector.name for vector in layout.vectors] == ["norm.weight", "norm.bias"]
@@ -198,4 +201,8 @@ def test_only_a_factory_that_loads_weights_counts_as_pretrained():
         return MixedLayers()
 
     factories = (load_weights, set_seed, MixedLayers)
-    assert [start_model(item).layout.is_pretrained for item in factories] == [True, False, False]
+    assert [start_model(factory).layout.is_pretrained for factory in factories] == [
+        True,
+        False,
+        False,
+    ]

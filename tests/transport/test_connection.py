@@ -87,13 +87,13 @@ def start_server(monkeypatch):
         initialize(connection, *arguments)
         servers[-1].connections.append(connection)
 
-    def start(security=PLAIN, decode_frame=bytes):
+    def start_test_server(security=PLAIN, decode_frame=bytes):
         servers.append(Server(stack, security, decode_frame))
         return servers[-1]
 
     monkeypatch.setattr(Connection, "__init__", record_connection)
     with contextlib.ExitStack() as stack:
-        yield start
+        yield start_test_server
 
 
 def build_tls_security(secret, directory):

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 
 class InputError(ValueError):
-    """Bad input (exit status 2). The message names the file, row or key."""
+    """Invalid input (exit status 2). The message names the file, row or key."""
 
 
 class UserCodeError(InputError):

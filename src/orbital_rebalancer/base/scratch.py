@@ -1,6 +1,6 @@
 """Memory that returns to the kernel after use, so that an idle satellite does not hold it.
 
-Huge pages make that cheap: 2 MiB come back with one fault (journal/satellite-memory.md).
+Huge pages make that fast: one page fault maps 2 MiB (journal/satellite-memory.md).
 """
 
 import contextlib

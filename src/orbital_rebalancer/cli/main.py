@@ -86,7 +86,7 @@ def read_global_options(
     ] = False,
 ) -> None:
     """Train one classifier across simulated satellites and move only the tiles that pay off."""
-    if context.invoked_subcommand == "etcd":  # a server, which nobody waits for
+    if context.invoked_subcommand == "etcd":  # a long-running server prints no heartbeat
         HEARTBEAT.show_line = lambda text: None
 
 

@@ -47,7 +47,7 @@ def format_cell(value: Any) -> str:
         case list() | tuple():
             return ", ".join(map(format_cell, value)) or "-"
         case dict():
-            return ", ".join(f"{name} {format_cell(item)}" for name, item in value.items()) or "-"
+            return ", ".join(f"{name} {format_cell(cell)}" for name, cell in value.items()) or "-"
     return str(value)
 
 

@@ -52,12 +52,12 @@ class WalkerOrbits:
         return np.full(len(self.names), 2 * np.pi / self.angular_rate_rad_s)
 
     def compute_tracks(self, times_s: FloatArray) -> FloatArray:
-        return self._rotate(
+        return self._rotate_vectors(
             self.initial_positions_km[:, None], self.quarter_positions_km[:, None], times_s
         )
 
     def compute_positions(self, satellites: IntArray, times_s: FloatArray) -> FloatArray:
-        return self._rotate(
+        return self._rotate_vectors(
             self.initial_positions_km[satellites], self.quarter_positions_km[satellites], times_s
         )
 
@@ -70,7 +70,9 @@ class WalkerOrbits:
             quarter_positions_km=self.quarter_positions_km[satellites],
         )
 
-    def _rotate(self, initial: FloatArray, quarter: FloatArray, times_s: FloatArray) -> FloatArray:
+    def _rotate_vectors(
+        self, initial: FloatArray, quarter: FloatArray, times_s: FloatArray
+    ) -> FloatArray:
         angles = self.angular_rate_rad_s * times_s[:, None]
         return initial * np.cos(angles) + quarter * np.sin(angles)
 

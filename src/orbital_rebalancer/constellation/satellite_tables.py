@@ -27,7 +27,7 @@ def read_sunlight(path: str, names: Sequence[str], notices: list[str]) -> Record
     rows = np.empty(len(table), SUNLIGHT)
     rows["satellite"] = table.get_indices("satellite", names)
     starts_s, rows["end_s"] = table.get_numbers("start_s"), table.get_numbers("end_s")
-    table.require(rows["end_s"] >= starts_s, "end_s", "before start_s.")
+    table.require_valid(rows["end_s"] >= starts_s, "end_s", "before start_s.")
     rows["start_s"] = np.maximum(starts_s, 0)
     rows = rows[rows["end_s"] > rows["start_s"]]
     if not len(rows):
@@ -56,9 +56,9 @@ def load_parameters(scenario: Scenario, names: Sequence[str]) -> dict[str, Float
         values = table.get_numbers(key, minimum=0, allow_empty=True)
         values = np.where(np.isnan(values), defaults[key], values)
         maximum = 1 if key == "eclipse_factor" else 1e18
-        table.require(values <= maximum, key, f"expected a number <= {maximum:g}.")
+        table.require_valid(values <= maximum, key, f"expected a number <= {maximum:g}.")
         if key in _POSITIVE_KEYS:
-            table.require(values > 0, key, "expected a number > 0.")
+            table.require_valid(values > 0, key, "expected a number > 0.")
         parameters[key][satellites] = values
     for smaller, larger in _ORDERED_KEYS:
         lows, highs = parameters[smaller][satellites], parameters[larger][satellites]

@@ -129,10 +129,12 @@ def read_version(executable: str) -> tuple[int, int]:
 def parse_addresses(text: str) -> tuple[MemberAddress, ...]:
     """Parse `HOST[:PORT],HOST[:PORT],HOST[:PORT]`."""
     addresses = []
-    for item in text.split(","):
-        match = re.fullmatch(r"\s*([A-Za-z0-9][A-Za-z0-9._-]*)(?::([0-9]{1,5}))?\s*", item)
+    for address_text in text.split(","):
+        match = re.fullmatch(r"\s*([A-Za-z0-9][A-Za-z0-9._-]*)(?::([0-9]{1,5}))?\s*", address_text)
         if match is None:
-            raise InputError(f"member {item!r}: expected a host name or IPv4 address, then [:PORT]")
+            raise InputError(
+                f"member {address_text!r}: expected a host name or IPv4 address, then [:PORT]"
+            )
         addresses.append(MemberAddress(match[1].lower(), int(match[2] or DEFAULT_PORT)))
     return tuple(addresses)
 

@@ -85,12 +85,12 @@ class MemberSupervisor:
             self._status = replace(self._status, process_id=process.pid)
             if self._wait_until_ready(process, learner_id):
                 self._status = replace(self._status, is_ready=True)
-                self._report(f"ready at {self._config.endpoints[self._index]}")
+                self._log_if_changed(f"ready at {self._config.endpoints[self._index]}")
                 process.wait()
         finally:
             process.kill()
             process.wait()
-        self._report(f"etcd stopped with status {process.returncode}; see {log_path}")
+        self._log_if_changed(f"etcd stopped with status {process.returncode}; see {log_path}")
 
     def _wait_for_start(self) -> tuple[tuple[str, ...], int | None]:
         """Return the nonces of a new cluster, if any, and the member id of a learner, if any."""
@@ -98,8 +98,10 @@ class MemberSupervisor:
             replies = {peer: fetch_status(self._config, peer) for peer in self._peer_indices}
             peers = [reply for reply in replies.values() if isinstance(reply, MemberStatus)]
             mode = choose_start_mode(self._status, peers)
-            details = "; ".join(f"member {i}: {_describe(reply)}" for i, reply in replies.items())
-            self._report(f"{mode.value} ({details})")
+            details = "; ".join(
+                f"member {i}: {_describe_reply(reply)}" for i, reply in replies.items()
+            )
+            self._log_if_changed(f"{mode.value} ({details})")
             if mode is StartMode.BOOTSTRAP:
                 self._discard_data(is_learner=False)
                 return find_bootstrap_nonces(self._status, peers), None
@@ -114,14 +116,18 @@ class MemberSupervisor:
         """Remove this member from the cluster, add it as a learner and return its new id."""
         peer, peer_url = self._peer_indices[0], self._config.peer_urls[self._index]
         self._synchronize_peers()
-        for member in self._call(peer, "Cluster", "MemberList", rpc.MemberListRequest()).members:
+        for member in self._call_rpc(
+            peer, "Cluster", "MemberList", rpc.MemberListRequest()
+        ).members:
             if peer_url in member.peerURLs:
-                self._call(peer, "Cluster", "MemberRemove", rpc.MemberRemoveRequest(ID=member.ID))
+                self._call_rpc(
+                    peer, "Cluster", "MemberRemove", rpc.MemberRemoveRequest(ID=member.ID)
+                )
         # Both peers have stored the removal and so all earlier entries: this copy is redundant.
         self._discard_data(is_learner=True)
         self._status = replace(self._status, position=LogPosition())
         request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
-        member_id: int = self._call(peer, "Cluster", "MemberAdd", request).member.ID
+        member_id: int = self._call_rpc(peer, "Cluster", "MemberAdd", request).member.ID
         self._synchronize_peers()  # etcd takes its id from the member list of either peer.
         return member_id
 
@@ -132,11 +138,13 @@ class MemberSupervisor:
                 # etcd refuses the promotion until the learner has caught up.
                 with suppress(grpc.RpcError):
                     request = rpc.MemberPromoteRequest(ID=learner_id)
-                    self._call(self._peer_indices[0], "Cluster", "MemberPromote", request)
+                    self._call_rpc(self._peer_indices[0], "Cluster", "MemberPromote", request)
             # Only a voter serves a write, which also syncs the commit index of the promotion.
             # A deletion is the one write that etcd accepts above its quota.
             with suppress(grpc.RpcError):
-                self._call(self._index, "KV", "DeleteRange", rpc.DeleteRangeRequest(key=_PROBE_KEY))
+                self._call_rpc(
+                    self._index, "KV", "DeleteRange", rpc.DeleteRangeRequest(key=_PROBE_KEY)
+                )
                 self._learner_marker.unlink(missing_ok=True)
                 self._sync_directories()
                 return True
@@ -155,9 +163,9 @@ class MemberSupervisor:
     def _synchronize_peers(self) -> None:
         """Wait until both peers have applied every committed entry."""
         for peer in self._peer_indices:
-            self._call(peer, "KV", "Range", rpc.RangeRequest(key=_PROBE_KEY))
+            self._call_rpc(peer, "KV", "Range", rpc.RangeRequest(key=_PROBE_KEY))
 
-    def _call(self, index: int, service: str, method: str, request: Any) -> Any:
+    def _call_rpc(self, index: int, service: str, method: str, request: Any) -> Any:
         with open_channel(self._config.endpoints[index], self._config.credentials) as channel:
             stub = getattr(stubs, f"{service}Stub")(channel)
             return getattr(stub, method)(request, timeout=_REQUEST_TIMEOUT_S)
@@ -182,13 +190,13 @@ class MemberSupervisor:
             finally:
                 os.close(descriptor)
 
-    def _report(self, message: str) -> None:
+    def _log_if_changed(self, message: str) -> None:
         if message != self._last_message:
             _logger.info("member %d: %s", self._index, message)
         self._last_message = message
 
 
-def _describe(reply: MemberStatus | str) -> str:
+def _describe_reply(reply: MemberStatus | str) -> str:
     if isinstance(reply, str):
         return f"no status, {reply}"
     if reply.is_running:

@@ -36,7 +36,9 @@ def read_log_position(data_directory: Path) -> LogPosition:
             fields = _parse_fields(data)
             snapshots.append(LogPosition(fields[2], fields[1]))
     # Like etcd, ignore a snapshot whose installation was interrupted.
-    return max([last_entry, *(item for item in snapshots if item.entry_index <= commit_index)])
+    return max(
+        [last_entry, *(snapshot for snapshot in snapshots if snapshot.entry_index <= commit_index)]
+    )
 
 
 def _read_records(wal_directory: Path) -> Iterator[tuple[int, bytes]]:

@@ -81,7 +81,11 @@ class FaultSchedule:
             self._epoch, self._epoch_start_s = epoch, start_s
         self.checkpoint = FaultCheckpoint(
             start_s,
-            {key: item for key, item in random_faults.items() if item.end_s >= self._epoch_start_s},
+            {
+                key: fault
+                for key, fault in random_faults.items()
+                if fault.end_s >= self._epoch_start_s
+            },
         )
         snapshots = [
             (key, satellite)

@@ -45,7 +45,7 @@ class Environment(Protocol):
 
 class SatelliteEnvironment(Environment, Protocol):
     def admit_effect(self, effect: effects.Effect) -> bool:
-        """Return whether effect takes place, or else a scheduled fault prevents it."""
+        """Return False if a scheduled fault prevents effect."""
 
 
 def _count_tensor_bytes(message: Message) -> int:
@@ -168,7 +168,7 @@ class SatelliteExecutor:
             case effects.SaveAccount():
                 return store.save_account(effect.account)
             case effects.ReconcileStore():
-                store.reconcile(effect.owned, effect.base_epoch)
+                store.reconcile_ownership(effect.owned, effect.base_epoch)
             case effects.StageTiles():
                 return store.stage_tiles(effect.epoch, effect.first_id, effect.records)
             case effects.SyncTiles():

@@ -1,6 +1,6 @@
 """The harness's time service: it ends the waits on nodes that will send nothing more.
 
-It knows which processes are down. Only timeouts leave it, so the leader and the planner do not.
+It tracks which processes are down, and exposes only timeouts to the leader and the planner.
 """
 
 from collections import defaultdict

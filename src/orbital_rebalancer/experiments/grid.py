@@ -111,7 +111,9 @@ def run_grid(
     job_count = _validate_pending(results, directory, options)
     directory.mkdir(parents=True, exist_ok=True)
     _archive_tables(directory, run_ids, table_names)
-    manifest = [{"run_id": item.directory.name, "labels": item.cell.labels} for item in results]
+    manifest = [
+        {"run_id": result.directory.name, "labels": result.cell.labels} for result in results
+    ]
     write_json(
         directory / MANIFEST_FILE,
         {"format_version": FORMAT_VERSION, "kind": kind, "cells": manifest},

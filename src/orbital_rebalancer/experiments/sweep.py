@@ -38,8 +38,10 @@ def parse_axes(assignments: Sequence[str]) -> dict[str, list[Any]]:
         if not separator or name in axes:
             raise InputError(f"--vary {assignment!r}: expected KEY=V1,V2, once for each key.")
         axes[name] = [
-            item if name == VARIANT_AXIS else parse_overrides([f"{name}={item}"]).get(name, item)
-            for item in _split_values(text)
+            value_text
+            if name == VARIANT_AXIS
+            else parse_overrides([f"{name}={value_text}"]).get(name, value_text)
+            for value_text in _split_values(text)
         ]
     return axes
 
@@ -107,4 +109,4 @@ def _split_values(text: str) -> list[str]:
             quote = character
         else:
             depth += (character in "[{") - (character in "]}")
-    return [item.strip() for item in items]
+    return [value_text.strip() for value_text in items]

@@ -37,7 +37,7 @@ def serve_task(task_descriptor: int) -> None:
     with os.fdopen(os.dup(sys.stdout.fileno()), "w", encoding="utf-8") as outcome_file:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # User code may print.
         try:
-            outcome = Outcome(_execute(task))
+            outcome = Outcome(_execute_task(task))
         except tuple(EXPECTED_ERRORS.values()) as error:
             name = next(name for name, kind in EXPECTED_ERRORS.items() if isinstance(error, kind))
             outcome = Outcome(error_type=name, message=str(error))
@@ -61,7 +61,7 @@ def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
 
 
 @translate_file_errors()
-def _execute(task: Task) -> Any:
+def _execute_task(task: Task) -> Any:
     path = Path(task.path)
     match task.name:
         case "validate":

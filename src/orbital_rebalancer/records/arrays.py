@@ -77,7 +77,7 @@ SPAN = np.dtype(
         ("stop", "<i8"),
         ("first_arrival_s", "<f8"),  # at the target
         ("last_arrival_s", "<f8"),
-        ("expiry_s", "<f8"),  # a part of a tile is given up if no span follows by then
+        ("expiry_s", "<f8"),  # a partial tile is discarded if no span follows by then
     ]
 )
 """The fragments [first, stop) of a transfer that one row of Schedule.transfers carries."""

@@ -86,7 +86,7 @@ def build_value_table(table_name: str, values: Mapping[str, object]) -> ReportTa
     for name, value in values.items():
         if isinstance(value, dict | list):
             items = value.items() if isinstance(value, dict) else enumerate(value)
-            rows += [(f"{name}.{key}", item) for key, item in items]
+            rows += [(f"{name}.{key}", nested_value) for key, nested_value in items]
         else:
             rows.append((name, value))
     return build_table(table_name, ("name", "value"), rows)

@@ -49,7 +49,7 @@ def write_report(
         for section in report.sections:
             for name, figure in section.figures.items():
                 files[export_directory / f"{name}.{figure_format}"] = figure[figure_format]
-            files |= {export_directory / f"{item.name}.csv": item.csv for item in section.tables}
+            files |= {export_directory / f"{table.name}.csv": table.csv for table in section.tables}
     for path in files:
         require_replaceable(path)
     files[output] = _append_checksum(render_page(report).encode(errors="replace"))

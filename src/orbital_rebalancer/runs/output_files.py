@@ -34,7 +34,9 @@ def _is_stream(path: Path) -> bool:
 
 def require_replaceable(path: Path, input_paths: Iterable[Path | str] = ()) -> None:
     """Raise InputError unless writing path is possible, and loses nothing of the user's."""
-    if path.exists() and any(os.path.exists(item) and path.samefile(item) for item in input_paths):
+    if path.exists() and any(
+        os.path.exists(input_path) and path.samefile(input_path) for input_path in input_paths
+    ):
         raise InputError(f"{path} is an input of this command. Choose another output file.")
     if path.is_dir() or os.path.islink(os.path.realpath(path)) or has_user_content(path):
         raise InputError(

@@ -27,7 +27,7 @@ def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: J
     if not changes and stored.format_version == 1:
         changes += _list_changed_tiles(directory, job)
     if not changes and directory.world.exists() and not _has_same_world(directory, job):
-        changes.append(_blame_inputs(job, "the contacts or batteries", "constellation."))
+        changes.append(_describe_changed_inputs(job, "the contacts or batteries", "constellation."))
     if changes:
         raise InputError(
             f"{directory.root} cannot continue as another job: {'; '.join(changes)}. Undo that "
@@ -57,7 +57,7 @@ def _list_changes(
             yield f"the code in {path} has changed"
 
 
-def _blame_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
+def _describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
     inputs = get_input_paths(job.scenario)
     paths = [path for key, path in inputs.items() if key.startswith(key_prefixes)]
     return f"{subject} from {' or '.join(paths) or 'this release'} differ from the recorded ones"
@@ -71,14 +71,14 @@ def _list_changed_tiles(directory: RunDirectory, job: Job) -> Iterator[str]:
         if next(entries, None) is None:
             return
     if not np.array_equal(read_genesis(directory).initial_counts, job.initial_counts):
-        yield _blame_inputs(job, "the label counts", "data.", "constellation.")
+        yield _describe_changed_inputs(job, "the label counts", "data.", "constellation.")
         return
     for satellite in np.flatnonzero(job.initial_counts.sum(axis=1)).tolist():
         path = directory.get_satellite_directory(satellite) / get_segment_name(0)
         expected = next(job.archive.render_segment(satellite)).tobytes()
         if path.exists() and path.read_bytes().startswith(expected):
             return  # Disk faults may have damaged the other stores.
-    yield _blame_inputs(job, "the tiles", "data.source")
+    yield _describe_changed_inputs(job, "the tiles", "data.source")
 
 
 def _are_close(first: RecordArray, second: RecordArray) -> bool:

@@ -47,7 +47,9 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
     times_s = table.get_numbers("time_s", minimum=0)
     durations_s = table.get_numbers("duration_s", minimum=0, allow_empty=True)
     is_instant = np.isin(kinds, [FAULT_KINDS.index(kind) for kind in INSTANT_FAULT_KINDS])
-    table.require(is_instant | ~np.isnan(durations_s), "duration_s", "this kind needs a duration.")
+    table.require_valid(
+        is_instant | ~np.isnan(durations_s), "duration_s", "this kind needs a duration."
+    )
     cells = table.get_text("target")
     target_names = {
         cell: [name.strip() for name in cell.split(";") if name.strip()] for cell in set(cells)

@@ -111,16 +111,16 @@ def describe_type(key: Key) -> str:
     """Return the values that the key accepts, such as 'a number >= 0 and <= 1'."""
     if key.is_path:
         return "a list of paths" if isinstance(key.default, tuple) else "a path"
-    return _describe(key.annotation)
+    return _describe_type(key.annotation)
 
 
-def _describe(annotation: Any) -> str:
+def _describe_type(annotation: Any) -> str:
     info = annotation if isinstance(annotation, inspect.Type) else inspect.type_info(annotation)
     match info:
         case inspect.Metadata():
-            return _describe(info.type)
+            return _describe_type(info.type)
         case inspect.UnionType():
-            return " or ".join(filter(None, map(_describe, info.types)))
+            return " or ".join(filter(None, map(_describe_type, info.types)))
         case inspect.IntType() | inspect.FloatType():
             limits = {">": info.gt, ">=": info.ge, "<": info.lt, "<=": info.le}
             bounds = [f"{sign} {limit:.10g}" for sign, limit in limits.items() if limit is not None]
@@ -131,9 +131,9 @@ def _describe(annotation: Any) -> str:
             return " or ".join(f'"{value}"' for value in info.values)
         case inspect.VarTupleType():
             kind = "a non-empty list" if info.min_length else "a list"
-            return f"{kind}, each item {_describe(info.item_type)}"
+            return f"{kind}, each item {_describe_type(info.item_type)}"
         case inspect.TupleType():
-            return f"[{', '.join(map(_describe, info.item_types))}]"
+            return f"[{', '.join(map(_describe_type, info.item_types))}]"
     return {
         inspect.BoolType: "true or false",
         inspect.DateTimeType: "a date and time",

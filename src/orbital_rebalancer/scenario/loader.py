@@ -136,7 +136,9 @@ def _convert_values(tables: Mapping[str, Any], base_directory: Path) -> dict[str
 
 
 def _convert_variants(tables: Any, base_directory: Path) -> dict[str, dict[str, Any]]:
-    if not isinstance(tables, dict) or not all(isinstance(item, dict) for item in tables.values()):
+    if not isinstance(tables, dict) or not all(
+        isinstance(table, dict) for table in tables.values()
+    ):
         raise InputError("variants: expected [variants.NAME] tables of overrides.")
     variants = {}
     for name, overrides in tables.items():

@@ -92,7 +92,7 @@ class CsvTable:
     def reject_row(self, row_index: int, cause: str) -> NoReturn:
         raise InputError(f"{self.path}, row {self.row_numbers[row_index]}: {cause}")
 
-    def require(self, is_valid: NDArray[np.bool_], column: str, cause: str) -> None:
+    def require_valid(self, is_valid: NDArray[np.bool_], column: str, cause: str) -> None:
         """Reject the first row where is_valid is false, quoting its cell in column."""
         if not np.all(is_valid):
             row_index = int(np.argmin(is_valid))
@@ -149,8 +149,10 @@ class CsvTable:
             marks = self._decimal_mark or self._integer_decimal_mark or marks
         values = self._parse_numbers(column, marks, minimum, allow_empty=default is not None)
         values = np.nan_to_num(values, nan=default or 0)
-        self.require(values == np.rint(values), column, "expected an integer.")
-        self.require(np.abs(values) <= MAX_INTEGER, column, f"above the limit of {MAX_INTEGER}.")
+        self.require_valid(values == np.rint(values), column, "expected an integer.")
+        self.require_valid(
+            np.abs(values) <= MAX_INTEGER, column, f"above the limit of {MAX_INTEGER}."
+        )
         return values.astype(np.int64)
 
     def get_indices(
@@ -166,11 +168,11 @@ class CsvTable:
         indices = find_names(cells, names, normalize)
         if np.any(indices < 0):
             suggestion = suggest_name(cells[int(np.argmin(indices))], names)
-            self.require(indices >= 0, column, f"unknown {column}.{suggestion}{hint}")
+            self.require_valid(indices >= 0, column, f"unknown {column}.{suggestion}{hint}")
         if unique:
             is_first = np.zeros(len(cells), bool)
             is_first[np.unique(indices, return_index=True)[1]] = True
-            self.require(is_first, column, "an earlier row has the same value.")
+            self.require_valid(is_first, column, "an earlier row has the same value.")
         return indices
 
     def _find_column(self, column: str) -> str:
@@ -216,7 +218,7 @@ class CsvTable:
     ) -> NDArray[np.float64]:
         cells = self.get_text(column)
         readings = [parse_numbers(cells, mark) for mark in marks]
-        self.require(
+        self.require_valid(
             (readings[0] == readings[-1]) | np.isnan(readings[0]) | np.isnan(readings[-1]),
             column,
             "ambiguous: the mark may be a decimal mark or a thousands separator. Write the "
@@ -226,8 +228,8 @@ class CsvTable:
         is_valid = np.isfinite(values)
         if allow_empty and not is_valid.all():
             is_valid |= np.array([cell.lower() in MISSING_VALUES for cell in cells], bool)
-        self.require(is_valid, column, "expected a finite number.")
-        self.require(~(values < minimum), column, f"expected a number >= {minimum:g}.")
+        self.require_valid(is_valid, column, "expected a finite number.")
+        self.require_valid(~(values < minimum), column, f"expected a number >= {minimum:g}.")
         return values
 
     def _convert_unit(self, column: str, values: NDArray[np.float64]) -> NDArray[np.float64]:

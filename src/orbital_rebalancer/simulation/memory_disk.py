@@ -77,7 +77,7 @@ class MemoryDisk:
     def truncate(self, name: str, size: int) -> None:
         file = self._get_file(name)
         del file.data[size:]
-        file.unwritten = [range(item.start, min(item.stop, size)) for item in file.unwritten]
+        file.unwritten = [range(extent.start, min(extent.stop, size)) for extent in file.unwritten]
         self._on_operation()
 
     def remove(self, name: str) -> None:

@@ -37,7 +37,7 @@ class Network:
         channels = [channel for channel in self._channels if not is_blocked(channel)]
         if not channels:
             return False
-        channel = self._rng.choices(channels, [self._speeds[item] for item in channels])[0]
+        channel = self._rng.choices(channels, [self._speeds[key] for key in channels])[0]
         delivery = self._channels[channel].popleft()
         if not self._channels[channel]:
             del self._channels[channel]

@@ -113,8 +113,8 @@ class SimulatedSatellite(SimulatedNode):
         if self._executor.machine.needs_training:
             self.post_call("training", lambda: self._executor.train())
 
-    def receive_expiry(self, expiry: Timeout | Tick) -> None:
-        self._executor.handle_event(expiry)
+    def receive_timer_event(self, event: Timeout | Tick) -> None:
+        self._executor.handle_event(event)
 
     def handle_link_failure(self, endpoint: int) -> None:
         self._executor.handle_link_failure(endpoint)
@@ -134,9 +134,9 @@ class SimulatedCoordinator(SimulatedNode):
         self._handler = self.leader.run(entry.payload for entry in log.read_entries())
         self._is_waiting = False
         self.is_alive = True
-        self.post_call("step", partial(self._advance, None))
+        self.post_call("step", partial(self._resume_handler, None))
 
-    def _advance(self, result: Any) -> None:
+    def _resume_handler(self, result: Any) -> None:
         try:
             effect = self._handler.send(result)
         except StopIteration as stop:
@@ -177,17 +177,17 @@ class SimulatedCoordinator(SimulatedNode):
                     self._executor.execute_effect(effect)
                 except FencedError:
                     raise SimulatedCrashError from None
-        self._advance(result)
+        self._resume_handler(result)
 
     def send_notification(self, notification: Notification) -> None:
         assert isinstance(notification, Timeout | Tick)
         satellite = self.simulation.satellites[notification.satellite]
-        satellite.post_call("expiry", partial(satellite.receive_expiry, notification))
+        satellite.post_call("expiry", partial(satellite.receive_timer_event, notification))
 
     def _poll_event(self) -> None:
         if self._is_waiting and (event := self._executor.poll_event()) is not None:
             self._is_waiting = False
-            self._advance(event)
+            self._resume_handler(event)
 
     def receive_event(self, event: HarnessEvent) -> None:
         self._executor.add_event(event)

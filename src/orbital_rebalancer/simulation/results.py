@@ -33,7 +33,10 @@ class SeedResult:
         """Empty if the seed passes. No evidence is lost here, so nothing may stay unverified."""
         return [
             *([self.error] if self.error else []),
-            *(f"{item.promise} {item.code}: {item.message}" for item in self.check.violations),
+            *(
+                f"{violation.promise} {violation.code}: {violation.message}"
+                for violation in self.check.violations
+            ),
             *(f"unverified {code}: {count}" for code, count in self.check.unverified.items()),
         ]
 

@@ -282,7 +282,7 @@ class Simulation:
             self._elect_leader()
         if self.draw_fault("crash_all"):
             for running in [
-                item for item in (*self.satellites, *self.coordinators) if item.is_alive
+                node for node in (*self.satellites, *self.coordinators) if node.is_alive
             ]:
                 self.crash_node(running)
             if self.draw_fault("launcher_crash"):  # the open epoch is rewound

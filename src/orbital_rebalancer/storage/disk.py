@@ -78,7 +78,7 @@ class DirectoryDisk:
         status = os.stat(name, dir_fd=self._directory, follow_symlinks=False)
         return status.st_ino, status.st_size
 
-    def _open(self, name: str, flags: int) -> int:
+    def _open_descriptor(self, name: str, flags: int) -> int:
         if (name, flags) not in self._descriptors:
             if len(self._descriptors) >= self.MAX_OPEN_FILE_COUNT:
                 os.close(self._descriptors.pop(next(iter(self._descriptors))))
@@ -88,17 +88,17 @@ class DirectoryDisk:
         return self._descriptors[name, flags]
 
     def _open_for_append(self, name: str) -> int:
-        return self._open(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        return self._open_descriptor(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
     def list_files(self) -> list[str]:
         return os.listdir(self._directory)
 
     def read_file(self, name: str) -> bytes:
-        descriptor = self._open(name, os.O_RDONLY)
+        descriptor = self._open_descriptor(name, os.O_RDONLY)
         return os.pread(descriptor, os.fstat(descriptor).st_size, 0)
 
     def read_into(self, name: str, position: int, buffer: memoryview) -> int:
-        return os.preadv(self._open(name, os.O_RDONLY), [buffer], position)
+        return os.preadv(self._open_descriptor(name, os.O_RDONLY), [buffer], position)
 
     def append(self, name: str, data: bytes | memoryview) -> None:
         if self.is_full:

@@ -93,7 +93,7 @@ class EtcdClient:
         self._latencies_s: dict[str, float] = {}
         self._cluster_id = 0
         self._revision = 0
-        self._connect()
+        self._connect_endpoint()
 
     def call(self, method: str, request: Any) -> Any:
         """Return the response of the KV method named `method`."""
@@ -152,7 +152,7 @@ class EtcdClient:
         with self._lock:
             self._channel.close()
 
-    def _connect(self) -> None:
+    def _connect_endpoint(self) -> None:
         self._channel = open_channel(self._endpoints[self._endpoint_index], self._credentials)
         self._stub = stubs.KVStub(self._channel)
 
@@ -183,7 +183,7 @@ class EtcdClient:
         # A new connection avoids both a half-open socket and gRPC's reconnection backoff.
         self._channel.close()
         self._endpoint_index = (self._endpoint_index + 1) % len(self._endpoints)
-        self._connect()
+        self._connect_endpoint()
         if _QUOTA_MESSAGE in message:
             raise LogUnwritableError(
                 f"{message}; delete old logs or raise its quota. `orbital-rebalancer free-etcd "

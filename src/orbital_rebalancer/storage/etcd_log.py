@@ -119,7 +119,7 @@ class EtcdLog:
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
         for index, manifest in self._read_manifests(first_index):
             prefix = self._build_chunk_prefix(index, manifest)
-            chunks = self._scan(_build_prefix_request(prefix, _CONCURRENT_CHUNK_COUNT))
+            chunks = self._scan_range(_build_prefix_request(prefix, _CONCURRENT_CHUNK_COUNT))
             payload = b"".join(chunk.value for chunk in chunks)
             if xxhash.xxh3_128_hexdigest(payload) != manifest.digest:
                 raise LogCorruptError(f"the chunks under {prefix.decode()} fail their checksum")
@@ -129,7 +129,7 @@ class EtcdLog:
         # first_index is computed, not stored: storing it would make acquire_term conditional on
         # the length, and a leader that keeps appending could then starve its successor.
         request = _build_prefix_request(self._root + b"terms/", _MANIFEST_PAGE_SIZE)
-        leader_ids = [item.value.decode() for item in self._scan(request)]
+        leader_ids = [key_value.value.decode() for key_value in self._scan_range(request)]
         entry_terms = [manifest.term for _, manifest in self._read_manifests(0)]
         return [
             TermRecord(term, leader_id, bisect.bisect_left(entry_terms, term))
@@ -227,14 +227,14 @@ class EtcdLog:
             range_end=self._build_key(b"entries", length),
             limit=_MANIFEST_PAGE_SIZE,
         )
-        items = self._scan(request)
+        key_values = self._scan_range(request)
         for index in range(first_index, length):
-            key, item = self._build_key(b"entries", index), next(items, None)
-            if item is None or item.key != key:
+            key, key_value = self._build_key(b"entries", index), next(key_values, None)
+            if key_value is None or key_value.key != key:
                 raise LogCorruptError(f"{key.decode()} is missing")
-            yield index, _parse_manifest(item)
+            yield index, _parse_manifest(key_value)
 
-    def _scan(self, request: Any) -> Iterator[Any]:
+    def _scan_range(self, request: Any) -> Iterator[Any]:
         """Page through a range of immutable keys. No revision is pinned, so compaction is safe."""
         while True:
             response = self._client.call("Range", request)
@@ -244,7 +244,7 @@ class EtcdLog:
             request.key = response.kvs[-1].key + b"\0"
 
     def _parse_head(self, response: Any) -> tuple[Leadership, int]:
-        values = {item.key: item.value for item in response.kvs}
+        values = {key_value.key: key_value.value for key_value in response.kvs}
         if not values:
             return Leadership(), 0
         leadership = Leadership(int(values[self._term_key]), values[self._leader_key].decode())
@@ -266,7 +266,9 @@ def count_log_entries(endpoints: Sequence[str], credentials: Credentials | None)
             name = response.kvs[0].key.removeprefix(_LOGS_PREFIX).partition(b"/")[0]
             root = _LOGS_PREFIX + name + b"/"
             lengths = client.call("Range", rpc.RangeRequest(key=root + b"head/length")).kvs
-            entry_counts[unquote(name.decode())] = sum(int(item.value) for item in lengths)
+            entry_counts[unquote(name.decode())] = sum(
+                int(key_value.value) for key_value in lengths
+            )
             request.key = prefix_range_end(root)
     return entry_counts
 
@@ -287,8 +289,8 @@ def _compact_history(client: EtcdClient, revision: int) -> None:
             raise
 
 
-def _parse_manifest(item: Any) -> _Manifest:
-    return msgspec.json.decode(item.value, type=_Manifest)
+def _parse_manifest(key_value: Any) -> _Manifest:
+    return msgspec.json.decode(key_value.value, type=_Manifest)
 
 
 def _build_prefix_request(prefix: bytes, limit: int = 0) -> Any:

@@ -39,7 +39,7 @@ class Journal:
             records.append(_DECODER.decode(payload))
             self._size = start + length
         self._has_torn_tail = self._size < len(data)
-        self._sync()  # the previous process may have died between its write and its sync
+        self._sync_journal()  # the previous process may have died between its write and its sync
         self._synced_size = self._size
         return records
 
@@ -58,16 +58,16 @@ class Journal:
     def _append_frame(self, record: JournalRecord, must_sync: bool) -> None:
         if self._has_torn_tail:
             self._disk.truncate(JOURNAL_NAME, self._size)
-            self._sync()
+            self._sync_journal()
         payload = encode(record)
         frame = FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
         self._disk.append(JOURNAL_NAME, frame)
         self._size, self._has_torn_tail = self._size + len(frame), False
         if must_sync:
-            self._sync()
+            self._sync_journal()
             self._synced_size = self._size
 
-    def _sync(self) -> None:
+    def _sync_journal(self) -> None:
         self._disk.sync_file(JOURNAL_NAME)
         if not self._is_name_durable:
             self._disk.sync_directory()

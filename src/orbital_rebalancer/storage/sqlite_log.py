@@ -54,18 +54,18 @@ class SqliteLog:
         self._timeout_s = timeout_s
         self._process_id = os.getpid()
         self._lock = threading.RLock()
-        # SQLite skips its busy handler when the journal mode changes, so _run retries instead.
+        # SQLite skips its busy handler when the journal mode changes, so this call must retry.
         self._connection = sqlite3.connect(
             self._path, timeout=0, isolation_level=None, check_same_thread=False
         )
         try:
-            self._run(lambda: self._connection.executescript(_SETUP))
+            self._run_with_retries(lambda: self._connection.executescript(_SETUP))
         except BaseException:
             self._connection.close()
             raise
 
     def get_leadership(self) -> Leadership:
-        rows = self._query("SELECT term, leader_id FROM terms ORDER BY term DESC LIMIT 1")
+        rows = self._query_rows("SELECT term, leader_id FROM terms ORDER BY term DESC LIMIT 1")
         return Leadership(*rows[0]) if rows else Leadership()
 
     def acquire_term(self, expected_term: int, leader_id: str) -> int | None:
@@ -76,7 +76,7 @@ class SqliteLog:
                 self._insert_term(TermRecord(term, leader_id, self.get_length()))
             return term if self.get_leadership() == (term, leader_id) else None
 
-        return self._transact(swap_term)
+        return self._run_in_transaction(swap_term)
 
     def append(self, term: int, index: int, payload: bytes) -> None:
         validate_entry(term, index, payload)
@@ -89,7 +89,7 @@ class SqliteLog:
             elif index >= head[1] or self._read_entry(index) != entry:
                 raise FencedError(term, index, *head)
 
-        self._transact(insert_if_current)
+        self._run_in_transaction(insert_if_current)
 
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
         # One query per entry: an open cursor would block checkpoints while the caller works.
@@ -97,11 +97,11 @@ class SqliteLog:
             yield self._read_entry(index)
 
     def read_terms(self) -> list[TermRecord]:
-        rows = self._query("SELECT term, leader_id, first_index FROM terms ORDER BY term")
+        rows = self._query_rows("SELECT term, leader_id, first_index FROM terms ORDER BY term")
         return [TermRecord(*row) for row in rows]
 
     def get_length(self) -> int:
-        return int(self._query("SELECT coalesce(max(entry_index) + 1, 0) FROM entries")[0][0])
+        return int(self._query_rows("SELECT coalesce(max(entry_index) + 1, 0) FROM entries")[0][0])
 
     def import_log(self, source: CommitLog) -> None:
         """Atomically add what `source` holds beyond this log, which must be a prefix of it."""
@@ -121,16 +121,16 @@ class SqliteLog:
             for entry in islice(source.read_entries(own_length), length - own_length):
                 self._insert_entry(entry)
 
-        self._transact(insert_suffix)
+        self._run_in_transaction(insert_suffix)
 
     def is_archived(self) -> bool:
         return False
 
     def close(self) -> None:
-        self._run(self._connection.close)
+        self._run_with_retries(self._connection.close)
 
     def _read_entry(self, index: int) -> LogEntry:
-        rows = self._query("SELECT term, payload FROM entries WHERE entry_index = ?", index)
+        rows = self._query_rows("SELECT term, payload FROM entries WHERE entry_index = ?", index)
         if not rows:
             raise LogCorruptError(f"{self._path}: entry {index} is missing")
         return LogEntry(index, *rows[0])
@@ -141,17 +141,19 @@ class SqliteLog:
     def _insert_term(self, record: TermRecord) -> None:
         self._connection.execute("INSERT INTO terms VALUES (?, ?, ?)", record)
 
-    def _query(self, statement: str, *parameters: int) -> list[Any]:
-        return self._run(lambda: self._connection.execute(statement, parameters).fetchall())
+    def _query_rows(self, statement: str, *parameters: int) -> list[Any]:
+        return self._run_with_retries(
+            lambda: self._connection.execute(statement, parameters).fetchall()
+        )
 
-    def _transact(self, operation: Callable[[], Result]) -> Result:
+    def _run_in_transaction(self, operation: Callable[[], Result]) -> Result:
         def run_transaction() -> Result:
             with self._lock_directory():
                 self._connection.execute("BEGIN IMMEDIATE")
                 with self._connection:
                     return operation()
 
-        return self._run(run_transaction, is_write=True)
+        return self._run_with_retries(run_transaction, is_write=True)
 
     @contextmanager
     def _lock_directory(self) -> Iterator[None]:
@@ -168,7 +170,7 @@ class SqliteLog:
             fcntl.flock(descriptor, fcntl.LOCK_UN)
             os.close(descriptor)
 
-    def _run(self, operation: Callable[[], Result], is_write: bool = False) -> Result:
+    def _run_with_retries(self, operation: Callable[[], Result], is_write: bool = False) -> Result:
         """Run `operation`. Retry while another process holds the lock, and briefly if is_write."""
         if os.getpid() != self._process_id:
             raise RuntimeError(f"{self._path} was opened before a fork; open it in the child")

@@ -46,7 +46,7 @@ class Extent(NamedTuple):
 class TileStore:
     """Holds at most one copy of a tile. A segment is immutable once it is synced.
 
-    If reports_damage, Recovered events carry the evidence of disk faults that nobody recorded. The
+    If reports_damage, Recovered events carry the evidence of unrecorded disk faults. The
     simulator records all of its faults, and there the evidence would excuse a missing sync.
     """
 
@@ -104,7 +104,9 @@ class TileStore:
         if must_verify:
             names = set(self.disk.list_files())
             absent = [
-                item[:2] for item in self._extents if get_segment_name(item.segment) not in names
+                extent[:2]
+                for extent in self._extents
+                if get_segment_name(extent.segment) not in names
             ]
             self._remove_tiles(merge_ranges(absent))
             step = max(_SCRUB_BYTES // self._record_byte_count, 1)
@@ -147,13 +149,13 @@ class TileStore:
                 return is_synced
         return False
 
-    def reconcile(self, owned: Ranges, base_epoch: int) -> None:
+    def reconcile_ownership(self, owned: Ranges, base_epoch: int) -> None:
         """Delete copies that are outside owned and arrived in an epoch <= base_epoch."""
         if self._staged is not None and self._staged.epoch <= base_epoch:
             self._discard_staged()
         if owned == self.held:
             return
-        settled = merge_ranges(item[:2] for item in self._extents if item.epoch <= base_epoch)
+        settled = merge_ranges(extent[:2] for extent in self._extents if extent.epoch <= base_epoch)
         if surplus := subtract_ranges(settled, owned):
             self._record_event(Deleted(self._satellite, base_epoch, surplus))
             self._remove_tiles(surplus)
@@ -190,7 +192,9 @@ class TileStore:
 
     def _find_new_ranges(self, incoming: Ranges, staged: SegmentAdded) -> Ranges:
         first, stop = incoming[0]
-        overlapping = sorted(item for item in staged.ranges if item[0] < stop and first < item[1])
+        overlapping = sorted(
+            bounds for bounds in staged.ranges if bounds[0] < stop and first < bounds[1]
+        )
         return subtract_ranges(subtract_ranges(incoming, self.held), overlapping)
 
     def sync_tiles(self, buffer: TransferBuffer | None = None) -> None:
@@ -241,9 +245,15 @@ class TileStore:
     def _remove_from_index(self, ranges: Ranges) -> None:
         self._set_extents(
             [
-                Extent(first, stop, item.segment, item.position + first - item.first, item.epoch)
-                for item in self._extents
-                for first, stop in subtract_ranges([item[:2]], ranges)
+                Extent(
+                    first,
+                    stop,
+                    extent.segment,
+                    extent.position + first - extent.first,
+                    extent.epoch,
+                )
+                for extent in self._extents
+                for first, stop in subtract_ranges([extent[:2]], ranges)
             ]
         )
 

@@ -44,7 +44,7 @@ class BroadcastCodec:
         header = np.concatenate([scalars, broadcast.class_mix, broadcast.ranges], dtype=np.float32)
         vectors = [broadcast.server_vectors[name] for name in self._vector_names]
         parts = [
-            self.model_codec.encode(item, factors) for item in [broadcast.parameters, *vectors]
+            self.model_codec.encode(vector, factors) for vector in [broadcast.parameters, *vectors]
         ]
         return np.concatenate([header.view(np.uint8), *parts])
 

@@ -71,7 +71,7 @@ class Network:
             }
         )
         self._matrices = {matrix.name: matrix for matrix in self.layout.matrices}
-        self._shapes: TensorShapes = {name: item.shape for name, item in self._matrices.items()}
+        self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
         self.loss = 0.0
         self._allocate_buffers(self._get_capacity(batch_size))

@@ -17,7 +17,7 @@ from orbital_rebalancer.training.layout import ParameterLayout
 DEFAULT_BITS = 8
 AUTO_ALGORITHMS = ("kfac", "soap", "local_soap", "local_kfac")
 MIN_UPLINK_ASYMMETRY = 6
-"""From this ratio of one downlink's rate to that of all uplinks, NARROW_SETTINGS pay."""
+"""From this ratio of one downlink's rate to that of all uplinks, NARROW_SETTINGS are faster."""
 NARROW_BITS = {"broadcast_bits": 3.0, "update_bits": 14}
 NARROW_SETTINGS: dict[str, dict[str, Any]] = {
     "kfac": {

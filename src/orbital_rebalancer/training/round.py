@@ -59,7 +59,7 @@ class ClientResult(NamedTuple):
     update: PackedUpdate
     checksum: int
     client_state: Tensors
-    """For this satellite's next compute_update. Losing it is harmless."""
+    """For this satellite's next compute_update. It need not be durable."""
 
 
 class RoundResult(NamedTuple):

@@ -164,7 +164,7 @@ class ShapedCodec:
 
 
 def _compress_parts(parts: list[ByteArray]) -> bytes:
-    """Give each part its own Huffman table. Matching repeated strings would not pay."""
+    """Give each part its own Huffman table. LZ77 string matching gains too little."""
     compressor = zlib.compressobj(9, wbits=-zlib.MAX_WBITS, strategy=zlib.Z_HUFFMAN_ONLY)
     blocks = [compressor.compress(part.data) + compressor.flush(zlib.Z_BLOCK) for part in parts]
     return b"".join(blocks) + compressor.flush()

@@ -99,9 +99,9 @@ class Connection:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._descriptor = self._socket.fileno()
         self._expect_bytes(len(self.expected_token) or _LENGTH.size, is_frame=False)
-        self._establish()
+        self._continue_handshake()
 
-    def _establish(self) -> None:
+    def _continue_handshake(self) -> None:
         """Continue the TCP and TLS handshakes."""
         self._remove_callbacks()
         try:
@@ -118,9 +118,9 @@ class Connection:
             if isinstance(self._socket, ssl.SSLSocket):
                 self._socket.do_handshake()
         except ssl.SSLWantReadError:
-            self._poller.add_reader(self._descriptor, self._establish)
+            self._poller.add_reader(self._descriptor, self._continue_handshake)
         except _WOULD_BLOCK:
-            self._poller.add_writer(self._descriptor, self._establish)
+            self._poller.add_writer(self._descriptor, self._continue_handshake)
         except OSError:
             self._abort_later()
         else:
@@ -163,7 +163,7 @@ class Connection:
             if hmac.compare_digest(data, self.expected_token):
                 self.expected_token = b""
             else:
-                with contextlib.suppress(OSError):  # the peer has gone
+                with contextlib.suppress(OSError):  # the peer has disconnected
                     self.refusal = Refusal(self._socket.getpeername()[0], bytes(data))
                 self.abort()
         elif not is_frame:
@@ -283,8 +283,8 @@ def serve_connections(
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):
                 raise
-            return  # the peer has gone
-        pending[:] = [item for item in pending if item.expected_token and not item.is_closed]
+            return  # the peer has disconnected
+        pending[:] = [other for other in pending if other.expected_token and not other.is_closed]
         if len(pending) >= MAX_PENDING_HANDSHAKE_COUNT:
             pending.pop(0).abort()
         pending.append(Connection(poller, accepted, listener.security, on_frame, on_close))

@@ -86,10 +86,10 @@ def read_contacts_csv(path: Path) -> ContactList:
     valid_names = {name for name, key in folded.items() if key and key.isprintable()}
     for column, names in (("source", sources), ("target", targets)):
         is_valid = np.fromiter(map(valid_names.__contains__, names), bool)
-        table.require(is_valid, column, "expected a node id of visible characters.")
+        table.require_valid(is_valid, column, "expected a node id of visible characters.")
     is_distinct = [folded[a] != folded[b] for a, b in zip(sources, targets, strict=True)]
-    table.require(np.array(is_distinct, bool), "target", "the same node as source.")
-    table.require(ends_s >= starts_s, "end_s", "before start_s.")
+    table.require_valid(np.array(is_distinct, bool), "target", "the same node as source.")
+    table.require_valid(ends_s >= starts_s, "end_s", "before start_s.")
     rates_bps = table.get_numbers("rate_bps", minimum=0)
     light_times_s, reverse_rates_bps = (
         table.get_numbers(column, minimum=0, allow_empty=True)

@@ -28,8 +28,10 @@ class TablePolicy:
         targets = table.get_indices("target", satellite_names)
         classes = table.get_indices("class", class_names)
         tile_counts = table.get_integers("tile_count")
-        table.require(sources != targets, "target", "expected a satellite other than the source.")
-        table.require(
+        table.require_valid(
+            sources != targets, "target", "expected a satellite other than the source."
+        )
+        table.require_valid(
             tile_counts <= label_counts.sum(0)[classes],
             "tile_count",
             "more tiles than the scenario has of this class.",

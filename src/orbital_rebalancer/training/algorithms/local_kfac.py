@@ -41,7 +41,7 @@ class LocalKfac(ClientAlgorithm):
             gradient = estimator.compute_gradient(task, batch)
             if index % period == 0:
                 inverses = self._invert_factors(estimator.factors)
-            direction = self._precondition(gradient, inverses)
+            direction = self._precondition_gradient(gradient, inverses)
             step_size = task.learning_rate * min(len(batch) / recipe.batch_size, 1)
             step_size *= 1 + (recipe.final_rate_ratio - 1) * used_count / sample_count
             norm = math.sqrt(abs(np.dot(direction, gradient)))
@@ -74,7 +74,7 @@ class LocalKfac(ClientAlgorithm):
                 inverses[block.name] = np.asarray(scale * inverse, np.float32)
         return inverses
 
-    def _precondition(self, gradient: Float32Array, inverses: Tensors) -> Float32Array:
+    def _precondition_gradient(self, gradient: Float32Array, inverses: Tensors) -> Float32Array:
         direction = gradient * self.recipe.vector_ratio
         for matrix in self.layout.matrices:
             if blocks := list_blocks(matrix, self.recipe):
