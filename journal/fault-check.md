@@ -219,3 +219,41 @@ catches it only since it empties the disk just before the report.
 | A hop's size: from exact to at least | Follows from charging plans by a bound. Listed as a limit. |
 | Long-transfer seeds restart their 30 epochs at each restored tile | Accepted: one tile takes several epochs, and the rule still found finding 22. |
 | The floor for a slow round was halved after a test failed | Accepted: the system changed, and the test did not. |
+
+### The repetition on e5ae137
+
+All ten cases on each job, with seeds 161, 162 and 163, and a target of 0.845 for large tiles. Neither
+the audit nor `check` found a violation of P1 to P4, and nothing was unverified. Mission times:
+
+| Case | Faults | Default | Stripes | Large tiles |
+|---|---|---|---|---|
+| `none` | 0 | 67.5 s, 42,658 moves | 1,071 s, 95,356 moves | 155 s, 1,324 moves |
+| `resume` | 12 | Same result | Same result | Same result |
+| `overload` | 2 | Same result | Same result | Same result |
+| `freezes` | 8 | **78.5 s, another model** | Same result | Same result |
+| `signals` | 12 | 74.1 s | 1,154 s | 293 s |
+| `hosts_erased` | 2 | 115 s, 39,850 tiles restored | 1,386 s, incomplete | 244 s, 4,000 tiles restored |
+
+`disks`, `hangs`, `mixed` and `hosts` make up the rest. The three runs on stripes that lost tiles ended
+`incomplete`, rightly: one tile takes 864 s on that uplink. Large tiles took 53 to 111 rounds, since
+their target lies near the plateau, so that column does not measure the cost of faults.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 27 | At a load average of 150, one of 24 freezes restarted the leader. | Its timeout ran unless most satellites were seen stopped. Probably some were still waiting for a core, with SIGSTOP pending. A unit test with those states fails on that code. | The timeout runs only while no satellite has work or an unanswered probe. 16 further freezes changed no mission time, which alone proves little. |
+| 28 | A segment that reaches `ulimit -f` is reported as "No space left on device". | Every short write is taken for ENOSPC. | Not fixed. The run exits 2 with the file's name, and `resume` gives the same model. |
+
+The cases that release 0.1.0 failed were repeated on the running cluster:
+
+| Case | Result |
+|---|---|
+| Random link drops and partitions, three times | Equal times and models |
+| All satellites stopped, or `ulimit -f` on the log | Exit 3 with the names or the cause; the same model after `resume` |
+| A coordinator outage of 1e9 s; a station's crash and pause | Exit 3 at the horizon; the target reached. No violation. |
+| A partitioned and then crashed leader, on stripes | The audit's batteries stay above the reserve |
+| One of 600 satellites held by `ptrace` | No round after the first took over 3.0 s |
+
+Not covered here: real power loss, and a host's slow disk or partition, which only `tests/cluster/`
+imitates on one machine. A full etcd quota and a host that never returns are also left to the tests; the old reproduction no
+longer fills the quota, because tensors have left the log. The audit cannot judge lost tiles in a scenario
+that schedules disk faults, since it does not know what they destroyed.
