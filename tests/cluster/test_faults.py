@@ -111,7 +111,7 @@ def test_processes_killed_from_outside_are_restarted(start_run):
     launcher = start_run(is_gated=True)
     launcher.wait_for_middle_epoch()
     for child in launcher.list_children():
-        if any(item.status == "LISTEN" for item in child.net_connections("tcp")):
+        if any(connection.status == "LISTEN" for connection in child.net_connections("tcp")):
             child.send_signal(signal.SIGKILL)
     summary = launcher.wait()
     assert (summary["term_count"], summary["silent_satellites"]) == (2, [])

@@ -65,8 +65,8 @@ def test_host_with_a_slow_disk_is_named_left_out_and_readmitted(start_host, tmp_
     slow_path = tmp_path / "slow-disk"
     environments = [{}, {}, MACHINE_ENVIRONMENT | {"SLOW_DISK_FILE": str(slow_path)}]
     launchers = [
-        start_host(*item, is_gated=True)
-        for item in zip(range(3), [{}] * 3, environments, strict=True)
+        start_host(*arguments, is_gated=True)
+        for arguments in zip(range(3), [{}] * 3, environments, strict=True)
     ]
     launchers[0].wait_for_middle_epoch()
     slow_path.touch()

@@ -65,7 +65,9 @@ def test_stray_connections_do_not_disturb_a_run(start_run, reference):
     launcher = start_run(is_gated=True)
     launcher.wait_for_middle_epoch()
     connections = psutil.Process(launcher.process.pid).net_connections("tcp")
-    addresses = {item.laddr for item in connections if item.status == psutil.CONN_LISTEN}
+    addresses = {
+        connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN
+    }
     assert len(addresses) == SATELLITE_COUNT + 2
     assert {address.ip for address in addresses} == {"127.0.0.1"}
     payloads = [b"", b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 10_000, struct.pack("<I", 60) + bytes(60)]

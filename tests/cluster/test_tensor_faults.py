@@ -138,7 +138,7 @@ def test_leader_without_tensor_files_gets_them_from_other_hosts(start_host, soap
     launchers = [start_host(index, SOAP | STANDBYS) for index in range(3)]
     summaries = [launcher.wait() for launcher in launchers]
     assert summaries[0]["model_sha256"] == soap_reference["model_sha256"]
-    names = [{path.name for path in item.directory.glob("tensors/*")} for item in launchers]
+    names = [{path.name for path in host.directory.glob("tensors/*")} for host in launchers]
     assert names[0] == names[1] == names[2]
 
 

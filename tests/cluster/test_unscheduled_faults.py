@@ -90,7 +90,7 @@ def test_process_that_a_tracer_holds_is_restarted(start_gated_run, name):
     assert libc.ptrace(PTRACE_INTERRUPT, process.pid, None, None) == 0
     summary = launcher.wait()
     assert os.waitpid(process.pid, 0) == (process.pid, signal.SIGKILL)
-    assert [(item, cause[:11]) for item, cause in list_faults(summary)] == [(name, "was stopped")]
+    assert [(node, cause[:11]) for node, cause in list_faults(summary)] == [(name, "was stopped")]
     assert (summary["unscheduled_fault_count"], summary["silent_satellites"]) == (1, [])
 
 

@@ -139,6 +139,6 @@ def test_prepared_epoch_is_discarded_if_other_satellites_are_silent(cluster):
     cluster.run_until_epoch(2)
     plan, after = cluster.read_records()[-2], cluster.leader.committed
     lookahead = Lookahead(job.planner, job.world.energy, before, plan)
-    lookahead.prepare(lambda: 0.0)
+    lookahead.prepare_next_epoch(lambda: 0.0)
     assert lookahead.find_prepared(after) is not None
     assert lookahead.find_prepared(replace(after, silent=np.arange(len(after.silent)) == 0)) is None

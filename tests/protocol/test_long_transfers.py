@@ -97,7 +97,7 @@ def test_forecast_and_lookahead_predict_each_commit(tmp_path, has_outage):
         assert predicted.held_counts.tolist() == committed.ownership.counts[0].tolist()
         np.testing.assert_allclose(predicted.levels_wh, committed.levels_wh)
         lookahead = Lookahead(job.planner, job.world.energy, previous, plan)
-        lookahead.prepare(lambda: 0.0)
+        lookahead.prepare_next_epoch(lambda: 0.0)
         assert lookahead.find_prepared(committed)
         if len(committed.ledger.transfers.rows):
             without_transfers = dataclasses.replace(committed, ledger=TransferLedger())

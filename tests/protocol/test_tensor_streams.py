@@ -103,7 +103,7 @@ def relay_sums(failing_end_s=None, delivered_chunk_count=0):
     forwarded_counts = []
 
     def forward_chunks():
-        sends = list(relay.send_chunks(draw_update(0)))
+        sends = list(relay.build_chunk_sends(draw_update(0)))
         forwarded_counts.append(len(sends))
         for send in sends:
             total.add_chunk(send.message)
@@ -118,7 +118,7 @@ def relay_sums(failing_end_s=None, delivered_chunk_count=0):
             else:
                 relay.add_report(ReportMessage(TAG, child, 0.0, [build_report(child)], piece))
         forward_chunks()
-    total.add_report(relay.send_report(build_report(0), draw_update(0)).message, PIECE_COUNT)
+    total.add_report(relay.build_report_send(build_report(0), draw_update(0)).message, PIECE_COUNT)
     return total, forwarded_counts
 
 

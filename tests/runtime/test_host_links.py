@@ -9,9 +9,9 @@ from orbital_rebalancer.protocol.messages import NodeDown, Tag
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.host_links import HostLinks
-from orbital_rebalancer.runtime.topology import Topology
+from orbital_rebalancer.runtime.topology import ClusterTopology
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.transport.connection import Listener, Route, Security, serve_connections
+from orbital_rebalancer.transport.connection import Listener, PeerRoute, Security, serve_connections
 
 SECURITY = Security(b"token")
 
@@ -29,11 +29,11 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
                 connection.send_frame(encode(HostStatus(1, [], 0, False, 0.0, [], None, [])))
 
             listener = socket.create_server(("127.0.0.1", 0))
-            topology.launcher_routes.append(Route(listener.getsockname(), SECURITY))
+            topology.launcher_routes.append(PeerRoute(listener.getsockname(), SECURITY))
             serve_connections(asyncio.get_running_loop(), Listener(listener, SECURITY), send_status)
             return listener
 
-        topology = Topology(4, 1, 2, 0)
+        topology = ClusterTopology(4, 1, 2, 0)
         servers = [start_launcher(index) for index in range(2)]
         host = mock.Mock(topology=topology, **{"job.scenario": Scenario()})
         hosts = HostLinks(host, actions.put_nowait, mock.Mock())
@@ -42,8 +42,12 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
         with mock.patch.object(signal, "raise_signal", actions.put_nowait):
             accepted[lost_host].abort()
             action = await asyncio.wait_for(actions.get(), 60)
-            for item in (*(link.connection for link in hosts.links), *accepted.values(), *servers):
-                item.close()
+            for resource in (
+                *(link.connection for link in hosts.links),
+                *accepted.values(),
+                *servers,
+            ):
+                resource.close()
         return action
 
     assert asyncio.run(lose_launcher()) == expected_action

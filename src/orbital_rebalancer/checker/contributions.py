@@ -41,7 +41,7 @@ def check_contributions(
             rows = trainings.take(order[first:stop])
             keys = rows[["satellite", "sample_count", "checksum"]].tolist()
             samples = dict(zip(keys, rows["index"].tolist(), strict=True))
-            _check_quorum(epoch, epoch.round, min_participation, findings)
+            _check_participation(epoch, epoch.round, min_participation, findings)
             _check_samples(log, epoch, epoch.round, samples, history, findings)
     findings.counts["round_count"] = len(log.rounds)
 
@@ -88,9 +88,11 @@ def _check_speeds(
         )
 
 
-def _check_quorum(epoch: Epoch, item: Round, min_participation: float, findings: Findings) -> None:
+def _check_participation(
+    epoch: Epoch, round_record: Round, min_participation: float, findings: Findings
+) -> None:
     eligible = epoch.plans[0].schedule.eligible
-    term_counts = np.bincount(item.contributions["satellite"], minlength=len(eligible))
+    term_counts = np.bincount(round_record.contributions["satellite"], minlength=len(eligible))
     for satellite in np.flatnonzero(term_counts > 1):
         findings.add_violation(
             "duplicate-contributor",
@@ -108,13 +110,13 @@ def _check_quorum(epoch: Epoch, item: Round, min_participation: float, findings:
 def _check_samples(
     log: LogReplay,
     epoch: Epoch,
-    item: Round,
+    round_record: Round,
     samples: Samples,
     history: History,
     findings: Findings,
 ) -> None:
     sample_counts = epoch.plans[0].schedule.sample_counts
-    rows = item.contributions.tolist()
+    rows = round_record.contributions.tolist()
     indices = list(map(samples.get, rows))
     is_complete = None not in indices
     for row in () if is_complete else (row for row in rows if row not in samples):
@@ -126,7 +128,7 @@ def _check_samples(
         )
     uncovered = set(np.flatnonzero(sample_counts.any(axis=0)).tolist())
     # Each class's largest planned sample is read first, which usually ends the search.
-    largest = sample_counts[item.contributions["satellite"]].argmax(axis=0) if rows else ()
+    largest = sample_counts[round_record.contributions["satellite"]].argmax(axis=0) if rows else ()
     for index in chain((indices[row] for row in largest), indices):
         if not uncovered:
             break
@@ -136,4 +138,4 @@ def _check_samples(
     if uncovered:
         message = f"epoch {epoch.number}: no contributor sampled the classes {sorted(uncovered)}"
         findings.add_missing_evidence("class-not-covered", message, not is_complete)
-    findings.counts["contribution_count"] += len(item.contributions)
+    findings.counts["contribution_count"] += len(round_record.contributions)

@@ -83,7 +83,7 @@ def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
                 host_events.append((index, event))
         except struct.error:
             overflow_indices.append(index)
-    tables = [np.frombuffer(*item) for item in zip(buffers, ROW_TYPES, strict=True)]
+    tables = [np.frombuffer(*pair) for pair in zip(buffers, ROW_TYPES, strict=True)]
     return EventBlock(index + 1, tables, host_events, overflow_indices)
 
 

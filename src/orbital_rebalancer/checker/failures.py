@@ -1,4 +1,4 @@
-"""Checks that the commits know only the failures that delivered reports revealed."""
+"""Checks that the commits record only the failures that delivered reports revealed."""
 
 import numpy as np
 
@@ -74,7 +74,7 @@ class FailureCheck:
             self._expiries_s = logged_expiries_s
 
     def _add_attempt(self, plan: Plan, missed_hops: tuple[MissedHop, ...]) -> BoolArray:
-        """Apply what one attempt revealed, and return the nodes that the ground heard from."""
+        """Apply what one attempt revealed, and return the nodes whose reports were delivered."""
         nodes = np.arange(self._traffic.node_count)
         plan_parents = _build_parents(plan.schedule.hops, HopKind.BROADCAST, len(nodes))
         reduce_parents = _build_parents(plan.schedule.hops, HopKind.REDUCE, len(nodes))

@@ -88,7 +88,7 @@ class History:
                 self.host_indices[satellite] = index
         self.is_single_host = not self.hosts.get(0) or not any(self.host_indices)
         self._gaps = {index: self._find_gaps(index) for index in set(self.host_indices)}
-        self._restarts = [self._build_restart(item) for item in self._files]
+        self._restarts = [self._build_restart(file) for file in self._files]
 
     def _add_file(self, file: EventFile, parts: list[list[RecordArray]]) -> None:
         """Append the file's rows to parts, and apply the events of its launcher."""
@@ -244,10 +244,10 @@ class History:
 
     def _build_restart(self, file: HostFile) -> Restart:
         files = self.hosts[file.start.host_index]
-        index = next(index for index, item in enumerate(files) if item is file)
+        index = next(index for index, other in enumerate(files) if other is file)
         follows_gap = not self.is_single_host and file.start.checksum_sums is None
-        for previous, item in pairwise(files):
-            if item is file:
+        for previous, current in pairwise(files):
+            if current is file:
                 follows_gap = not previous.is_stopped
         return Restart(_find_first_epoch(files[index:]), follows_gap)
 

@@ -94,4 +94,6 @@ def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: 
         is_cut = end_counts == (2 if fault.kind == "link_drop" else 1)
         phrase = f"crosses the {fault.kind} {fault.fault_id}"
         report_rows(findings, "traffic-across-fault", during, is_cut, phrase)
-    findings.counts["link_fault_count"] = len({item.fault.fault_id for item in history.link_faults})
+    findings.counts["link_fault_count"] = len(
+        {link_fault.fault.fault_id for link_fault in history.link_faults}
+    )

@@ -22,11 +22,15 @@ def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
             findings.add_violation("uncharged-repeat", f"epoch {epoch} attempt {attempt}: {phrase}")
 
     events, sent = history.leader_events, history.sent
-    rewinds = {(item.epoch, item.attempt, item.term) for item in events if type(item) is Rewound}
+    rewinds = {
+        (event.epoch, event.attempt, event.term) for event in events if type(event) is Rewound
+    }
     for epoch, attempt, term in sorted(rewinds & history.find_continued_attempts()):
         report_repeat(epoch, attempt, f"term {term} rewinds it, but a host that began it ran on")
 
-    tags = {(item.epoch, item.attempt, item.term) for item in events if type(item) is Published}
+    tags = {
+        (event.epoch, event.attempt, event.term) for event in events if type(event) is Published
+    }
     is_first = np.ones(len(sent), bool)
     is_first[1:] = np.diff(sent["epoch"]) | np.diff(sent["attempt"]) | np.diff(sent["term"])
     tags.update(sent[is_first][["epoch", "attempt", "term"]].tolist())

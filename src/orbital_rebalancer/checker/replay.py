@@ -72,8 +72,9 @@ class Replay:
                     "tensor-file-lost", message, not history.is_single_host
                 )
             check_repeats(log, history, findings)
-            rates, quorum = self._world.tiles_per_s, self._scenario.training.min_contributor_share
-            check_contributions(log, history, self._trainings, rates, quorum, findings)
+            rates = self._world.tiles_per_s
+            min_participation = self._scenario.training.min_contributor_share
+            check_contributions(log, history, self._trainings, rates, min_participation, findings)
             check_links(log, history, self._traffic, contacts, findings)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             self._check_routes(contacts)

@@ -44,14 +44,14 @@ def check_summary(
     commits = [epoch.commit for epoch in epochs if epoch.commit]
     rounds = [epoch.round for epoch in epochs if epoch.round]
     moved_tile_count, tile_hop_count = _count_moves(log, commits)
-    levels_wh = np.array([log.genesis.levels_wh, *(item.min_levels_wh for item in commits)])
+    levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
     expected = {
         "reached_target": log.finish.status == "reached",
         "mission_time_s": commits[-1].time_s if commits else 0.0,
         "round_count": len(rounds),
         "epoch_count": len(commits),
         "trained_sample_count": sum(
-            int(item.contributions["sample_count"].sum()) for item in rounds
+            int(round_record.contributions["sample_count"].sum()) for round_record in rounds
         ),
         "satellite_count": log.satellite_count,
         "tile_count": log.class_offsets[-1],

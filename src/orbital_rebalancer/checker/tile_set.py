@@ -22,13 +22,13 @@ class TileSet:
 
     def add(self, ranges: Iterable[tuple[int, int]]) -> None:
         """Insert ranges."""
-        self._assign(ranges, 0)
+        self._assign_ranges(ranges, 0)
 
     def remove(self, ranges: Iterable[tuple[int, int]]) -> None:
         """Remove ranges, whether or not they are members."""
-        self._assign(ranges, 1)
+        self._assign_ranges(ranges, 1)
 
-    def _assign(self, ranges: Iterable[tuple[int, int]], parity: int) -> None:
+    def _assign_ranges(self, ranges: Iterable[tuple[int, int]], parity: int) -> None:
         """A bound is inserted where its index has this parity: even is outside the set."""
         bounds = self._bounds
         for first, stop in ranges:
@@ -41,13 +41,13 @@ class TileSet:
 
     def find_absent(self, ranges: Iterable[tuple[int, int]]) -> Ranges:
         """Return the parts of ranges that are not members."""
-        return self._select(ranges, 0)
+        return self._select_ranges(ranges, 0)
 
     def find_present(self, ranges: Iterable[tuple[int, int]]) -> Ranges:
         """Return the parts of ranges that are members."""
-        return self._select(ranges, 1)
+        return self._select_ranges(ranges, 1)
 
-    def _select(self, ranges: Iterable[tuple[int, int]], parity: int) -> Ranges:
+    def _select_ranges(self, ranges: Iterable[tuple[int, int]], parity: int) -> Ranges:
         bounds, selected = self._bounds, []
         bound_count = len(bounds)
         for first, stop in ranges:

@@ -43,7 +43,7 @@ def _list_loads(
     return loads
 
 
-def _integrate(
+def _integrate_loads(
     energy: EnergyModel,
     account: Account | None,
     level_wh: float,
@@ -53,7 +53,9 @@ def _integrate(
     """Return the level at the end of interval_s, without what loads draw later, and the margin."""
     table = np.array([(0, *load) for load in loads], LOAD)
     reservations = account.reservations if account else []
-    prepaid = np.array([(0, *load) for item in reservations for load in item.loads], LOAD)
+    prepaid = np.array(
+        [(0, *load) for reservation in reservations for load in reservation.loads], LOAD
+    )
     trajectory = energy.debit_loads(np.array([level_wh]), *interval_s, table, prepaid)
     return trajectory.end_levels_wh.item(), trajectory.margins_wh.item()
 
@@ -61,12 +63,12 @@ def _integrate(
 def get_start_level_wh(
     energy: EnergyModel, account: Account | None, start_s: float, bound_wh: float
 ) -> float:
-    """Return the lesser of the account's level and the log's bound, so no old disk refunds."""
+    """Return the lesser of account's level and bound_wh, so a stale account undoes no debit."""
     if account is None or account.time_s > start_s:
         return bound_wh
     if account.time_s == start_s:
         return min(account.level_wh, bound_wh)
-    level_wh, _ = _integrate(energy, account, account.level_wh, (account.time_s, start_s), [])
+    level_wh, _ = _integrate_loads(energy, account, account.level_wh, (account.time_s, start_s), [])
     return min(level_wh, bound_wh)
 
 
@@ -93,7 +95,7 @@ def admit_actions(
     for admission in Admission:
         loads = _list_loads(energy, satellite, hops, training, admission)
         end_s = header.deadline_s
-        end_level_wh, margin_wh = _integrate(
+        end_level_wh, margin_wh = _integrate_loads(
             energy, account, level_wh, (header.start_s, end_s), loads
         )
         if margin_wh >= 0:
@@ -117,9 +119,9 @@ def admit_actions(
 def add_reservation(account: Account, reservation: Reservation, header: PlanHeader) -> Account:
     """Return account with the part of reservation after the deadline, and without ended ones."""
     reservations = [
-        item
-        for item in account.reservations
-        if item.epoch < reservation.epoch and item.hops["end_s"].max() > header.start_s
+        earlier
+        for earlier in account.reservations
+        if earlier.epoch < reservation.epoch and earlier.hops["end_s"].max() > header.start_s
     ]
     if len(hops := reservation.hops[reservation.hops["end_s"] > header.deadline_s]):
         reservations.append(msgspec.structs.replace(reservation, hops=hops))

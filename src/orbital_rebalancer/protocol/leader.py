@@ -28,7 +28,7 @@ from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.lookahead import (
     EpochPlanner,
     Lookahead,
-    PreparedEpoch,
+    SpeculativePlan,
     prepare_epoch,
 )
 from orbital_rebalancer.protocol.messages import (
@@ -79,7 +79,7 @@ class ConflictError(RuntimeError):
 
 @dataclass(frozen=True)
 class LeaderConfig:
-    """What a coordinator knows from the start."""
+    """A coordinator's static configuration."""
 
     scenario: Scenario
     genesis: Genesis
@@ -104,7 +104,7 @@ class Leader:
         self,
         config: LeaderConfig,
         term: int,
-        get_first_epoch: Callable[[], PreparedEpoch | None] = lambda: None,
+        get_first_epoch: Callable[[], SpeculativePlan | None] = lambda: None,
     ) -> None:
         """get_first_epoch is called after JoinBackground, and may return a prepared epoch 1."""
         self._config = config
@@ -133,7 +133,9 @@ class Leader:
         yield Record(Elected(self._term, self._entry_count))
         if self._entry_count == 0:
             files = yield from self.server.store_initial_state()
-            yield from self._append(msgspec.structs.replace(self._config.genesis, files=files))
+            yield from self._append_record(
+                msgspec.structs.replace(self._config.genesis, files=files)
+            )
         elif self._finish is None:
             yield from self.server.recover_state()
         while self._finish is None:
@@ -174,7 +176,7 @@ class Leader:
                     )
                 self._open_plans = []
 
-    def _append(self, record: LogRecord) -> Effects[None]:
+    def _append_record(self, record: LogRecord) -> Effects[None]:
         payload = encode(record)
         yield AppendEntry(self._entry_count, payload)
         yield Record(Appended(self._term, self._entry_count))
@@ -184,13 +186,13 @@ class Leader:
         status, reason = stop
         yield from self.server.complete_storage()
         finish = Finish(previous_hash=self._head_hash, status=status, reason=reason)
-        yield from self._append(finish)
+        yield from self._append_record(finish)
 
     @cached_property
     def _restoration_planner(self) -> EpochPlanner:
         return self._config.build_restoration_planner()
 
-    def _prepare_epoch(self) -> PreparedEpoch:
+    def _prepare_epoch(self) -> SpeculativePlan:
         config, committed = self._config, self.committed
         lookahead, self._lookahead = self._lookahead, None
         if self._stopping.is_restoring:
@@ -217,7 +219,7 @@ class Leader:
                 return
             spec = self.server.describe_round(prepared.plan.schedule, config.scenario)
             plan = msgspec.structs.replace(prepared.plan, previous_hash=self._head_hash, round=spec)
-            yield from self._append(plan)
+            yield from self._append_record(plan)
             parts = prepared.parts
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
         has_min_participation = False
@@ -246,7 +248,7 @@ class Leader:
         commit = msgspec.structs.replace(
             commit, model=model, wall_s=self._commit_clock_s - previous_s
         )
-        yield from self._append(commit)
+        yield from self._append_record(commit)
         if diverged_count:
             reason = (
                 f"local training diverged on {diverged_count} satellites; lower "
@@ -282,7 +284,7 @@ class Leader:
                 targets=targets & is_reached,
                 planning_wall_s=0.0,
             )
-            yield from self._append(amendment)
+            yield from self._append_record(amendment)
 
     def _execute_plan(self, outcome: EpochOutcome, parts: PlanParts | None) -> Effects[None]:
         config, committed = self._config, self.committed
@@ -319,7 +321,7 @@ class Leader:
             self._lookahead = Lookahead(
                 config.planner, config.energy, committed, plan, self._is_speculative
             )
-            yield RunInBackground(partial(self._lookahead.prepare, config.read_clock_s))
+            yield RunInBackground(partial(self._lookahead.prepare_next_epoch, config.read_clock_s))
         yield from self._receive_reports(outcome, header.round)
 
     def _send_uplinks(

@@ -31,7 +31,7 @@ class EpochPlanner(Protocol):
 
 
 @dataclass(frozen=True)
-class PreparedEpoch:
+class SpeculativePlan:
     """The plan that follows committed. Its previous_hash is not set yet."""
 
     committed: CommittedState
@@ -45,7 +45,7 @@ class PreparedEpoch:
 
 def prepare_epoch(
     planner: EpochPlanner, committed: CommittedState, read_clock_s: Callable[[], float]
-) -> PreparedEpoch:
+) -> SpeculativePlan:
     """Plan the epoch after committed. The clock is read for the statistics only."""
     started_s, ledger = read_clock_s(), committed.ledger
     schedule = planner.schedule_epoch(committed.build_snapshot())
@@ -60,7 +60,7 @@ def prepare_epoch(
         targets=np.ones(len(committed.silent), bool),
         planning_wall_s=read_clock_s() - started_s,
     )
-    return PreparedEpoch(
+    return SpeculativePlan(
         committed,
         plan,
         build_parts(plan, committed.ownership, ledger.add_plan(plan), committed.levels_wh),
@@ -69,7 +69,7 @@ def prepare_epoch(
 
 def prepare_feasible_epoch(
     planner: EpochPlanner, committed: CommittedState, read_clock_s: Callable[[], float]
-) -> PreparedEpoch | None:
+) -> SpeculativePlan | None:
     """Return None for InfeasibleError, which is raised again if the leader reaches committed."""
     try:
         return prepare_epoch(planner, committed, read_clock_s)
@@ -92,10 +92,10 @@ class Lookahead:
         self._planner, self._energy, self._committed, self._plan = planner, energy, committed, plan
         self._is_speculative = is_speculative
         self._predicted: CommittedState | None = None
-        self._prepared: PreparedEpoch | None = None
+        self._prepared: SpeculativePlan | None = None
         self.has_mispredicted = False
 
-    def prepare(self, read_clock_s: Callable[[], float]) -> None:
+    def prepare_next_epoch(self, read_clock_s: Callable[[], float]) -> None:
         """Predict the state after plan and, if is_speculative, plan from it."""
         has_model = len(self._plan.schedule.training) > 0
         self._predicted = self._apply_commit(self._predict_commit(), has_model)
@@ -111,7 +111,7 @@ class Lookahead:
         if self.find_prepared(actual) is None:
             self._prepared = prepare_feasible_epoch(self._planner, actual, read_clock_s)
 
-    def find_prepared(self, committed: CommittedState) -> PreparedEpoch | None:
+    def find_prepared(self, committed: CommittedState) -> SpeculativePlan | None:
         """Return the prepared epoch if committed is the state that it assumed."""
         return (
             self._prepared if self._prepared and self._prepared.follows_state(committed) else None

@@ -41,7 +41,7 @@ MAX_PIECE_COUNT = 32
 
 @dataclass(frozen=True)
 class ModelConfig:
-    """What the leader needs to know about the model."""
+    """The model's part of the leader's configuration."""
 
     layout: ParameterLayout
     initialize: Callable[[], Float32Array]

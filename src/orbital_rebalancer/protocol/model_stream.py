@@ -118,7 +118,9 @@ class ModelRelay:
             return
         self._pieces[stream].append(data)
         if self.inbound.keys().isdisjoint(self._pieces):
-            broadcast = np.concatenate([item for items in self._pieces.values() for item in items])
+            broadcast = np.concatenate(
+                [piece for stripe in self._pieces.values() for piece in stripe]
+            )
             self._pieces, self.broadcast = {}, broadcast if self._is_trainer else None
             if self._is_hub:
                 hops = self._outbound.pop(WHOLE_MODEL, [])

@@ -53,7 +53,7 @@ from orbital_rebalancer.training.model import Model
 
 @dataclass(frozen=True)
 class SatelliteConfig:
-    """What a satellite knows from the start."""
+    """A satellite's static configuration."""
 
     satellite: int
     seed: int
@@ -245,7 +245,7 @@ class SatelliteMachine:
 
     def _list_earlier_reservations(self) -> list[Reservation]:
         reservations = self._account.reservations if self._account else []
-        return [item for item in reservations if item.epoch < self.tag.epoch]
+        return [reservation for reservation in reservations if reservation.epoch < self.tag.epoch]
 
     def _build_tile_relay(
         self,
@@ -300,7 +300,7 @@ class SatelliteMachine:
             yield from model_relay.receive_first_piece(plan.first_piece)
         owned = merge_ranges(map(tuple, part.owned.tolist()))
         buffer = drop_settled((yield GetTransferBuffer()), part.receipt_requests)
-        unsettled = [item[2:] for item in buffer.received]
+        unsettled = [receipt[2:] for receipt in buffer.received]
         yield ReconcileStore(merge_ranges(owned + unsettled), tag.epoch - 1)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
@@ -327,7 +327,7 @@ class SatelliteMachine:
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         relay = self._unplanned_relay
         if isinstance(event, Tick):
-            epochs = {item.epoch for item in self._list_earlier_reservations()}
+            epochs = {reservation.epoch for reservation in self._list_earlier_reservations()}
             for peer, epoch in event.receivers:
                 if epoch not in epochs:
                     link = (event.satellite, peer)
@@ -382,12 +382,12 @@ class SatelliteMachine:
             return
         contribution = self._result.contribution if execution.is_collected else None
         update = contribution.update if contribution else None
-        yield from execution.sum_relay.send_chunks(update)
+        yield from execution.sum_relay.build_chunk_sends(update)
         if not execution.sum_relay.children:
             self._execution = None
             yield from execution.tile_relay.sync_buffer(execution.reduce_hop.start_s)
             report = (yield from self._build_report(execution)) if execution.is_collected else None
-            yield execution.sum_relay.send_report(report, update)
+            yield execution.sum_relay.build_report_send(report, update)
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite

@@ -50,7 +50,7 @@ class SumRelay:
         self._tag, self._header, self._hop = tag, header, hop
         self.children = {child_hop.source: child_hop for child_hop in child_hops}
         """The children whose reports are awaited."""
-        self._streams = {item.source: InboundSum() for item in child_hops if item.has_model}
+        self._streams = {child.source: InboundSum() for child in child_hops if child.has_model}
         """The children that are, or may become, terms of the sum."""
         self._reports: list[NodeReport] = []
         self._chunk_count = self._tensor_byte_count = 0
@@ -89,7 +89,7 @@ class SumRelay:
         del self.children[child]
         self._streams.pop(child, None)
 
-    def send_chunks(self, update: PackedUpdate | None) -> Iterator[Send]:
+    def build_chunk_sends(self, update: PackedUpdate | None) -> Iterator[Send]:
         """Send what can be added so far. update is this satellite's own term."""
         if not (update or self._streams or self._is_broken):
             return
@@ -108,8 +108,8 @@ class SumRelay:
             chunk = SumChunk(self._tag, self._hop.source, end_s, index, piece)
             yield Send(self._hop.target, chunk, HopKind.REDUCE, start_s, bits)
 
-    def send_report(self, report: NodeReport | None, update: PackedUpdate | None) -> Send:
-        """End the stream. Call this after send_chunks, once no child is awaited."""
+    def build_report_send(self, report: NodeReport | None, update: PackedUpdate | None) -> Send:
+        """End the stream. Call this after build_chunk_sends, once no child is awaited."""
         hop, piece = self._hop, None
         reports = [*self._reports, report] if report else self._reports
         if self._chunk_count and not self._is_broken:

@@ -52,7 +52,7 @@ def infer_failures(
     reduce_parents = _map_parents(schedule.hops, HopKind.REDUCE)
     missing = {source for kind, source, _ in missed_hops if kind == HopKind.REDUCE}
     responders = _find_responders(reduce_parents, missing)
-    working_links = {_order_ends(item, reduce_parents[item]) for item in responders}
+    working_links = {_order_ends(node, reduce_parents[node]) for node in responders}
     unconfirmed = dict(plan_parents)  # the BROADCAST hops that no report proves delivered
     for satellite in responders:
         node = satellite

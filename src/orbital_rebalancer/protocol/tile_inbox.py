@@ -22,7 +22,7 @@ def drop_settled(buffer: TransferBuffer, requests: RecordArray) -> TransferBuffe
             skipped_count = max(settled_counts[transfer_id] - offset, 0)
             if first + skipped_count < stop:
                 received.append((transfer_id, offset + skipped_count, first + skipped_count, stop))
-    partial_tiles = [item for item in buffer.partial_tiles if item.transfer_id in settled_counts]
+    partial_tiles = [tile for tile in buffer.partial_tiles if tile.transfer_id in settled_counts]
     return replace(buffer, received=received, partial_tiles=partial_tiles)
 
 
@@ -33,9 +33,9 @@ def list_receipts(
     bounds = {transfer_id: (first, stop) for transfer_id, first, stop in requests.tolist()}
     fragments: dict[int, Ranges] = defaultdict(list)
     tiles = []
-    for item in buffer.partial_tiles:
-        first = _get_tile_offset(item) * FRAGMENT_COUNT
-        fragments[item.transfer_id].append((first, first + item.stop - item.first))
+    for tile in buffer.partial_tiles:
+        first = _get_tile_offset(tile) * FRAGMENT_COUNT
+        fragments[tile.transfer_id].append((first, first + tile.stop - tile.first))
     for transfer_id, offset, first, stop in buffer.received:
         shift = first - offset
         for low, high in clip_ranges(held, first, stop) if transfer_id in bounds else ():
@@ -47,8 +47,10 @@ def list_receipts(
     receipts = []
     for transfer_id, (first, stop) in bounds.items():
         ranges = clip_ranges(merge_ranges(fragments[transfer_id]), first, stop)
-        ranges.sort(key=lambda item: item[0] - item[1])
-        receipts += [(transfer_id, *item) for item in ranges[:MAX_RECEIPT_COUNT] if first < stop]
+        ranges.sort(key=lambda bounds: bounds[0] - bounds[1])
+        receipts += [
+            (transfer_id, *bounds) for bounds in ranges[:MAX_RECEIPT_COUNT] if first < stop
+        ]
     return receipts, merge_ranges(tiles)
 
 
@@ -61,11 +63,11 @@ def _get_tile_offset(fragments: Fragments) -> int:
 
 
 class TileInbox:
-    """Adds arriving fragments to a TransferBuffer. Duplicates and gaps are harmless."""
+    """Adds arriving fragments to a TransferBuffer. Tolerates duplicates and gaps."""
 
     def __init__(self, buffer: TransferBuffer, epoch: int, record_byte_count: int) -> None:
         self.received = set(buffer.received)
-        self.partial_tiles = {item.transfer_id: item for item in buffer.partial_tiles}
+        self.partial_tiles = {tile.transfer_id: tile for tile in buffer.partial_tiles}
         self._epoch, self._record_byte_count = epoch, record_byte_count
 
     def add_fragments(self, fragments: Fragments, time_s: float) -> Effects[None]:

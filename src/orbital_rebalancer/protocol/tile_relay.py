@@ -58,10 +58,10 @@ class TileRelay:
                 stream = TileStream.from_hop(reservation.epoch, hop, scope.tile_bits)
                 self._add_stream((reservation.epoch, hop.transfer), stream, planned_hops)
         self._spool = {
-            (epoch, transfer, item.offset): item
-            for epoch, transfer, item in buffer.spool
+            (epoch, transfer, fragments.offset): fragments
+            for epoch, transfer, fragments in buffer.spool
             if (outbound := self._streams.get((epoch, transfer)))
-            and item.stop_offset > outbound.get_offset(scope.start_s)
+            and fragments.stop_offset > outbound.get_offset(scope.start_s)
         }
         self._is_changed = False
 
@@ -132,7 +132,10 @@ class TileRelay:
         """Make what has arrived durable, or verify the disk before receipts are repeated."""
         received, partial_tiles = self._inbox.received, list(self._inbox.partial_tiles.values())
         if self._is_changed:
-            spool = [(epoch, transfer, item) for (epoch, transfer, _), item in self._spool.items()]
+            spool = [
+                (epoch, transfer, fragments)
+                for (epoch, transfer, _), fragments in self._spool.items()
+            ]
             yield SyncTiles(time_s, TransferBuffer(sorted(received), partial_tiles, spool))
         elif received:
             yield SyncTiles(time_s, None)

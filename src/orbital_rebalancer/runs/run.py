@@ -46,7 +46,7 @@ from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.cluster import bind_host, run_host
 from orbital_rebalancer.runtime.control import Progress
-from orbital_rebalancer.runtime.topology import Deployment, Fingerprint, Topology
+from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
@@ -152,7 +152,7 @@ def _run_cluster(
     inputs: Inputs,
     job: Job,
     log: StoppedLog,
-    topology: Topology,
+    topology: ClusterTopology,
     on_progress: ProgressCallback,
     is_resumed: bool,
 ) -> float:

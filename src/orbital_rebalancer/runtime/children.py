@@ -166,7 +166,7 @@ def _close_other_descriptors(kept: Iterable[socket.socket]) -> None:
     gc.freeze()
     signal.set_wakeup_fd(-1)
     first = 3
-    for descriptor in sorted(item.fileno() for item in kept):
+    for descriptor in sorted(kept_socket.fileno() for kept_socket in kept):
         os.closerange(first, descriptor)
         first = descriptor + 1
     os.closerange(first, 2**31 - 1)
@@ -226,9 +226,9 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
                     try:
                         share = range(first, len(entries), forker_count)
                         _close_other_descriptors(
-                            item
+                            kept_socket
                             for index in share
-                            for item in (pairs[index][1], *entries[index][1])
+                            for kept_socket in (pairs[index][1], *entries[index][1])
                         )
                         fork_entries(share)
                     finally:

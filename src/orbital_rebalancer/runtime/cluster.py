@@ -29,7 +29,12 @@ from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
-from orbital_rebalancer.runtime.topology import Deployment, Fingerprint, Topology, build_topology
+from orbital_rebalancer.runtime.topology import (
+    ClusterTopology,
+    Deployment,
+    Fingerprint,
+    build_topology,
+)
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 DESCRIPTORS_PER_SATELLITE = 3
@@ -69,7 +74,7 @@ def call_in_child(function: Callable[[], bytes]) -> bytes:
     return result
 
 
-def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> Topology:
+def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> ClusterTopology:
     """Bind this host's ports. Raise InputError if the host cannot hold its satellites.
 
     The ports refuse every host with another fingerprint.
@@ -128,7 +133,7 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
 def run_host(
     job: Job,
     deployment: Deployment,
-    topology: Topology,
+    topology: ClusterTopology,
     directory: RunDirectory,
     on_progress: Callable[[Progress], None],
     write_inventory: Callable[[range], None],

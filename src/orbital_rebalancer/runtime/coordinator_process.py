@@ -17,7 +17,7 @@ from orbital_rebalancer.execution.random_faults import draw_faults
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.leader import ConflictError, Leader
-from orbital_rebalancer.protocol.lookahead import PreparedEpoch, prepare_feasible_epoch
+from orbital_rebalancer.protocol.lookahead import SpeculativePlan, prepare_feasible_epoch
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     Notification,
@@ -69,7 +69,7 @@ class CoordinatorProcess:
         self.send_frame = self._links.queue_frame
         self._thread = ThreadPoolExecutor(1)
         self._background: asyncio.Future[Any] | None = None
-        self._get_first_epoch: Callable[[], PreparedEpoch | None] = lambda: None
+        self._get_first_epoch: Callable[[], SpeculativePlan | None] = lambda: None
         self._leader: Leader | None = None
         self._executor = self._build_executor(0)
         self._fault: Fault | None = None
@@ -90,8 +90,8 @@ class CoordinatorProcess:
         )
         self._background, self._get_first_epoch = asyncio.wrap_future(task), task.result
 
-    async def serve(self, coordinator_id: str, is_first_start: bool) -> None:
-        """Lead whenever nobody else does, and tell every launcher when the run is over."""
+    async def serve_job(self, coordinator_id: str, is_first_start: bool) -> None:
+        """Acquire a term whenever the leader is absent. Notify the launchers when the run ends."""
         topology = self._host.topology
         for listener in topology.listeners[topology.satellite_count + self._slot]:
             serve_connections(asyncio.get_running_loop(), listener, self._read_frame)
@@ -101,7 +101,7 @@ class CoordinatorProcess:
         )
         try:
             await election.wait_for_hosts(self._slot, is_first_start)
-            while (term := await election.acquire_term()) and not await self._lead(term):
+            while (term := await election.acquire_term()) and not await self._run_term(term):
                 await election.back_off()
             stop = StopRun("finished")
         except Exception as error:
@@ -110,7 +110,7 @@ class CoordinatorProcess:
             link.connection.send_frame(encode(stop))
         await monitor
 
-    async def _lead(self, term: int) -> bool:
+    async def _run_term(self, term: int) -> bool:
         """Run a term. Return whether the job has finished."""
         self._executor = self._build_executor(term)
         transitions, endpoint = (
@@ -140,7 +140,9 @@ class CoordinatorProcess:
             raise
         except ConflictError as error:
             if self._log.get_leadership().term == term:
-                raise ConflictError(f"P2 is violated, the commit log lost data: {error}") from None
+                raise ConflictError(
+                    f"the commit log lost data, which violates model durability (P2): {error}"
+                ) from None
             return False
         finally:
             self._leader = self._fault = None
@@ -171,7 +173,7 @@ class CoordinatorProcess:
             case effects.ReceiveEvent():
                 return await self._receive_event()
             case effects.RunInBackground():
-                self._flush()  # the plan leaves before the thread competes
+                self._flush_buffers()  # the plan leaves before the thread competes
                 task = asyncio.wrap_future(self._thread.submit(effect.task))
                 self._background = asyncio.gather(*filter(None, (self._background, task)))
             case effects.JoinBackground():
@@ -184,7 +186,7 @@ class CoordinatorProcess:
         """Stop or kill this process, whose messages the gate has held back since the fault."""
         if self._fault is not None:
             kind, self._fault = self._fault.kind, None
-            self._flush()
+            self._flush_buffers()
             self._control.send(encode(FaultFired(kind)))
             os.kill(os.getpid(), signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
 
@@ -193,7 +195,7 @@ class CoordinatorProcess:
         link = self._hosts.links[self._host.topology.find_host(notification.satellite)]
         link.connection.send_frame(encode(notification))
 
-    def _flush(self) -> None:
+    def _flush_buffers(self) -> None:
         self._history.flush()
         self._links.flush()
 
@@ -216,7 +218,7 @@ class CoordinatorProcess:
 
     def _verify_term(self) -> None:
         if (
-            term := max((item.term for item in self._hosts.get_statuses().values()), default=0)
+            term := max((status.term for status in self._hosts.get_statuses().values()), default=0)
         ) > self._tag.term:
             raise ConflictError(f"a launcher has seen term {term}, but the log is at {self._tag}")
 
@@ -226,7 +228,9 @@ class CoordinatorProcess:
         schedule, topology = effect.plan.schedule, self._host.topology
         sample_counts = schedule.sample_counts.sum(axis=1)
         host_satellites = map(topology.get_satellites, range(topology.host_count))
-        loads = [float(sample_counts[item.start : item.stop].sum()) for item in host_satellites]
+        loads = [
+            float(sample_counts[indices.start : indices.stop].sum()) for indices in host_satellites
+        ]
         await hosts.select_members(effect.tag, loads)
         self._executor.begin_attempt(effect.tag)
         self._links.close_idle()
@@ -273,7 +277,7 @@ class CoordinatorProcess:
         return effects.AttemptConditions(outage_s, is_repeat or len(replies) < topology.host_count)
 
     async def _receive_event(self) -> effects.LeaderEvent:
-        self._flush()
+        self._flush_buffers()
         while (event := self._executor.poll_event()) is None:
             await self._wait_for_events()
         if isinstance(event, effects.DeadlinePassed):
@@ -307,10 +311,10 @@ def run_coordinator(
     if slot == 0 and is_first_start:  # loads the solvers while the launchers still fork
         importlib.import_module("orbital_rebalancer.planning.planner")
 
-    async def serve() -> None:
+    async def start_coordinator() -> None:
         coordinator = CoordinatorProcess(host, slot, control)
         if slot == 0 and is_fresh:
             coordinator.prepare_first_epoch()
-        await coordinator.serve(coordinator_id, is_first_start)
+        await coordinator.serve_job(coordinator_id, is_first_start)
 
-    asyncio.run(serve())
+    asyncio.run(start_coordinator())

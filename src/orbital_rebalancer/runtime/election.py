@@ -89,12 +89,18 @@ class Election:
         statuses, host_count = self._hosts.get_statuses(), self._topology.host_count
         leader_host = int(leadership.leader_id.partition("-")[0] or 0) % host_count
         if leader_host not in statuses:
-            # A leader that most hosts hear goes on without this one.
-            hearing_count = sum(leader_host not in item.silent_hosts for item in statuses.values())
+            # A leader whose heartbeats reach most hosts continues without this host.
+            reachable_count = sum(
+                leader_host not in status.silent_hosts for status in statuses.values()
+            )
             own_status = statuses.get(self._topology.host_index)
             if own_status is not None and leader_host in own_status.silent_hosts:
-                return 2 * (hearing_count + 1) <= host_count
-        running_ids = {item for status in statuses.values() for item in status.coordinator_ids}
+                return 2 * (reachable_count + 1) <= host_count
+        running_ids = {
+            coordinator_id
+            for status in statuses.values()
+            for coordinator_id in status.coordinator_ids
+        }
         return leadership.leader_id not in running_ids - {self._coordinator_id}
 
     async def acquire_term(self) -> int | None:
@@ -108,7 +114,7 @@ class Election:
                 # etcd may be electing its own leader, and HostLinks must keep counting ticks.
                 leadership = await asyncio.to_thread(self._log.get_leadership)
                 is_absent = self._is_leader_absent(leadership)
-                # Two sightings, because a new leader may be ahead of its launcher's heartbeat.
+                # Require two polls, because a new leader may precede its launcher's heartbeat.
                 if self._may_acquire_immediately or (is_absent and leadership == suspected):
                     self._may_acquire_immediately = False
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):

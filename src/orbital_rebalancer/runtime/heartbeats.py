@@ -50,7 +50,7 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
 
 
 class HeartbeatMonitor:
-    """A launcher's record of which other hosts it hears."""
+    """A launcher's record of the other hosts' heartbeats."""
 
     def __init__(self, host: Host) -> None:
         topology = host.topology

@@ -6,7 +6,7 @@ from pathlib import Path
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.activity import SharedCounters
-from orbital_rebalancer.runtime.topology import Deployment, Topology
+from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
 
 
 @dataclass(frozen=True)
@@ -15,7 +15,7 @@ class Host:
 
     job: Job
     deployment: Deployment
-    topology: Topology
+    topology: ClusterTopology
     directory: RunDirectory
     history_path: Path
     counters: SharedCounters

@@ -83,7 +83,7 @@ class HostHealth:
         self._initial_busy_s = {index: statuses[index].busy_s for index in self._loads}
 
     def _find_partitioned(self, statuses: Mapping[int, HostStatus]) -> list[int]:
-        """Return few hosts without which the others all hear each other: a greedy vertex cover."""
+        """Return a greedy vertex cover of the host pairs between which heartbeats are lost."""
         edges = [
             (index, peer)
             for index, status in statuses.items()
@@ -95,9 +95,10 @@ class HostHealth:
             degrees = Counter(index for edge in set(map(frozenset, edges)) for index in edge)
             del degrees[self._own_index]
             # A host that has just failed is silent to others, and itself reports nothing.
-            unheard = {peer for _, peer in edges}
+            silent_hosts = {peer for _, peer in edges}
             ranks = [
-                (degrees[item], item in self.problems, item in unheard, item) for item in degrees
+                (degrees[host], host in self.problems, host in silent_hosts, host)
+                for host in degrees
             ]
             cover.append(max(ranks)[-1])
             edges = [edge for edge in edges if cover[-1] not in edge]

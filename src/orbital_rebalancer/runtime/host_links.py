@@ -44,7 +44,7 @@ class HostLink:
 class HostLinks:
     """Keeps a connection to every launcher, and declares a failed host's satellites down.
 
-    While most hosts have a problem, nobody is declared down: the attempt waits.
+    While most hosts have a problem, no node is declared down: the attempt waits.
     """
 
     def __init__(
@@ -69,7 +69,7 @@ class HostLinks:
         self.changed = asyncio.Event()
         self.members: dict[int, HostLink] = {}
         """The hosts that take part in the present attempt."""
-        self.links = [self._connect(index) for index in range(topology.host_count)]
+        self.links = [self._connect_host(index) for index in range(topology.host_count)]
 
     def get_statuses(self) -> dict[int, HostStatus]:
         """Return the last status of each reachable host."""
@@ -121,7 +121,7 @@ class HostLinks:
         return self._health.has_quorum()
 
     async def monitor_hosts(self) -> None:
-        """Close the connections to the hosts that the local launcher does not hear; reconnect."""
+        """Close the connections to the hosts that the local launcher reports silent; reconnect."""
         clock, own_index = ObserverClock(), self._topology.host_index
         while True:
             await asyncio.sleep(TICK_S)
@@ -130,7 +130,7 @@ class HostLinks:
                 link.age_s += elapsed_s
                 is_silent = link.status is None or (own_status and index in own_status.silent_hosts)
                 if link.connection.is_closed:
-                    self.links[index] = self._connect(index)
+                    self.links[index] = self._connect_host(index)
                 elif (
                     is_silent
                     and index != own_index
@@ -173,7 +173,7 @@ class HostLinks:
         if health.problems.get(self._topology.host_index) == HostProblem.UNREACHABLE:
             return  # the local launcher is still forking
         action = "left out" if health.has_quorum() else "waiting"
-        warnings = [f"{action}: {self._describe_problem(item)}" for item in sorted(health.problems)]
+        warnings = [f"{action}: {self._describe_problem(host)}" for host in sorted(health.problems)]
         for index in sorted(health.slow_hosts):
             warnings.append(f"{self._host.get_host_name(index)} {HostProblem.STRAGGLER}")
         if warnings != self.warnings:
@@ -181,7 +181,7 @@ class HostLinks:
             for index in self.get_statuses():
                 self.links[index].connection.send_frame(encode(HostWarnings(warnings)))
 
-    def _connect(self, index: int) -> HostLink:
+    def _connect_host(self, index: int) -> HostLink:
         def handle_frame(connection: Connection, frame: bytearray) -> None:
             message = HOST_DECODER.decode(frame)
             if isinstance(message, HostStatus):

@@ -108,8 +108,10 @@ class Injector:
 
     def _apply_process_states(self, dead: set[int], paused: set[int]) -> None:
         supervisor = self._supervisor
-        expected = [item for item in self._host.satellites if item not in dead]
-        supervisor.start_children([item for item in expected if item not in supervisor.children])
+        expected = [satellite for satellite in self._host.satellites if satellite not in dead]
+        supervisor.start_children(
+            [satellite for satellite in expected if satellite not in supervisor.children]
+        )
         for satellite in self._host.satellites:
             if satellite in dead:
                 supervisor.kill_child(satellite)

@@ -167,7 +167,7 @@ class Launcher:
         if isinstance(error, Exception) and not isinstance(error, ConnectionError):
             self._request_stop(describe_failure(error))
 
-    def _broadcast(self, message: object) -> None:
+    def _notify_subscribers(self, message: object) -> None:
         frame = encode(message)
         for connection in list(self._subscribers):
             connection.send_frame(frame)
@@ -183,7 +183,7 @@ class Launcher:
             self_test_s=self._watchdog.self_test_s,
             silent_hosts=self._heartbeats.list_silent_hosts(),
         )
-        self._broadcast(status)
+        self._notify_subscribers(status)
 
     def _run_tick(self, clock: ObserverClock, previous_cpu_time_s: float | None) -> None:
         """Look for failures, and end the run if no process of any host has worked for too long."""
@@ -227,7 +227,7 @@ class Launcher:
             self._log_failure = f"the commit log is unavailable: {event.reason}"
             self._report_progress()
         else:
-            self._broadcast(event)
+            self._notify_subscribers(event)
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         message = LAUNCHER_DECODER.decode(frame)
@@ -252,7 +252,7 @@ class Launcher:
             self._subscribers.add(connection)
             self._send_status()
         elif isinstance(message, Timeout | Tick):
-            self._supervisor.send_expiry(message)
+            self._supervisor.send_timer_event(message)
         elif isinstance(message, StopRun):
             self._request_stop(message)
         else:
@@ -282,7 +282,7 @@ class Launcher:
         injector, is_running = self._injector, self._supervisor.is_running
         boundary = injector.begin_attempt(begin) if injector else None
         paused = injector.paused if injector else ()
-        down = [item for item in self._host.satellites if not is_running(item) or item in paused]
+        down = [node for node in self._host.satellites if not is_running(node) or node in paused]
         _, epoch, attempt = begin.tag
         faults = (boundary.armed, boundary.leader_fault, boundary.outage_s) if boundary else ()
         ready = EpochReady(begin.tag, down, (epoch, attempt) in self._begun_plans, *faults)

@@ -102,7 +102,7 @@ class SatelliteProcess:
         self._history.flush()
         return disk, store
 
-    def serve(self) -> None:
+    def serve_events(self) -> None:
         """Process events until the process is killed."""
         poller, topology = self._poller, self._host.topology
         poller.add_reader(self._control.fileno(), self._read_control)
@@ -111,9 +111,9 @@ class SatelliteProcess:
         while True:
             poller.dispatch_events(None)
             if self._executor.machine.needs_training:
-                self._train()
+                self._run_training()
 
-    def _train(self) -> None:
+    def _run_training(self) -> None:
         self._dispatch_while(self._links.is_connecting, CONNECT_WAIT_S)
         if self._slot_count is None:
             os.sched_yield()  # relays go first, and training starts a new time slice
@@ -124,7 +124,7 @@ class SatelliteProcess:
                 self._executor.train()
                 trim_heap()
         self._host.counters.failures[self._satellite] = 0
-        self._flush()
+        self._flush_buffers()
         trim_heap()
 
     def _dispatch_while(self, condition: Callable[[], bool], timeout_s: float) -> None:
@@ -172,11 +172,11 @@ class SatelliteProcess:
             return  # it waited in the socket while this satellite was down
         was_executing = self._executor.machine.is_executing
         self._executor.handle_event(event)
-        self._flush()
+        self._flush_buffers()
         if was_executing and not self._executor.machine.is_executing:
             trim_heap()
 
-    def _flush(self) -> None:
+    def _flush_buffers(self) -> None:
         self._history.flush()
         self._links.flush()
 
@@ -184,4 +184,4 @@ class SatelliteProcess:
 def run_satellite(host: Host, satellite: int, is_fresh: bool, control: socket.socket) -> None:
     """The main function of a satellite's process. is_fresh means just provisioned."""
     enter_batch_scheduling()
-    SatelliteProcess(host, satellite, control, is_fresh).serve()
+    SatelliteProcess(host, satellite, control, is_fresh).serve_events()

@@ -80,8 +80,8 @@ class Supervisor:
             return
         listeners = self._host.topology.listeners
         entries = [
-            (self._build_main(item, is_fresh), [listener.socket for listener in listeners[item]])
-            for item in endpoints
+            (self._build_main(node, is_fresh), [listener.socket for listener in listeners[node]])
+            for node in endpoints
         ]
         for endpoint in endpoints:
             set_parity(self._host.counters.transitions, endpoint, endpoint < self._satellite_count)
@@ -132,7 +132,9 @@ class Supervisor:
     def list_coordinator_ids(self) -> list[str]:
         """Return the ids of the running coordinators."""
         return [
-            item for endpoint, item in self._coordinator_ids.items() if self.is_running(endpoint)
+            coordinator_id
+            for endpoint, coordinator_id in self._coordinator_ids.items()
+            if self.is_running(endpoint)
         ]
 
     def measure_leader_cpu_time_s(self) -> float | None:
@@ -150,10 +152,10 @@ class Supervisor:
             return False
         return True
 
-    def send_expiry(self, expiry: Timeout | Tick) -> None:
-        """Pass expiry on. A satellite that cannot take it counts as down."""
-        if self.is_running(expiry.satellite) and not self.send_message(expiry.satellite, expiry):
-            self._report_down(expiry.satellite)
+    def send_timer_event(self, event: Timeout | Tick) -> None:
+        """Forward event to its satellite, and report the satellite down if the send fails."""
+        if self.is_running(event.satellite) and not self.send_message(event.satellite, event):
+            self._report_down(event.satellite)
 
     def _report_down(self, endpoint: int) -> None:
         if endpoint >= self._satellite_count:

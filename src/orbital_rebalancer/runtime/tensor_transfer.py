@@ -15,7 +15,7 @@ from orbital_rebalancer.runtime.children import Child, fork_child
 from orbital_rebalancer.runtime.control import FetchTensors, ReadTensorChunk
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.storage.tensor_store import TensorStore
-from orbital_rebalancer.transport.connection import Connection, Route
+from orbital_rebalancer.transport.connection import Connection, PeerRoute
 
 CHUNK_BYTES = 2**22
 CONFIRMATION = msgspec.msgpack.encode(True)
@@ -25,7 +25,7 @@ CONFIRMATION = msgspec.msgpack.encode(True)
 class LauncherClient:
     """A connection to a launcher that carries one request at a time."""
 
-    def __init__(self, route: Route) -> None:
+    def __init__(self, route: PeerRoute) -> None:
         self._replies: asyncio.Queue[bytearray | None] = asyncio.Queue()
         self._connection = Connection(
             asyncio.get_running_loop(),

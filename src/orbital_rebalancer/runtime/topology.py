@@ -16,7 +16,7 @@ from orbital_rebalancer.transport.connection import (
     MAX_PENDING_HANDSHAKE_COUNT,
     Address,
     Listener,
-    Route,
+    PeerRoute,
     Security,
 )
 from orbital_rebalancer.transport.credentials import Credentials, is_loopback
@@ -73,15 +73,15 @@ class Deployment:
 
 
 @dataclass(frozen=True)
-class Topology:
+class ClusterTopology:
     """Endpoints are the satellites, and then the coordinator slots."""
 
     satellite_count: int
     slot_count: int
     host_count: int
     host_index: int
-    launcher_routes: list[Route] = field(default_factory=list)
-    routes: list[Route] = field(default_factory=list)
+    launcher_routes: list[PeerRoute] = field(default_factory=list)
+    routes: list[PeerRoute] = field(default_factory=list)
     """Per endpoint."""
     listeners: dict[int | None, list[Listener]] = field(default_factory=dict)
     """Per local endpoint, and None for the launcher. They outlive restarts of their process."""
@@ -135,7 +135,7 @@ def _build_security(
     )
 
 
-def _bind_listener(topology: Topology, endpoint: int | None, route: Route) -> Route:
+def _bind_listener(topology: ClusterTopology, endpoint: int | None, route: PeerRoute) -> PeerRoute:
     """Listen for endpoint on route, and return it with the port that was bound."""
     try:
         listener = socket.create_server(route.address, backlog=MAX_PENDING_HANDSHAKE_COUNT)
@@ -144,12 +144,12 @@ def _bind_listener(topology: Topology, endpoint: int | None, route: Route) -> Ro
         name, port = route.address
         raise InputError(f"cannot listen on {name}:{port}: {error}") from error
     topology.listeners.setdefault(endpoint, []).append(Listener(listener, route.security))
-    return Route(listener.getsockname(), route.security)
+    return PeerRoute(listener.getsockname(), route.security)
 
 
 def build_topology(
     scenario: Scenario, deployment: Deployment, fingerprint: Fingerprint, satellite_count: int
-) -> Topology:
+) -> ClusterTopology:
     """Assign the routes and bind this host's ports.
 
     The processes of one host reach each other on loopback, with a random token in place of TLS.
@@ -166,20 +166,22 @@ def build_topology(
         scenario, deployment, fingerprint, [bind_address, *(name for name, _ in hosts)]
     )
     slot_count = 1 + scenario.cluster.standby_count
-    topology = Topology(satellite_count, slot_count, len(hosts), deployment.host_index)
+    topology = ClusterTopology(satellite_count, slot_count, len(hosts), deployment.host_index)
     # Heartbeats find partitions. TCP would also time out a receiver that is only busy or frozen.
     data_security = replace(security, link_timeout_s=scenario.cluster.stall_timeout_s / 2)
-    routes: dict[int | None, Route] = {}
+    routes: dict[int | None, PeerRoute] = {}
     for host_index, (name, first_port) in enumerate(hosts):
         coordinators = (satellite_count + slot for slot in topology.get_slots(host_index))
         endpoints = (None, *coordinators, *topology.get_satellites(host_index))
         for port, endpoint in enumerate(endpoints, first_port):
-            routes[endpoint] = Route((name, port), security if endpoint is None else data_security)
+            routes[endpoint] = PeerRoute(
+                (name, port), security if endpoint is None else data_security
+            )
         if host_index == deployment.host_index:
             # The fixed ports come first, so that no ephemeral port can take one of them.
             for port, endpoint in enumerate(endpoints if len(hosts) > 1 else (), first_port):
-                _bind_listener(topology, endpoint, Route((bind_address, port), security))
-            local_route = Route(LOOPBACK_ADDRESS, Security(secrets.token_bytes(32)))
+                _bind_listener(topology, endpoint, PeerRoute((bind_address, port), security))
+            local_route = PeerRoute(LOOPBACK_ADDRESS, Security(secrets.token_bytes(32)))
             for endpoint in endpoints:
                 routes[endpoint] = _bind_listener(topology, endpoint, local_route)
         topology.launcher_routes.append(routes[None])

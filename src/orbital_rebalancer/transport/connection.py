@@ -40,7 +40,7 @@ class Security:
     """Time after which unacknowledged data fails a connection. None within a host."""
 
 
-class Route(NamedTuple):
+class PeerRoute(NamedTuple):
     """How to reach a listener."""
 
     address: Address

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from orbital_rebalancer.transport.connection import Connection, Route
+from orbital_rebalancer.transport.connection import Connection, PeerRoute
 from orbital_rebalancer.transport.poller import Poller
 
 MAX_IDLE_LINK_COUNT = 16
@@ -18,7 +18,7 @@ class OutboundLinks:
     def __init__(
         self,
         poller: Poller,
-        routes: Sequence[Route],
+        routes: Sequence[PeerRoute],
         on_failure: Callable[[int], None],
         get_exclusion_count: Callable[[int], int] = lambda endpoint: 0,
     ) -> None:
