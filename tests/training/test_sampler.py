@@ -45,3 +45,15 @@ def test_expected_samples_are_capped_at_the_held_tiles(sampler):
 def test_an_unknown_sampler_is_refused():
     with pytest.raises(ValueError, match="'balanced'"):
         compute_expected_samples(np.ones((1, 2)), 1, "balanced")
+
+
+def test_pooled_samples_balance_a_class_that_every_satellite_holds():
+    held = np.column_stack([np.full(4, 18_000), 2000 * np.eye(4, dtype=int)])
+    assert compute_expected_samples(held, 50, "quota").sum(0) == pytest.approx([100, *[25] * 4])
+    assert compute_expected_samples(held, 50, "pooled").sum(0) == pytest.approx([40] * 5)
+
+
+def test_pooled_samples_limit_the_reuse_of_a_scarce_class():
+    held = np.array([[2000, 2000, 8], [2000, 2000, 0], [0, 0, 2000]])
+    samples = compute_expected_samples(held, np.array([51, 51, 0]), "pooled")
+    assert samples.sum(0) == pytest.approx([50, 50, 2], rel=1e-3)

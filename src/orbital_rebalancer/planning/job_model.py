@@ -49,6 +49,8 @@ class TrainingOption(NamedTuple):
     min_sample_total: int
     sample_cost: float = 1.0
     fixed_sample_cost: float = 0.0
+    is_pooled: bool = False
+    """Whether its rounds use the "pooled" sampler."""
 
 
 class Strategy(NamedTuple):
@@ -96,6 +98,7 @@ class JobModel:
     tile_s: float
     tile_wh: float
     """Time and energy of one tile on a typical hop."""
+    has_transient_trainers: bool = False
     _start_points: dict[int, GridPoint] = field(default_factory=dict)
     _placements: deque[_Placement] = field(default_factory=lambda: deque(maxlen=2))
     """The latest ones. Policies alternate between the actual and the balanced placement."""
@@ -238,6 +241,11 @@ class JobModel:
 
         @lru_cache(3)  # A point and its neighbors have three round sizes.
         def bind_sample_total(total: float) -> Callable[[BoolArray], float]:
+            if option.is_pooled:
+                totals = self.scale_sample_total(total)
+                return lambda trains: predictor.predict_rounds(
+                    compute_expected_samples(placement.held_counts, totals * trains, "pooled")
+                )
             return bind_samples(predictor, self._get_ranking(placement, total)[0])
 
         def build_strategy(point: GridPoint) -> Strategy:

@@ -174,20 +174,19 @@ class Planner:
             snapshot, draft.forest.sizes, draft.sample_totals > 0, np.concatenate(hops), transfers
         )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
+        sampler = self.selector.get_sampler(state, state.choice.option_index)
         return Schedule(
             start_s=start_s,
             deadline_s=draft.forest.deadline_s,
             hops=all_hops,
             training=draft.training,
             sample_counts=compute_sample_counts(
-                snapshot.held_counts, draft.sample_totals, self._training.sampler, rng
+                snapshot.held_counts, draft.sample_totals, sampler, rng
             ),
             eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
             transfers=transfers,
             spans=spans[: len(transfers)],
-            recipe=self.selector.recipes[state.choice.option_index]
-            if len(draft.training)
-            else None,
+            recipe=self.selector.get_recipe(state) if len(draft.training) else None,
             stripe_bounds=draft.forest.broadcast.stripe_bounds,
             paused_satellite_s=draft.paused_satellite_s,
             plan_age_s=plan_age_s,

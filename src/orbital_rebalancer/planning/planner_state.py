@@ -75,6 +75,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Per option: TrainingOption.overhead_s and trainer_wh."""
     turnover: float = 1.0
     """Reach.turnover at the last review of choice."""
+    has_transient_trainers: bool | msgspec.UnsetType = msgspec.UNSET
+    """True once a job that can pool samples had Reach.has_transient_trainers; else not encoded."""
     typical_round_count: float = math.inf
     typical_time_s: float = 0.0
     """What the job model then predicted for a run from scratch, over the coming contacts."""

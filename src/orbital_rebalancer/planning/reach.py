@@ -30,6 +30,14 @@ class Reach(NamedTuple):
         """Satellites that can train at some time, relative to those that can at one time."""
         return float(max(self.can_train.any(0).sum(), 1) / max(self.can_train.sum(1).max(), 1))
 
+    def has_transient_trainers(self, class_count: int) -> bool:
+        """Return whether few satellites are in ground reach, and most leave before the job ends."""
+        max_count = min(
+            TUNING.max_transient_share * len(self.ground_hop_counts),
+            TUNING.max_transient_count_per_class * class_count,
+        )
+        return bool(np.isfinite(self.ground_hop_counts).sum() < max_count and self.dwell_s < np.inf)
+
     def count_hops(self, is_source: BoolArray) -> FloatArray:
         """Return hop_counts[N, C] from the nearest satellite with is_source[N, C], or infinity."""
         return _search_breadth_first(self.mesh, is_source, TUNING.max_hop_count)

@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.job_model import JobModel, TrainingOption
 from orbital_rebalancer.planning.planner_state import SMOOTHING, PlannerState, TrainingChoice
+from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.reach import sample_reach
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
@@ -22,9 +23,10 @@ from orbital_rebalancer.planning.scheduling.epoch import (
 )
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.prediction.defaults import get_min_sample_count
+from orbital_rebalancer.prediction.defaults import ONE_GRADIENT_ALGORITHMS, get_min_sample_count
 from orbital_rebalancer.prediction.predictor import bind_held_counts, build_predictor
 from orbital_rebalancer.prediction.progress import estimate_remaining_progress
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import compute_round_cost
@@ -56,15 +58,37 @@ class StrategySelector:
             )
             for recipe, cost in zip(self.recipes, self.costs, strict=True)
         ]
+        self._can_pool = [
+            recipe.algorithm in ONE_GRADIENT_ALGORITHMS
+            and self._training.sampler == "quota"
+            and self._training.min_participation == "auto"
+            for recipe in self.recipes
+        ]
         tile_ratio = scenario.data.tile_bytes / scenario.training.model_bytes
         self.tile_s = budget.hop_s * tile_ratio
         self._tile_wh = float(np.median(budget.leaf_wh)) * tile_ratio
+
+    def get_sampler(self, state: PlannerState, option_index: int) -> str:
+        """Return the sampler of an option. A summed gradient depends only on the pooled samples."""
+        is_pooled = state.has_transient_trainers is True and self._can_pool[option_index]
+        return "pooled" if is_pooled else self._training.sampler
+
+    def get_recipe(self, state: PlannerState) -> Recipe:
+        """Return the recipe of the next round."""
+        recipe = self.recipes[state.choice.option_index]
+        if self.get_sampler(state, state.choice.option_index) != "pooled":
+            return recipe
+        weight = min(recipe.max_class_weight, TUNING.max_pooled_class_weight)
+        return msgspec.structs.replace(recipe, max_class_weight=weight)
 
     def build_model(
         self, snapshot: PlannerInput, state: PlannerState, round_s: float, remaining_s: float
     ) -> JobModel:
         """Return the model of the job's next remaining_s, in rounds of about round_s."""
         overheads = state.overheads or ((0.0, 0.0),) * len(self.predictors)
+        if state.has_transient_trainers is True:
+            # A job that outlasts its prediction needs tiles for later contacts too.
+            remaining_s = max(remaining_s, TUNING.min_lookahead_ratio * snapshot.time_s)
         return JobModel(
             training=self._training,
             options=[
@@ -75,9 +99,10 @@ class StrategySelector:
                     demand.min_sample_count,
                     demand.cost.sample_cost,
                     demand.cost.fixed_sample_cost,
+                    self.get_sampler(state, index) == "pooled",
                 )
-                for recipe, predictor, demand, overhead in zip(
-                    self.recipes, self.predictors, self._demands, overheads, strict=True
+                for index, (recipe, predictor, demand, overhead) in enumerate(
+                    zip(self.recipes, self.predictors, self._demands, overheads, strict=True)
                 )
             ],
             current_index=state.trained_index,
@@ -89,6 +114,7 @@ class StrategySelector:
             remaining_wh=(self._training.energy_budget_wh or math.inf) - snapshot.spent_wh,
             tile_s=self.tile_s,
             tile_wh=self._tile_wh,
+            has_transient_trainers=state.has_transient_trainers is True,
         )
 
     def draft_round(
@@ -120,10 +146,10 @@ class StrategySelector:
             or state.progress.progress >= state.next_review_progress
             or state.choice != TrainingChoice(state.choice.option_index)
         ):
-            turnover = state.turnover
+            draft_inputs = state.turnover, state.has_transient_trainers
             self._review_choice(snapshot, state, round_s, round_count)
             state.reviewed_counts_hash = counts_hash
-            if state.turnover != turnover:
+            if (state.turnover, state.has_transient_trainers) != draft_inputs:
                 draft_choice.cache_clear()
         draft = draft_choice(state.choice) or draft_choice(
             TrainingChoice(state.choice.option_index)
@@ -161,6 +187,15 @@ class StrategySelector:
     ) -> None:
         share = estimate_remaining_progress(self.predictors[0], state.progress).median
         model = self.build_model(snapshot, state, round_s, share * round_count * round_s)
+        is_transient = model.reach.has_transient_trainers(snapshot.held_counts.shape[1])
+        if is_transient and any(self._can_pool) and not model.has_transient_trainers:
+            state.has_transient_trainers = True
+            model = self.build_model(snapshot, state, round_s, share * round_count * round_s)
+        if model.has_transient_trainers:
+            # The classes in reach change too often to select among one-gradient algorithms.
+            balanced = model.choose_strategy(compute_balanced_counts(snapshot.held_counts))
+            if model.options[balanced.option_index].is_pooled:
+                model = model.restrict_options({balanced.option_index})
         strategy = model.choose_strategy(snapshot.held_counts)
         excluded = np.flatnonzero(~model.select_trainers(snapshot.held_counts, strategy))
         state.choice = TrainingChoice(
@@ -186,6 +221,8 @@ class StrategySelector:
             training = msgspec.structs.replace(
                 training, max_samples_per_round=choice.max_sample_total
             )
+        sampler = self.get_sampler(state, choice.option_index)
+        training = msgspec.structs.replace(training, sampler=sampler)
         predictor = bind_held_counts(
             self.predictors[choice.option_index], held_counts * state.turnover
         )

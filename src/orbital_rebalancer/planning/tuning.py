@@ -25,6 +25,17 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Times in the remaining job at which the reachable satellites are determined."""
     min_changing_turnover: float = 1.2
     """Reach.turnover from which one round's contacts no longer stand for those of later rounds."""
+    max_transient_share: float = 0.5
+    max_transient_count_per_class: float = 4.0
+    """Trainers count as transient only if the satellites in ground reach are below both limits."""
+    supply_slice_count: int = 4
+    """Slices over which transient trainers' requests are weighted. See journal/one-station.md."""
+    scarce_tile_count: int = 300
+    """Tiles of a class in ground reach at which its priority is half that of a missing class."""
+    min_lookahead_ratio: float = 1.0
+    """With transient trainers, contacts are sampled this multiple of the elapsed time ahead."""
+    max_pooled_class_weight: float = 1.0
+    """Recipe.max_class_weight of pooled rounds, whose rare classes have too few distinct tiles."""
     max_rounds_ratio: float = 4.0
     min_losable_progress: float = 0.1
     """From this progress on, a round that predicts that multiple of the usual rounds is skipped."""

@@ -61,6 +61,7 @@ class _MoveSearch:
         # Tiles arrive after the next round at the earliest.
         self._training_shares = can_train[min(1, len(can_train) - 1) :].mean(0)
         self._candidate_count = int(np.count_nonzero(self._training_shares))
+        self._class_weights = np.ones(held_counts.shape[1])
         rng = np.random.default_rng([context.scenario.seed, RECEIVER_STREAM])
         self._tie_breakers = rng.permutation(len(held_counts))
         self._max_floor = max(float(context.initial_counts.mean()), 1.0)
@@ -87,7 +88,7 @@ class _MoveSearch:
         if not bounds:
             return None  # Not even instant and free balancing would pay.
         self._model = model.restrict_options({strategy.option_index for strategy in bounds})
-        if model.reach.dwell_s < unmoved_s:
+        if model.has_transient_trainers or model.reach.dwell_s < unmoved_s:
             stages = self._supply_newcomers(min(bounds, key=bounds.__getitem__))
         else:
             stages = self._search_stages()
@@ -122,7 +123,9 @@ class _MoveSearch:
         will replace it. The gain is that of all such moves.
         """
         self._training_shares = 1.0 * self._model.reach.can_train[0]
-        self._candidate_count = int(self._training_shares.sum())
+        if self._model.has_transient_trainers:
+            self._weight_requests()
+        self._candidate_count = int(np.count_nonzero(self._training_shares))
         index = max(
             int(math.log2(self._max_floor / balanced.sample_total / self._model.reach.turnover)), 0
         )
@@ -134,6 +137,13 @@ class _MoveSearch:
         return [
             move._replace(delivery_s=delivery_s, strategy=balanced if is_usable else self._unmoved)
         ]
+
+    def _weight_requests(self) -> None:
+        """Prioritize the satellites that stay in reach, and the classes that will be scarce."""
+        can_train = self._model.reach.can_train[: TUNING.supply_slice_count]
+        self._training_shares = can_train[0] * can_train[1:].mean(0)
+        pooled_counts = can_train.astype(np.int64) @ self._held_counts
+        self._class_weights = (1 / (pooled_counts + TUNING.scarce_tile_count)).mean(0)
 
     def _search_stages(self) -> list[Move]:
         shape = int(math.log2(self._max_floor)) + 1, max(self._candidate_count.bit_length() - 1, 1)
@@ -248,7 +258,7 @@ class _MoveSearch:
         target_counts = held_counts + move.request_counts
         request_counts = np.diff(np.clip(levels, held_counts[..., None], target_counts[..., None]))
         weights = self._training_shares[:, None, None] * 0.5 ** np.arange(request_counts.shape[2])
-        weights = np.broadcast_to(weights, request_counts.shape)
+        weights = np.broadcast_to(weights * self._class_weights[:, None], request_counts.shape)
         mean_weight = (weights * request_counts).sum() / request_counts.sum()
         offer_counts = self._count_offers(move.floor_counts)
         # Routes take one more hop rather than leave a sender with under half of a class.
