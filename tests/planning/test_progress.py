@@ -4,8 +4,8 @@ import pytest
 from planning.scheduling_worlds import build_sgd_predictor
 
 from orbital_rebalancer.prediction.progress import (
+    Estimate,
     ProgressState,
-    estimate_remaining,
     estimate_remaining_progress,
     record_accuracy,
     record_progress,
@@ -18,10 +18,16 @@ ROUNDS = PREDICTOR.predict_rounds(SAMPLES)
 TARGET = 0.8
 
 
+def estimate_remaining_rounds(predictor, state, sample_counts):
+    """Return the remaining rounds if each of them samples sample_counts[N, C]."""
+    rounds = predictor.predict_rounds(sample_counts)
+    return Estimate(*(share * rounds for share in estimate_remaining_progress(predictor, state)))
+
+
 def replay_accuracies(accuracies):
     state = ProgressState()
     for accuracy in accuracies:
-        state = record_accuracy(PREDICTOR, record_progress(state, ROUNDS), accuracy, TARGET)
+        state = record_accuracy(record_progress(state, ROUNDS), accuracy, TARGET)
     return state
 
 
@@ -33,7 +39,7 @@ def build_curve(round_count):
 
 
 def test_the_first_estimate_is_the_prediction_with_an_interval():
-    estimate = estimate_remaining(PREDICTOR, ProgressState(), SAMPLES)
+    estimate = estimate_remaining_rounds(PREDICTOR, ProgressState(), SAMPLES)
     assert estimate.median == pytest.approx(ROUNDS)
     assert 0.7 * ROUNDS < estimate.low < ROUNDS < estimate.high < 1.4 * ROUNDS
 
@@ -49,20 +55,20 @@ def test_the_curve_corrects_a_wrong_prediction(factor):
     round_count = round(factor * ROUNDS)
     done_count = round_count * 3 // 4
     state = replay_accuracies(build_curve(round_count)[:done_count])
-    estimate = estimate_remaining(PREDICTOR, state, SAMPLES)
+    estimate = estimate_remaining_rounds(PREDICTOR, state, SAMPLES)
     assert estimate.low <= round_count + 2 - done_count <= estimate.high
     assert done_count + estimate.median == pytest.approx(round_count + 2, rel=0.15)
 
 
 def test_a_plateau_below_the_target_extends_the_estimate():
     early, late = (replay_accuracies([0.7] * count) for count in (100, 1000))
-    assert estimate_remaining(PREDICTOR, early, SAMPLES).median > 50
-    assert estimate_remaining(PREDICTOR, late, SAMPLES).median > 500
+    assert estimate_remaining_rounds(PREDICTOR, early, SAMPLES).median > 50
+    assert estimate_remaining_rounds(PREDICTOR, late, SAMPLES).median > 500
 
 
 @pytest.mark.parametrize("accuracies", [[0.0], [1.0], [0.9] * 3, [0.9] * 500, [0.9, 0.9, 0.1]])
 def test_an_observed_run_always_has_a_round_left(accuracies):
-    estimate = estimate_remaining(PREDICTOR, replay_accuracies(accuracies), SAMPLES)
+    estimate = estimate_remaining_rounds(PREDICTOR, replay_accuracies(accuracies), SAMPLES)
     assert 1 - 1e-9 <= estimate.low <= estimate.median <= estimate.high < np.inf
 
 
@@ -70,10 +76,10 @@ def test_lagging_accuracies_and_serialization_give_the_same_state():
     accuracies = build_curve(20)
     state = record_progress(ProgressState(), ROUNDS)
     for accuracy in accuracies[:-1]:
-        state = record_accuracy(PREDICTOR, record_progress(state, ROUNDS), accuracy, TARGET)
+        state = record_accuracy(record_progress(state, ROUNDS), accuracy, TARGET)
         state = msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=ProgressState)
-    state = record_accuracy(PREDICTOR, state, accuracies[-1], TARGET)
+    state = record_accuracy(state, accuracies[-1], TARGET)
     expected = replay_accuracies(accuracies)
     assert msgspec.structs.astuple(state) == pytest.approx(msgspec.structs.astuple(expected))
     with pytest.raises(ValueError, match="already have an accuracy"):
-        record_accuracy(PREDICTOR, state, 0.5, TARGET)
+        record_accuracy(state, 0.5, TARGET)

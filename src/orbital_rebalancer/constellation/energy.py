@@ -18,6 +18,11 @@ _TICKS_PER_INTERVAL = 2**_TICK_BITS - 1
 _UNITS_PER_WATT = 2.0**36
 
 
+def sum_energy_wh(loads: RecordArray) -> float:
+    """Return the total energy of LOAD rows."""
+    return float((loads["power_w"] * (loads["end_s"] - loads["start_s"])).sum()) / HOUR_S
+
+
 class Trajectory(NamedTuple):
     """Per-satellite outcome of an interval."""
 

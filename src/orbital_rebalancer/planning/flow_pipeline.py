@@ -52,7 +52,7 @@ class FlowPipeline:
         if is_busy or not is_due or self.planning_s > share * round_s:
             return None
         start_s = snapshot.time_s + self.planning_s
-        end_s = start_s + self._choose_interval(start_s, outlook, round_s)
+        end_s = start_s + self._choose_interval(outlook, round_s)
         problem = self._redistributor.build_problem(snapshot, state, draft, outlook, start_s, end_s)
         flows = self.solve(snapshot, state, problem)
         if flows and not (
@@ -84,7 +84,7 @@ class FlowPipeline:
         levels_wh = snapshot.levels_wh - compute_radio_energy(self._world, packed.hops)
         levels_wh -= self._redistributor.compute_plan_energy(remaining)
         snapshot = msgspec.structs.replace(snapshot, held_counts=held_counts, levels_wh=levels_wh)
-        end_s = start_s + self._choose_interval(start_s, outlook, state.mean_round_s)
+        end_s = start_s + self._choose_interval(outlook, state.mean_round_s)
         problem = self._redistributor.build_problem(snapshot, state, draft, outlook, start_s, end_s)
         state.pending_flows = self.solve(snapshot, state, problem)
 
@@ -122,9 +122,7 @@ class FlowPipeline:
         """Return whether an epoch still fits into the contact plan after the solve."""
         return flows.ready_s + MIN_WAIT_S < self._world.contacts.end_s
 
-    def _choose_interval(
-        self, start_s: float, outlook: RemainingWorkEstimate, round_s: float
-    ) -> float:
+    def _choose_interval(self, outlook: RemainingWorkEstimate, round_s: float) -> float:
         interval_s = min(self.interval_s, outlook.remaining_s / TUNING.min_solve_count)
         # Short intervals follow the contacts, and deliver the first tiles of every class early.
         interval_s = min(interval_s, TUNING.interval_share * self.interval_s)

@@ -21,7 +21,7 @@ from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
-from orbital_rebalancer.records.arrays import TRANSFER, HopKind
+from orbital_rebalancer.records.arrays import TRANSFER
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
@@ -216,7 +216,7 @@ def _total_epoch(
     world: World, schedule: Schedule, before: PlannerInput, after: PlannerInput
 ) -> Totals:
     trainer_count = len(schedule.training)
-    tile_hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
+    tile_hops = schedule.select_tile_hops()
     return Totals(
         duration_s=after.time_s - before.time_s,
         progress=1 / decode_state(after).predicted_rounds if trainer_count else 0.0,

@@ -7,7 +7,6 @@ import numpy as np
 
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import Schedule
 
 
@@ -25,7 +24,7 @@ class MoveDetail(NamedTuple):
 
 def describe_moves(world: World, schedule: Schedule) -> list[MoveDetail]:
     """Return one detail per row of schedule.transfers, which must hold no restoration."""
-    hops = schedule.hops[schedule.hops["kind"] == HopKind.TILES]
+    hops = schedule.select_tile_hops()
     hops = hops[np.argsort(hops["transfer"], kind="stable")]
     powers_w = world.energy.transmit_w[hops["source"]] + world.energy.receive_w[hops["target"]]
     energies_wh = (powers_w * (hops["end_s"] - hops["start_s"]) / HOUR_S).tolist()

@@ -105,7 +105,7 @@ class Planner:
 
         Return None if no target is reachable in less time than repeating the round would take.
         """
-        state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
+        state = restore_state(snapshot, self._training.target_accuracy)
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
@@ -136,7 +136,7 @@ class Planner:
                     f"{self._scenario.ground.flops:g}, which exceeds training.horizon_s"
                 )
         start_s = snapshot.time_s
-        state = restore_state(snapshot, self.predictor, self._training.target_accuracy)
+        state = restore_state(snapshot, self._training.target_accuracy)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         state.is_training |= not self.redistributor.moves_before_training

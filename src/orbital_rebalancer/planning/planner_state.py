@@ -128,14 +128,12 @@ def decode_state(snapshot: PlannerInput) -> PlannerState:
     return msgspec.msgpack.decode(snapshot.planner_state, type=PlannerState)
 
 
-def restore_state(
-    snapshot: PlannerInput, predictor: Predictor, target_accuracy: float
-) -> PlannerState:
+def restore_state(snapshot: PlannerInput, target_accuracy: float) -> PlannerState:
     """Decode snapshot.planner_state and record the rounds and accuracies since it was written."""
     state = decode_state(snapshot)
     for _ in range(state.round_count, snapshot.round_count):
         state.progress = record_progress(state.progress, state.predicted_rounds)
     for accuracy in snapshot.accuracies[state.accuracy_count :]:
-        state.progress = record_accuracy(predictor, state.progress, accuracy, target_accuracy)
+        state.progress = record_accuracy(state.progress, accuracy, target_accuracy)
     state.round_count, state.accuracy_count = snapshot.round_count, len(snapshot.accuracies)
     return state

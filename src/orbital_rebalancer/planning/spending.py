@@ -1,7 +1,7 @@
 """The bound of training.energy_budget_wh on what the schedules of a job may spend."""
 
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 
@@ -12,8 +12,7 @@ class EnergyBudgetError(InfeasibleError):
 
 def compute_schedule_energy(world: World, schedule: Schedule) -> float:
     """Return the watt-hours that all satellites spend on schedule, besides their idle load."""
-    loads = world.energy.build_loads(schedule.hops, schedule.training)
-    return float((loads["power_w"] * (loads["end_s"] - loads["start_s"])).sum()) / HOUR_S
+    return sum_energy_wh(world.energy.build_loads(schedule.hops, schedule.training))
 
 
 def is_within_budget(

@@ -67,9 +67,7 @@ def record_progress(state: ProgressState, predicted_rounds: float) -> ProgressSt
     )
 
 
-def record_accuracy(
-    predictor: Predictor, state: ProgressState, accuracy: float, target_accuracy: float
-) -> ProgressState:
+def record_accuracy(state: ProgressState, accuracy: float, target_accuracy: float) -> ProgressState:
     """Add the validation accuracy of the oldest recorded round that has none yet."""
     pending_count = state.round_count - state.evaluated_count
     if pending_count < 1:
@@ -102,15 +100,6 @@ def estimate_remaining_progress(predictor: Predictor, state: ProgressState) -> E
         return Estimate(*np.maximum(ends - state.progress, 0.0).tolist())
     ends = _estimate_final_progress(model, state)
     return Estimate(*np.maximum(ends - state.progress, state.last_step).tolist())
-
-
-def estimate_remaining(
-    predictor: Predictor, state: ProgressState, sample_counts: FloatArray
-) -> Estimate:
-    """Return the remaining rounds if each of them samples sample_counts[N, C]."""
-    rounds = predictor.predict_rounds(sample_counts)
-    shares = estimate_remaining_progress(predictor, state)
-    return Estimate(*(share * rounds for share in shares))
 
 
 def compute_log_distance(curve_slope: float, accuracy_gaps: FloatArray | float) -> FloatArray:

@@ -9,7 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
 from orbital_rebalancer.base.ranges import merge_ranges
-from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.partial_sum import PartialSum
 from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures
@@ -32,10 +32,6 @@ class Charge(NamedTuple):
     min_levels_wh: FloatArray
     energy_wh: float
     transfer_energy_wh: float
-
-
-def _sum_energy_wh(loads: RecordArray) -> float:
-    return float((loads["power_w"] * (loads["end_s"] - loads["start_s"])).sum() / 3600)
 
 
 class EpochOutcome:
@@ -154,8 +150,8 @@ class EpochOutcome:
         return Charge(
             trajectory.end_levels_wh,
             trajectory.min_levels_wh,
-            _sum_energy_wh(loads),
-            sum(map(_sum_energy_wh, transfer_loads)),
+            sum_energy_wh(loads),
+            sum(map(sum_energy_wh, transfer_loads)),
         )
 
     def list_contributions(self) -> RecordArray:

@@ -2,6 +2,9 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.factors import count_factor_flops
@@ -28,9 +31,11 @@ class RoundCost(NamedTuple):
     """Operations per round, in samples of plain SGD."""
     server_s: float
 
-    def count_sum_bits(self, term_count: int) -> float:
-        """Return the size of the sum of term_count >= 1 updates."""
-        return self.update_bits + self.carry_bits * (term_count - 1).bit_length()
+    def count_sum_bits(self, term_counts: FloatArray | int) -> FloatArray:
+        """Return the size of sums of term_counts updates, which is 0 for none."""
+        carry_counts = np.ceil(np.log2(np.maximum(term_counts, 1)))
+        bits = self.update_bits + self.carry_bits * carry_counts
+        return np.asarray(np.where(np.asarray(term_counts) > 0, bits, 0.0))
 
 
 def compute_nominal_ratio(layout: ParameterLayout, scenario: Scenario) -> float:

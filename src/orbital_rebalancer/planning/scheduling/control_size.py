@@ -90,12 +90,6 @@ class MessageSizes(NamedTuple):
     reports: ControlSize
     cost: RoundCost
 
-    def compute_sum_bits(self, update_counts: FloatArray | int) -> FloatArray:
-        """Return the size of sums of update_counts updates, which is 0 for none."""
-        carry_counts = np.ceil(np.log2(np.maximum(update_counts, 1)))
-        bits = self.cost.update_bits + self.cost.carry_bits * carry_counts
-        return np.asarray(np.where(np.asarray(update_counts) > 0, bits, 0.0))
-
     def double_control_bits(self) -> "MessageSizes":
         plans, reports = (ControlSize(2 * bits, 2 * shared_bits) for bits, shared_bits in self[:2])
         return MessageSizes(plans, reports, self.cost)
@@ -138,7 +132,7 @@ def has_control_capacity(
         return False
     tree = Tree(reports["target"], reports["source"])
     bits = bound_report_bits(snapshot, hop_counts, count_rows(transfers["target"]))
-    bits = tree.sum_subtrees(bits) + sizes.compute_sum_bits(tree.sum_subtrees(senders))
+    bits = tree.sum_subtrees(bits) + sizes.cost.count_sum_bits(tree.sum_subtrees(senders))
     return bool((bits + HEADER_BITS <= reports["bits"]).all())
 
 

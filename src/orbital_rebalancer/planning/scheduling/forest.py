@@ -89,7 +89,7 @@ def _place_hops(
 ) -> Forest:
     hops, arrivals_s, model_arrivals_s = broadcast.build_hops(is_member, receivers)
     tree = Tree(reduce_links.source, reduce_links.target)
-    sum_bits = sizes.compute_sum_bits(tree.sum_subtrees(senders))
+    sum_bits = sizes.cost.count_sum_bits(tree.sum_subtrees(senders))
     report_bits = sizes.reports.compute_hop_bits(tree, reduce_links)
     reversed_times_s = compute_hop_times(tree, reduce_links, -deadline_s, sum_bits, report_bits)
     end_s, start_s = (-time_s - reduce_links.light_s for time_s in reversed_times_s)
@@ -201,6 +201,6 @@ class ForestSearch:
         return search_arrivals(
             np.where(self._is_station, -deadline_s, np.inf),
             links,
-            float(sizes.compute_sum_bits(int((ready_s[~self._is_station] < deadline_s).sum()))),
+            float(sizes.cost.count_sum_bits(int((ready_s[~self._is_station] < deadline_s).sum()))),
             sizes.reports.bound_hop_bits(links),
         )
