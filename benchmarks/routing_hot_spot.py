@@ -53,11 +53,13 @@ def compute_bound_s(instance, upper_s):
         end_s = (lower_s + upper_s) / 2
         state = instance.build_state(instance.initial_counts, 0.0, end_s)
         demand = instance.compute_demand(state)
-        network, market = instance.router.build_problem(demand, state, np.array([0, end_s]), end_s)
-        requests, offers = market
+        network, supply_demand = instance.router.build_problem(
+            demand, state, np.array([0, end_s]), end_s
+        )
+        requests, offers = supply_demand
         max_flow = solve_joint_program(
             network._replace(costs_s=0 * network.costs_s, hop_cost_s=1.0),
-            market._replace(
+            supply_demand._replace(
                 requests=requests._replace(values_s=np.ones_like(requests.values_s)),
                 offers=offers._replace(values_s=0 * offers.values_s),
             ),

@@ -28,7 +28,9 @@ class Instance:
         self._snapshot = self.planner.build_initial_snapshot()
         schedule = self.planner.schedule_epoch(self._snapshot)
         self._planner_state = decode_state(advance_snapshot(self._snapshot, schedule, self.world))
-        self._outlook = self.planner.estimate_outlook(self._snapshot, self._planner_state)
+        self._remaining_work = self.planner.estimate_remaining_work(
+            self._snapshot, self._planner_state
+        )
 
     def build_state(self, held_counts, start_s, duration_s=None):
         duration_s = duration_s or self.epoch_s
@@ -46,14 +48,14 @@ class Instance:
             energy_budgets_wh=min(self.budget_w * duration_s / 3600, 1e6) * ones,
             energy_prices_s_per_wh=0 * ones,
             failed_links=(),
-            remaining_s=self._outlook.remaining_s,
+            remaining_s=self._remaining_work.remaining_s,
         )
 
     def compute_demand(self, state):
         snapshot = replace(self._snapshot, time_s=state.start_s, held_counts=state.held_counts)
         redistributor, hop_cost_s = self.planner.redistributor, self.router.estimate_hop_cost(state)
         context = redistributor.build_context(
-            snapshot, self._planner_state, self._outlook, 0.0, hop_cost_s
+            snapshot, self._planner_state, self._remaining_work, 0.0, hop_cost_s
         )
         return redistributor.policy.compute_demand(context)
 

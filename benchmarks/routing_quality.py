@@ -24,9 +24,11 @@ CASES = {
 """Scenario overrides, and each satellite's mean power budget for transfers."""
 
 
-def solve_joint_program(network, market):
+def solve_joint_program(network, supply_demand):
     """Return the largest net gain of any fractional multi-class flow."""
-    program = build_linear_program(network, market, np.unique(market.requests.classes))
+    program = build_linear_program(
+        network, supply_demand, np.unique(supply_demand.requests.classes)
+    )
     split = program.equality_count
     result = linprog(
         program.costs / network.hop_cost_s,
@@ -42,13 +44,16 @@ def solve_joint_program(network, market):
     return -result.fun * network.hop_cost_s
 
 
-def compute_packed_gain(network, market, packed, class_count):
+def compute_packed_gain(network, supply_demand, packed, class_count):
     """Return the net gain of executable transfers, by the joint program's objective."""
     transfers, hops = packed.transfers, packed.hops
     link_costs_s = dict(zip(network.links.contact.tolist(), network.costs_s.tolist(), strict=False))
     hop_costs_s = [link_costs_s[contact] for contact in hops["contact"].tolist()]
     gain_s = -np.dot(hop_costs_s, transfers["tile_count"][hops["transfer"]])
-    for segments, column, sign in ((market.requests, "target", 1), (market.offers, "source", -1)):
+    for segments, column, sign in (
+        (supply_demand.requests, "target", 1),
+        (supply_demand.offers, "source", -1),
+    ):
         counts = np.zeros((network.satellite_count, class_count), np.int64)
         np.add.at(counts, (transfers[column], transfers["class_index"]), transfers["tile_count"])
         for index in np.argsort(-sign * segments.values_s):
@@ -66,13 +71,13 @@ def compare_first_epoch(instance):
     packed = router.pack(router.solve(demand, state, state.start_s, state.end_s), state)
     router_s = time.perf_counter() - start_s
     bounds_s = np.array([state.start_s, state.end_s])
-    network, market = router.build_problem(demand, state, bounds_s, state.end_s)
-    if not len(market.requests.classes):
+    network, supply_demand = router.build_problem(demand, state, bounds_s, state.end_s)
+    if not len(supply_demand.requests.classes):
         return "the policy requests no tiles"
     start_s = time.perf_counter()
-    optimum_s = solve_joint_program(network, market)
+    optimum_s = solve_joint_program(network, supply_demand)
     reference_s = time.perf_counter() - start_s
-    gap = 1 - compute_packed_gain(network, market, packed, len(CLASS_NAMES)) / optimum_s
+    gap = 1 - compute_packed_gain(network, supply_demand, packed, len(CLASS_NAMES)) / optimum_s
     return f"{gap:.1%} below the optimum; router {router_s:.2f} s, HiGHS {reference_s:.1f} s"
 
 

@@ -133,7 +133,7 @@ def test_slow_satellite_gets_fewer_samples_instead_of_a_later_deadline():
 
 
 @pytest.mark.parametrize(("late_count", "is_awaited"), [(1, False), (3, True)])
-def test_deadline_waits_for_stragglers_only_if_the_quorum_needs_them(late_count, is_awaited):
+def test_deadline_waits_for_stragglers_only_if_participation_needs_them(late_count, is_awaited):
     contacts = connect_star(10, range(late_count), 200) + connect_star(10, range(late_count, 10))
     schedule = schedule_first_epoch(10, contacts)
     assert schedule.eligible.all()

@@ -10,7 +10,7 @@ from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.redistribution import FlowProblem, Redistributor
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
-from orbital_rebalancer.planning.scheduling.epoch import Draft
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.scheduling.waiting import MIN_WAIT_S
 from orbital_rebalancer.planning.snapshots import apply_transfers
@@ -41,8 +41,8 @@ class FlowPipeline:
         self,
         snapshot: PlannerInput,
         state: PlannerState,
-        draft: Draft,
-        outlook: RemainingWorkEstimate,
+        draft: RoundDraft,
+        remaining_work: RemainingWorkEstimate,
     ) -> SolvedFlows | None:
         """Return flows that are worth delaying the drafted round for, if a solve is due."""
         round_s = draft.forest.deadline_s - snapshot.time_s
@@ -52,8 +52,10 @@ class FlowPipeline:
         if is_busy or not is_due or self.planning_s > share * round_s:
             return None
         start_s = snapshot.time_s + self.planning_s
-        end_s = start_s + self._choose_interval(outlook, round_s)
-        problem = self._redistributor.build_problem(snapshot, state, draft, outlook, start_s, end_s)
+        end_s = start_s + self._choose_interval(remaining_work, round_s)
+        problem = self._redistributor.build_problem(
+            snapshot, state, draft, remaining_work, start_s, end_s
+        )
         flows = self.solve(snapshot, state, problem)
         if flows and not (
             flows.ready_s - snapshot.time_s <= share * round_s and self.can_wait(flows)
@@ -65,8 +67,8 @@ class FlowPipeline:
         self,
         snapshot: PlannerInput,
         state: PlannerState,
-        draft: Draft,
-        outlook: RemainingWorkEstimate,
+        draft: RoundDraft,
+        remaining_work: RemainingWorkEstimate,
         packed: PackedTransfers,
     ) -> None:
         """Start the solve whose flows follow the adopted ones, if it is due."""
@@ -84,8 +86,10 @@ class FlowPipeline:
         levels_wh = snapshot.levels_wh - compute_radio_energy(self._world, packed.hops)
         levels_wh -= self._redistributor.compute_plan_energy(remaining)
         snapshot = msgspec.structs.replace(snapshot, held_counts=held_counts, levels_wh=levels_wh)
-        end_s = start_s + self._choose_interval(outlook, state.mean_round_s)
-        problem = self._redistributor.build_problem(snapshot, state, draft, outlook, start_s, end_s)
+        end_s = start_s + self._choose_interval(remaining_work, state.mean_round_s)
+        problem = self._redistributor.build_problem(
+            snapshot, state, draft, remaining_work, start_s, end_s
+        )
         state.pending_flows = self.solve(snapshot, state, problem)
 
     def solve(
@@ -122,8 +126,8 @@ class FlowPipeline:
         """Return whether an epoch still fits into the contact plan after the solve."""
         return flows.ready_s + MIN_WAIT_S < self._world.contacts.end_s
 
-    def _choose_interval(self, outlook: RemainingWorkEstimate, round_s: float) -> float:
-        interval_s = min(self.interval_s, outlook.remaining_s / TUNING.min_solve_count)
+    def _choose_interval(self, remaining_work: RemainingWorkEstimate, round_s: float) -> float:
+        interval_s = min(self.interval_s, remaining_work.remaining_s / TUNING.min_solve_count)
         # Short intervals follow the contacts, and deliver the first tiles of every class early.
         interval_s = min(interval_s, TUNING.interval_share * self.interval_s)
         # Capacities are whole tiles, so a link needs time for several.

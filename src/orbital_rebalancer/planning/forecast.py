@@ -186,8 +186,10 @@ def build_first_model(scenario: Scenario, world: World, planner: Planner) -> Job
 
 def _build_model(planner: Planner, before: PlannerInput, after: PlannerInput) -> JobModel:
     state = decode_state(after)
-    outlook = planner.estimate_outlook(before, state)
-    model = planner.selector.build_model(before, state, outlook.round_s, outlook.remaining_s)
+    remaining_work = planner.estimate_remaining_work(before, state)
+    model = planner.selector.build_model(
+        before, state, remaining_work.round_s, remaining_work.remaining_s
+    )
     return replace(model, current_index=None)
 
 

@@ -57,8 +57,8 @@ class LimitFinder:
         redistributor = self._planner.redistributor
         snapshot = msgspec.structs.replace(self._last_round, held_counts=final.held_counts)
         state = decode_state(snapshot)
-        outlook = self._planner.estimate_outlook(snapshot, state)
-        context = redistributor.build_context(snapshot, state, outlook, 0.0, 0.0)
+        remaining_work = self._planner.estimate_remaining_work(snapshot, state)
+        context = redistributor.build_context(snapshot, state, remaining_work, 0.0, 0.0)
         if self._is_complete(context, final.time_s):
             return "diminishing returns" if self._is_planned else "policy"
         free_counts = redistributor.count_free_tiles(snapshot)

@@ -19,7 +19,7 @@ from orbital_rebalancer.planning.scheduling.amendment import schedule_amendment
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
 from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
 from orbital_rebalancer.planning.scheduling.epoch import (
-    Draft,
+    RoundDraft,
     TransferReservation,
     draft_control_epoch,
 )
@@ -57,7 +57,7 @@ AMENDMENT_SUCCESS_PROBABILITY = 0.5
 """A suspect may have failed before it relayed the model, and then its subtree has no updates."""
 
 
-def _exclude_unconfirmed(snapshot: PlannerInput, draft: Draft, min_share: float) -> BoolArray:
+def _exclude_unconfirmed(snapshot: PlannerInput, draft: RoundDraft, min_share: float) -> BoolArray:
     """Return the eligible satellites without the unconfirmed ones, if the rest can commit."""
     eligible = draft.eligible.copy()
     eligible[list(snapshot.unconfirmed)] = False
@@ -70,7 +70,7 @@ class PreparedEpoch(NamedTuple):
 
     snapshot: PlannerInput
     """The state when the ground starts to transmit, which is after any blocking solve."""
-    draft: Draft
+    draft: RoundDraft
     plan: FlowPlan
 
 
@@ -146,13 +146,13 @@ class Planner:
         state.record_draft(draft, snapshot.time_s)
         self.selector.record_round(snapshot, state, draft)
         state.silent_count = int(snapshot.silent.sum())
-        outlook = self.estimate_outlook(snapshot, state)
+        remaining_work = self.estimate_remaining_work(snapshot, state)
 
         probe_hops = build_probe_hops(self._world, snapshot, draft.forest, draft.margins_wh)
         draft = draft._replace(
             margins_wh=draft.margins_wh - compute_radio_energy(self._world, probe_hops)
         )
-        packed, plan_age_s = self.redistributor.pack(plan, snapshot, draft, outlook), 0.0
+        packed, plan_age_s = self.redistributor.pack(plan, snapshot, draft, remaining_work), 0.0
         plan, tile_hops, transfers, spans = packed
         hops = [draft.hops, probe_hops, tile_hops]
         if flows := state.adopted_flows:
@@ -163,7 +163,7 @@ class Planner:
             state.adopted_flows = None if plan.is_empty else flows
         if len(draft.training):
             if snapshot.time_s == start_s:
-                self.pipeline.solve_beside_round(snapshot, state, draft, outlook, packed)
+                self.pipeline.solve_beside_round(snapshot, state, draft, remaining_work, packed)
         elif len(transfers) == 0 and len(probe_hops) == 0:
             if not np.isin(snapshot.open_transfers.rows["target"], draft.forest.members).any():
                 hops = [probe_hops]
@@ -196,14 +196,14 @@ class Planner:
 
     def _draft_epoch(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
-    ) -> Draft:
+    ) -> RoundDraft:
         """Draft a round, or else an epoch without one."""
         training, world = self._training, self._world
         draft = self.selector.draft_round(snapshot, state, reservation)
         duration_s = draft.forest.deadline_s - snapshot.time_s if draft else math.inf
         ratio = TUNING.link_retry_ratio
 
-        def is_much_shorter(other: Draft | None) -> TypeGuard[Draft]:
+        def is_much_shorter(other: RoundDraft | None) -> TypeGuard[RoundDraft]:
             return (
                 other is not None
                 and ratio * (other.forest.deadline_s - snapshot.time_s) < duration_s
@@ -228,11 +228,11 @@ class Planner:
         wait_s = choose_wait(training, world, snapshot, snapshot.time_s - state.busy_until_s)
         return draft_control_epoch(world, self.budget, snapshot, wait_s)
 
-    def estimate_outlook(
+    def estimate_remaining_work(
         self, snapshot: PlannerInput, state: PlannerState
     ) -> RemainingWorkEstimate:
         max_remaining_s = max(self._training.horizon_s - snapshot.time_s, MIN_WAIT_S)
-        return state.estimate_outlook(self.predictor, max_remaining_s)
+        return state.estimate_remaining_work(self.predictor, max_remaining_s)
 
     def _prepare_round(self, snapshot: PlannerInput, state: PlannerState) -> PreparedEpoch:
         """Draft the epoch, and draft it again if it is worth waiting for a solve."""
@@ -241,8 +241,8 @@ class Planner:
             return prepared
         preview = copy.copy(state)
         preview.record_draft(prepared.draft, snapshot.time_s)
-        outlook = self.estimate_outlook(snapshot, preview)
-        flows = self.pipeline.solve_before_round(snapshot, state, prepared.draft, outlook)
+        remaining_work = self.estimate_remaining_work(snapshot, preview)
+        flows = self.pipeline.solve_before_round(snapshot, state, prepared.draft, remaining_work)
         if flows is None:
             return prepared
         state.adopted_flows = flows
@@ -275,7 +275,7 @@ class Planner:
     ) -> PreparedEpoch | None:
         """Draft an epoch of a policy that moves first. Return None once nothing more can move."""
         world, pipeline = self._world, self.pipeline
-        outlook = self.estimate_outlook(snapshot, state)
+        remaining_work = self.estimate_remaining_work(snapshot, state)
         idle_s = snapshot.time_s - state.busy_until_s
         # While nothing moves, epochs grow until they reach the satellites that a round would.
         max_duration_s = max(
@@ -284,7 +284,7 @@ class Planner:
         draft = draft_control_epoch(world, self.budget, snapshot, max_duration_s)
         start_s = snapshot.time_s + pipeline.planning_s
         problem = self.redistributor.build_problem(
-            snapshot, state, draft, outlook, start_s, start_s + max_duration_s
+            snapshot, state, draft, remaining_work, start_s, start_s + max_duration_s
         )
         request_count = int(problem.demand.request_counts.sum((1, 2)).max())
         needed_s = self.redistributor.tile_s * request_count

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.scheduling.epoch import Draft
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -90,7 +90,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
-    def record_draft(self, draft: Draft, start_s: float) -> None:
+    def record_draft(self, draft: RoundDraft, start_s: float) -> None:
         """Update the round statistics, unless the draft has no round."""
         if len(draft.training) == 0:
             return
@@ -108,7 +108,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
         """Return the rounds of a run from scratch. One round is typical only without turnover."""
         return self.typical_round_count if self.has_changing_contacts else self.predicted_rounds
 
-    def estimate_outlook(
+    def estimate_remaining_work(
         self, predictor: Predictor, max_remaining_s: float
     ) -> RemainingWorkEstimate:
         """Extrapolate the recent rounds. Before the first one, no energy is kept for training."""

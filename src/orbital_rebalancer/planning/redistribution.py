@@ -24,7 +24,7 @@ from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, sum_radio_energy
-from orbital_rebalancer.planning.scheduling.epoch import Draft, TransferReservation
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, TransferReservation
 from orbital_rebalancer.planning.scheduling.pricing import (
     RemainingWorkEstimate,
     price_transfer_energy,
@@ -82,13 +82,13 @@ class Redistributor:
         self,
         snapshot: PlannerInput,
         planner_state: PlannerState,
-        outlook: RemainingWorkEstimate,
+        remaining_work: RemainingWorkEstimate,
         delay_s: float,
         hop_cost_s: float,
     ) -> PlanningContext:
         """Return what a policy reads to decide on transfers that start after delay_s."""
         model = self._selector.build_model(
-            snapshot, planner_state, outlook.round_s, outlook.remaining_s
+            snapshot, planner_state, remaining_work.round_s, remaining_work.remaining_s
         )
         # Skew favours small rounds, which hide the value of moving.
         strategy = model.choose_strategy(compute_balanced_counts(snapshot.held_counts))
@@ -101,9 +101,9 @@ class Redistributor:
             initial_counts=self.initial_counts,
             held_counts=snapshot.held_counts,
             sample_totals=sample_totals * ~snapshot.silent,
-            round_s=outlook.round_s,
-            remaining_s=outlook.remaining_s,
-            arrival_s=delay_s + outlook.round_s,
+            round_s=remaining_work.round_s,
+            remaining_s=remaining_work.remaining_s,
+            arrival_s=delay_s + remaining_work.round_s,
             job_model=model,
             hop_cost_s=hop_cost_s,
         )
@@ -117,16 +117,16 @@ class Redistributor:
         self,
         snapshot: PlannerInput,
         planner_state: PlannerState,
-        draft: Draft,
-        outlook: RemainingWorkEstimate,
+        draft: RoundDraft,
+        remaining_work: RemainingWorkEstimate,
         start_s: float,
         end_s: float,
     ) -> FlowProblem:
         """Ask the policy what should move in [start_s, end_s]."""
         snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
-        energy = price_transfer_energy(self._world, self._budget, snapshot, outlook, end_s)
+        energy = price_transfer_energy(self._world, self._budget, snapshot, remaining_work, end_s)
         state = self._build_state(
-            snapshot, draft, outlook, energy.budgets_wh, energy.prices_s_per_wh
+            snapshot, draft, remaining_work, energy.budgets_wh, energy.prices_s_per_wh
         )
         no_demand = Demand.from_counts(snapshot.held_counts, 0, 0)
         if isinstance(self.policy, NonePolicy):
@@ -134,12 +134,12 @@ class Redistributor:
         context = self.build_context(
             snapshot,
             planner_state,
-            outlook,
+            remaining_work,
             start_s - snapshot.time_s,
             self.router.estimate_hop_cost(state),
         )
         demand = self.policy.compute_demand(context)
-        is_training = outlook.sample_total > 0
+        is_training = remaining_work.sample_total > 0
         if is_training and demand.is_mandatory and not demand.is_empty:
             demand, state = limit_to_training_reserve(demand, context, state, energy)
         if self.moves_before_training and (is_training or _is_balanced(demand, context)):
@@ -165,7 +165,11 @@ class Redistributor:
         return replace(plan, routes=tuple(route for route in routes if route.tile_count))
 
     def pack(
-        self, plan: FlowPlan, snapshot: PlannerInput, draft: Draft, outlook: RemainingWorkEstimate
+        self,
+        plan: FlowPlan,
+        snapshot: PlannerInput,
+        draft: RoundDraft,
+        remaining_work: RemainingWorkEstimate,
     ) -> PackedTransfers:
         """Fit the plan into the draft. Restorations get the surplus energy and little more."""
         is_continuing = snapshot.open_transfers.is_incomplete.any()
@@ -182,17 +186,21 @@ class Redistributor:
         if (sources < self._world.satellite_count).any():
             budgets_wh = limits_wh.copy()  # a partial tile may continue on any route
         if snapshot.missing_counts.any():
-            energy = price_transfer_energy(self._world, budget, snapshot, outlook, deadline_s)
+            energy = price_transfer_energy(
+                self._world, budget, snapshot, remaining_work, deadline_s
+            )
             radio_w = self._world.energy.transmit_w + self._world.energy.receive_w
             radio_s = max(RESTORATION_DUTY * (deadline_s - snapshot.time_s), 2 * self.tile_s)
             minimum_wh = radio_w * radio_s / HOUR_S
             budgets_wh += np.maximum(energy.surplus_wh, minimum_wh)
             if _has_lost_most_tiles(snapshot):
                 budgets_wh = draft.margins_wh
-            # Relaying can keep a satellite inside its relay reserve for good.
+            # Relaying can keep a satellite inside its relay reserve indefinitely.
             limits_wh = np.maximum(limits_wh, np.minimum(minimum_wh, draft.margins_wh))
         budgets_wh = np.maximum(np.minimum(budgets_wh, limits_wh), 0)
-        state = self._build_state(snapshot, draft, outlook, budgets_wh, np.zeros_like(budgets_wh))
+        state = self._build_state(
+            snapshot, draft, remaining_work, budgets_wh, np.zeros_like(budgets_wh)
+        )
         return self.router.pack(plan, state)
 
     def reserve_resources(
@@ -234,8 +242,8 @@ class Redistributor:
     def _build_state(
         self,
         snapshot: PlannerInput,
-        draft: Draft,
-        outlook: RemainingWorkEstimate,
+        draft: RoundDraft,
+        remaining_work: RemainingWorkEstimate,
         budgets_wh: FloatArray,
         prices_s_per_wh: FloatArray,
     ) -> RoutingState:
@@ -255,7 +263,7 @@ class Redistributor:
             failed_links=snapshot.failed_links,
             epoch=snapshot.epoch,
             open_transfers=snapshot.open_transfers,
-            remaining_s=outlook.remaining_s,
+            remaining_s=remaining_work.remaining_s,
         )
 
 

@@ -17,7 +17,7 @@ from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.epoch import (
     LOOKAHEAD_ROUND_COUNT,
     MIN_LOOKAHEAD_S,
-    Draft,
+    RoundDraft,
     TransferReservation,
     draft_round,
 )
@@ -119,11 +119,11 @@ class StrategySelector:
 
     def draft_round(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
-    ) -> Draft | None:
+    ) -> RoundDraft | None:
         """Return the best affordable round, or None."""
 
         @cache
-        def draft_choice(choice: TrainingChoice) -> Draft | None:
+        def draft_choice(choice: TrainingChoice) -> RoundDraft | None:
             return self._draft_choice(snapshot, state, choice, reservation)
 
         round_s, round_count = state.mean_round_s, state.get_expected_rounds()
@@ -156,7 +156,7 @@ class StrategySelector:
         )
         return None if draft and self._is_harmful(snapshot, state, draft) else draft
 
-    def record_round(self, snapshot: PlannerInput, state: PlannerState, draft: Draft) -> None:
+    def record_round(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> None:
         """Scale every option's overhead as that of the drafted option has changed."""
         if len(draft.training) == 0:
             return
@@ -172,7 +172,7 @@ class StrategySelector:
             for overhead_s, trainer_wh in state.overheads
         )
 
-    def _is_harmful(self, snapshot: PlannerInput, state: PlannerState, draft: Draft) -> bool:
+    def _is_harmful(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
         """Return whether the round would undo progress, and better contacts are about to open."""
         return (
             self._training.min_participation == "auto"
@@ -214,7 +214,7 @@ class StrategySelector:
         state: PlannerState,
         choice: TrainingChoice,
         reservation: TransferReservation,
-    ) -> Draft | None:
+    ) -> RoundDraft | None:
         held_counts, training = snapshot.held_counts.copy(), self._training
         held_counts[list(choice.excluded_satellites)] = 0
         if choice.max_sample_total is not None:
@@ -227,7 +227,7 @@ class StrategySelector:
             self.predictors[choice.option_index], held_counts * state.turnover
         )
 
-        def draft_within(max_wait_s: float) -> Draft | None:
+        def draft_within(max_wait_s: float) -> RoundDraft | None:
             settings = msgspec.structs.replace(training, max_contact_wait_s=max_wait_s)
             return draft_round(
                 msgspec.structs.replace(self._scenario, training=settings),
@@ -256,7 +256,9 @@ class StrategySelector:
         time_s = (draft.forest.deadline_s - snapshot.time_s) * draft.predicted_rounds
         return draft if time_s < state.typical_time_s else draft_within(prompt_s) or draft
 
-    def _measure_overhead(self, snapshot: PlannerInput, draft: Draft | None) -> tuple[float, float]:
+    def _measure_overhead(
+        self, snapshot: PlannerInput, draft: RoundDraft | None
+    ) -> tuple[float, float]:
         """Return the round's time without its training, and its radio energy per trainer."""
         if draft is None:
             return math.inf, math.inf

@@ -27,9 +27,9 @@ def compute_transfer_allowance(context: PlanningContext, demand: Demand) -> floa
 def limit_to_training_reserve(
     demand: Demand, context: PlanningContext, state: RoutingState, energy: TransferEnergy
 ) -> tuple[Demand, RoutingState]:
-    """Let a mandatory demand displace training only as far as the predictor says that it pays.
+    """Let a mandatory demand displace training only while its predicted gain exceeds its cost.
 
-    If the whole demand does not pay, it gets the surplus energy. A fleet without a surplus serves
+    If the whole demand has no net gain, it gets the surplus energy. A fleet without any serves
     the most profitable prefix of the demand's segments instead, which is the rarest classes.
     """
     if (state.energy_budgets_wh <= energy.surplus_wh).all():

@@ -58,10 +58,10 @@ def compute_contributions(
     totals = np.einsum("...c->...", sample_counts)  # faster than sum on a short axis
     steps = np.maximum(totals / batch_size, 1)
     log_steps = np.log(steps)
-    work = totals * steps ** _logistic(constants["step_power"])
+    work = totals * steps ** _apply_sigmoid(constants["step_power"])
     # One step needs no local pairs, as the server adds the gradients of different satellites.
-    sharing = _logistic(constants["sharing"] - np.exp(constants["sharing_decay"]) * log_steps)
-    exponent = _logistic(constants["pair_exponent"])
+    sharing = _apply_sigmoid(constants["sharing"] - np.exp(constants["sharing_decay"]) * log_steps)
+    exponent = _apply_sigmoid(constants["pair_exponent"])
     balanced = _compress_counts(np.maximum(totals / class_count, _TINY), exponent)
     factors = _compress_counts(sample_counts, np.asarray(exponent)[..., None])
     factors *= (np.sqrt((1 - sharing) * work) / balanced)[..., None]
@@ -143,15 +143,17 @@ def compute_rounds(summary: Summary, constants: Constants) -> FloatArray:
     log_noise = constants["sample_noise"] + np.exp(constants["noise_imbalance"]) * summary.imbalance
     noise = np.exp(np.minimum(log_noise, 50)) * REFERENCE_SAMPLE_COUNT / summary.sample_count
     log_penalty += np.exp(constants["noise_power"]) * np.log1p(noise)
-    # A smooth bound keeps the slope positive, so that even a hopeless mix has marginal gains.
+    # A smooth bound keeps the slope positive, so that every class mix has marginal gains.
     log_penalty = MAX_LOG_PENALTY * log_penalty / np.hypot(MAX_LOG_PENALTY, log_penalty)
-    log_work = np.log(summary.work) - _logistic(constants["step_power"]) * np.log(
+    log_work = np.log(summary.work) - _apply_sigmoid(constants["step_power"]) * np.log(
         REFERENCE_STEP_COUNT
     )
     step_rounds = np.exp(
         constants["level"] - np.exp(constants["step_gain"]) * log_work + log_penalty
     )
-    fixed_rounds = np.exp(constants["floor"] + _logistic(constants["floor_penalty"]) * log_penalty)
+    fixed_rounds = np.exp(
+        constants["floor"] + _apply_sigmoid(constants["floor_penalty"]) * log_penalty
+    )
     reuse = np.exp(constants["reuse"]) * REFERENCE_TILE_COUNT * summary.reuse
     log_reuse_penalty = np.exp(constants["reuse_power"]) * np.log1p(reuse)
     reuse_factor = np.exp(np.minimum(log_reuse_penalty, MAX_LOG_PENALTY))
@@ -163,5 +165,5 @@ def _compress_counts(counts: FloatArray, exponent: FloatArray) -> FloatArray:
     return np.asarray(counts * (counts + 0.5) ** (exponent - 1))
 
 
-def _logistic(values: FloatArray) -> FloatArray:
+def _apply_sigmoid(values: FloatArray) -> FloatArray:
     return np.asarray(0.5 + 0.5 * np.tanh(0.5 * values))

@@ -86,7 +86,7 @@ class _MoveSearch:
             if (objective := model.compute_objective(*outcome)) <= max_objective:
                 bounds[strategy] = objective
         if not bounds:
-            return None  # Not even instant and free balancing would pay.
+            return None  # Balancing has no gain even at zero latency and cost.
         self._model = model.restrict_options({strategy.option_index for strategy in bounds})
         if model.has_transient_trainers or model.reach.dwell_s < unmoved_s:
             stages = self._supply_newcomers(min(bounds, key=bounds.__getitem__))

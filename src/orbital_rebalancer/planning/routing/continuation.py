@@ -30,7 +30,7 @@ def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
         is_open = bool(contacts) and all(contact in channels for contact in contacts)
         # The model changes uplinks from round to round. A move waits for its own route instead.
         if not is_open or (source in stations and not channels[contacts[0]].gaps):
-            _, contacts = search_paths(source).trace(target)
+            _, contacts = search_paths(source).trace_path(target)
         if contacts:
             path = [channels[contact] for contact in contacts]
             reservations.continue_transfer(path, class_index, transfer_id, first)

@@ -6,11 +6,15 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.routing.flow_plan import Route
-from orbital_rebalancer.planning.routing.network import Network
+from orbital_rebalancer.planning.routing.network import FlowNetwork
 
 
 def decompose_flow(
-    network: Network, class_index: int, flows: IntArray, supplies: IntArray, deliveries: IntArray
+    network: FlowNetwork,
+    class_index: int,
+    flows: IntArray,
+    supplies: IntArray,
+    deliveries: IntArray,
 ) -> list[Route]:
     """Trace each delivery back to a supply over the arcs with the most flow.
 

@@ -6,9 +6,9 @@ from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.routing.decomposition import decompose_flow
 from orbital_rebalancer.planning.routing.flow_plan import Route
-from orbital_rebalancer.planning.routing.market import Segments, SupplyAndDemand
-from orbital_rebalancer.planning.routing.network import Network
+from orbital_rebalancer.planning.routing.network import FlowNetwork
 from orbital_rebalancer.planning.routing.relaxation import build_energy_matrix, estimate_flows
+from orbital_rebalancer.planning.routing.supply_demand import Segments, SupplyAndDemand
 
 COST_STEPS_PER_HOP = 32
 MAX_COST_STEPS = 2**20
@@ -18,12 +18,12 @@ MAX_FULL_LINK_COUNT = 10_000
 """With more link arcs, a class gets only those that its fractional flow uses."""
 
 
-def solve_flows(network: Network, market: SupplyAndDemand) -> list[Route]:
+def solve_flows(network: FlowNetwork, supply_demand: SupplyAndDemand) -> list[Route]:
     """Route each class over what earlier classes left and later classes do not need."""
-    classes = np.unique(market.requests.classes)
+    classes = np.unique(supply_demand.requests.classes)
     if not len(classes):
         return []
-    estimates = estimate_flows(network, market, classes)
+    estimates = estimate_flows(network, supply_demand, classes)
     energy = build_energy_matrix(network)
     links, costs, link_count = network.links, network.tile_costs, len(network.links.contact)
     residual_counts = network.capacities.copy()
@@ -45,8 +45,8 @@ def solve_flows(network: Network, market: SupplyAndDemand) -> list[Route]:
         flows, supplies, deliveries = _solve_class(
             network,
             capacities,
-            market.requests.select(market.requests.classes == class_index),
-            market.offers.select(market.offers.classes == class_index),
+            supply_demand.requests.select(supply_demand.requests.classes == class_index),
+            supply_demand.offers.select(supply_demand.offers.classes == class_index),
         )
         residual_counts[:link_count] -= flows[:link_count]
         residual_wh -= energy @ flows
@@ -55,7 +55,7 @@ def solve_flows(network: Network, market: SupplyAndDemand) -> list[Route]:
 
 
 def _solve_class(
-    network: Network, capacities: IntArray, requests: Segments, offers: Segments
+    network: FlowNetwork, capacities: IntArray, requests: Segments, offers: Segments
 ) -> tuple[IntArray, IntArray, IntArray]:
     """Return the flow of each arc, and the tiles that each satellite supplies and receives.
 
@@ -106,5 +106,5 @@ def _solve_class(
     )
 
 
-def _sum_by_satellite(network: Network, satellites: IntArray, counts: IntArray) -> IntArray:
+def _sum_by_satellite(network: FlowNetwork, satellites: IntArray, counts: IntArray) -> IntArray:
     return np.bincount(satellites, counts, network.satellite_count).astype(np.int64)

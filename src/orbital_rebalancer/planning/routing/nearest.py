@@ -17,7 +17,7 @@ def route_to_nearest(demand: Demand, links: Links) -> list[Route]:
             links, 1 / links.rate_bps, np.flatnonzero(offers[:, class_index]), len(offers)
         )
         for target in np.flatnonzero(requests[:, class_index]).tolist():
-            source, contacts = paths.trace(target)
+            source, contacts = paths.trace_path(target)
             tile_count = int(min(requests[target, class_index], offers[source, class_index]))
             if contacts and tile_count:
                 offers[source, class_index] -= tile_count

@@ -16,7 +16,7 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT
 
 
-class Network(NamedTuple):
+class FlowNetwork(NamedTuple):
     """Arcs between (slot, satellite) vertices, numbered slot * satellite_count + satellite.
 
     Offers enter at slot 0 and requests leave at the last slot, which starts at delivery_offset.
@@ -41,7 +41,7 @@ class Network(NamedTuple):
 
 def build_network(
     links: Links, costs: TileCosts, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
-) -> Network:
+) -> FlowNetwork:
     """Expand inter-satellite links over the slots. The energy budgets last until end_s."""
     satellite_count, slot_count = len(state.held_counts), len(slot_bounds_s) - 1
     tile_count = int(state.held_counts.sum())
@@ -65,7 +65,7 @@ def build_network(
     delivery_offset = (slot_count - 1) * satellite_count
     waiting = np.arange(delivery_offset)
     capacities = np.minimum(link_capacities[slots, link_indices], tile_count).astype(np.int64)
-    return Network(
+    return FlowNetwork(
         satellite_count=satellite_count,
         vertex_count=slot_count * satellite_count,
         delivery_offset=delivery_offset,

@@ -30,7 +30,7 @@ class ShortestPaths:
         steps = zip(tree_links.source.tolist(), tree_links.contact.tolist(), strict=True)
         self._steps = dict(zip(tree_links.target.tolist(), steps, strict=True))
 
-    def trace(self, node: int) -> tuple[int, tuple[int, ...]]:
+    def trace_path(self, node: int) -> tuple[int, tuple[int, ...]]:
         """Return the root and the contacts from it to node; no contacts if it is unreachable."""
         contacts = []
         while node in self._steps:

@@ -6,9 +6,9 @@ import numpy as np
 from scipy.sparse import block_array, csr_array, eye_array, kron, vstack
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
-from orbital_rebalancer.planning.routing.market import Segments, SupplyAndDemand
-from orbital_rebalancer.planning.routing.network import Network
+from orbital_rebalancer.planning.routing.network import FlowNetwork
 from orbital_rebalancer.planning.routing.primal_dual import LinearProgram, approximate_solution
+from orbital_rebalancer.planning.routing.supply_demand import Segments, SupplyAndDemand
 
 PRIMAL_WEIGHT = 0.5
 """Initial ratio of primal to dual step size, in median request counts per median request gain."""
@@ -16,7 +16,7 @@ MIN_CLASS_SHARE = 0.1
 """A class with less than this share of the largest flow on an arc gets none, to save transfers."""
 
 
-def build_energy_matrix(network: Network) -> csr_array:
+def build_energy_matrix(network: FlowNetwork) -> csr_array:
     """Return the watt-hours that one tile on each arc (column) costs each satellite (row)."""
     links = network.links
     arcs = np.arange(len(links.contact))
@@ -26,7 +26,7 @@ def build_energy_matrix(network: Network) -> csr_array:
 
 
 def build_linear_program(
-    network: Network, market: SupplyAndDemand, classes: IntArray
+    network: FlowNetwork, supply_demand: SupplyAndDemand, classes: IntArray
 ) -> LinearProgram:
     """Return the multi-commodity flow problem of the sorted classes.
 
@@ -47,7 +47,7 @@ def build_linear_program(
     # In tiles, like the other rows.
     energy_unit_wh = float(energy.data.max(initial=1e-30))
     shared: Any = vstack([eye_array(link_count, arc_count), energy[may_bind] / energy_unit_wh])
-    requests, offers = market
+    requests, offers = supply_demand
     blocks: list[list[Any]] = [
         [
             kron(eye_array(class_count), incidence, format="csr"),
@@ -75,13 +75,15 @@ def build_linear_program(
     )
 
 
-def estimate_flows(network: Network, market: SupplyAndDemand, classes: IntArray) -> FloatArray:
+def estimate_flows(
+    network: FlowNetwork, supply_demand: SupplyAndDemand, classes: IntArray
+) -> FloatArray:
     """Return approximately optimal fractional flows[class, arc] of the joint problem."""
     shape = (len(classes), len(network.tails))
-    requests = market.requests
+    requests = supply_demand.requests
     gain_s = max(float(np.median(requests.values_s)), network.hop_cost_s)
     weight = PRIMAL_WEIGHT * float(np.median(requests.counts)) / gain_s
-    solution = approximate_solution(build_linear_program(network, market, classes), weight)
+    solution = approximate_solution(build_linear_program(network, supply_demand, classes), weight)
     flows = solution[: shape[0] * shape[1]].reshape(shape).astype(np.float64)
     totals = np.minimum(flows.sum(0), network.capacities)
     flows[flows < MIN_CLASS_SHARE * flows.max(0)] = 0

@@ -42,7 +42,7 @@ class Channel(msgspec.Struct, gc=False):
     transmit_wh: float
     receive_wh: float
 
-    def occupy(self, gap_index: int, start_s: float, end_s: float) -> None:
+    def reserve_interval(self, gap_index: int, start_s: float, end_s: float) -> None:
         """Remove [start_s, end_s] from the gap that it overlaps."""
         gaps = self.gaps
         gap_start_s, gap_end_s = gaps[gap_index]
@@ -89,7 +89,7 @@ class Reservations:
             if channel := self.channels.get(contact):
                 for index, gap in reversed(list(enumerate(channel.gaps))):
                     if gap[0] < end_s and start_s < gap[1]:
-                        channel.occupy(index, start_s, end_s)
+                        channel.reserve_interval(index, start_s, end_s)
 
     def reserve_transfer(self, path: Sequence[Channel], class_index: int, max_count: int) -> int:
         """Open one transfer of at most max_count tiles; return its size, or 0.
@@ -174,7 +174,7 @@ class Reservations:
         bits = (span[2] - span[1]) / FRAGMENT_COUNT * self._tile_bits
         for channel, gap_index, start_s, end_s in placements:
             source, target = channel.source, channel.target
-            channel.occupy(gap_index, start_s, end_s)
+            channel.reserve_interval(gap_index, start_s, end_s)
             tile_times = (end_s - start_s) / channel.tile_s
             energies_wh[source] -= tile_times * channel.transmit_wh
             energies_wh[target] -= tile_times * channel.receive_wh
@@ -188,7 +188,9 @@ class Reservations:
 
 
 def _count_min_fragments(path: Sequence[Channel]) -> int:
-    return math.ceil(FRAGMENT_COUNT * min([item.min_span_s / item.tile_s for item in path]))
+    return math.ceil(
+        FRAGMENT_COUNT * min([channel.min_span_s / channel.tile_s for channel in path])
+    )
 
 
 def _fit_hops(

@@ -43,7 +43,7 @@ def restore_missing_tiles(
         restored_count = 0
         targets = np.flatnonzero(missing_counts.any(1))
         for target in targets[np.argsort(held_counts[targets].sum(1), kind="stable")].tolist():
-            _, contacts = paths.trace(target)
+            _, contacts = paths.trace_path(target)
             if not contacts:
                 continue
             path = [channels[contact] for contact in contacts]

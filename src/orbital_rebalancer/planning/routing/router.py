@@ -13,13 +13,16 @@ from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.continuation import continue_transfers
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.flows import solve_flows
-from orbital_rebalancer.planning.routing.market import SupplyAndDemand, build_market
 from orbital_rebalancer.planning.routing.nearest import route_to_nearest
-from orbital_rebalancer.planning.routing.network import Network, build_network
+from orbital_rebalancer.planning.routing.network import FlowNetwork, build_network
 from orbital_rebalancer.planning.routing.packing import pack_routes
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.restoration import restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
+from orbital_rebalancer.planning.routing.supply_demand import (
+    SupplyAndDemand,
+    build_supply_and_demand,
+)
 from orbital_rebalancer.planning.routing.tile_links import (
     compute_hop_costs,
     compute_tile_costs,
@@ -149,7 +152,7 @@ class Router:
 
     def build_problem(
         self, demand: Demand, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
-    ) -> tuple[Network, SupplyAndDemand]:
+    ) -> tuple[FlowNetwork, SupplyAndDemand]:
         """Return the flow problem over the slots, of which those before end_s are executed."""
         start_s = float(slot_bounds_s[0])
         links = self._find_mesh_links(state, start_s, float(slot_bounds_s[-1]))
@@ -157,7 +160,7 @@ class Router:
         network = build_network(links, costs, state, slot_bounds_s, end_s)
         delay_s = TUNING.deferral_interval_count * (end_s - start_s)
         deferral_ratio = delay_s / max(state.remaining_s, delay_s)
-        return network, build_market(demand, network, state, deferral_ratio)
+        return network, build_supply_and_demand(demand, network, state, deferral_ratio)
 
     def _find_mesh_links(self, state: RoutingState, start_s: float, end_s: float) -> Links:
         links = find_tile_links(self._world, state, start_s, end_s)

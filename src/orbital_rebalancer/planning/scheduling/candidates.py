@@ -140,7 +140,7 @@ class CandidateBuilder:
         eligible_count = int(eligible.sum())
         required_count = max(math.ceil(self._required_share * eligible_count), 1)
         required_count += math.ceil(self._slack_share * (eligible_count - required_count))
-        has_min_participation = bool(trains.sum() >= required_count) and self._covers(
+        has_min_participation = bool(trains.sum() >= required_count) and self._covers_classes(
             trains, eligible
         )
         sample_totals = np.where(trains, totals, 0).astype(np.int64)
@@ -172,7 +172,7 @@ class CandidateBuilder:
             return with_income
         return np.where(is_charged, with_income, 0.0)
 
-    def _covers(self, trains: BoolArray, eligible: BoolArray) -> bool:
+    def _covers_classes(self, trains: BoolArray, eligible: BoolArray) -> bool:
         """Return whether the trainers hold every class that the eligible satellites hold."""
         return np.array_equal(trains @ self._holds_class, eligible @ self._holds_class)
 

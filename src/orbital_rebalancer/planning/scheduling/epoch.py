@@ -35,7 +35,7 @@ CONNECTED_HOP_COUNT = 50
 """The mesh counts as connected if the model reaches CONNECTED_SHARE within this many hop times."""
 
 MAX_REROUTE_COUNT = 12
-"""Attempts to route around overdrawn relays before an epoch goes without a round."""
+"""Attempts to route around relays over their energy budget before an epoch has no round."""
 
 
 MIN_LOOKAHEAD_S = 10.0
@@ -56,7 +56,7 @@ class TransferReservation(NamedTuple):
     """Transfers at each satellite, whose rows enlarge its plan and report."""
 
 
-class Draft(NamedTuple):
+class RoundDraft(NamedTuple):
     """The forests and training of an epoch, which every satellite can afford."""
 
     forest: Forest
@@ -80,7 +80,7 @@ def draft_round(
     demand: RoundDemand,
     previous_s: float,
     reservation: TransferReservation,
-) -> Draft | None:
+) -> RoundDraft | None:
     """Return the best affordable round, or None. previous_s is the last round's duration."""
     training, cost = scenario.training, demand.cost
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
@@ -111,7 +111,7 @@ def _draft_from_search(
     demand: RoundDemand,
     previous_s: float,
     reservation: TransferReservation,
-) -> Draft | None:
+) -> RoundDraft | None:
     training, world, snapshot = scenario.training, search.world, search.snapshot
     levels_wh = snapshot.levels_wh - reservation.energy_wh
     unreserved = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
@@ -142,7 +142,7 @@ def draft_control_epoch(
     snapshot: PlannerInput,
     duration_s: float,
     transfer_counts: int | IntArray = 0,
-) -> Draft:
+) -> RoundDraft:
     """Return an epoch without a round whose forests reach as many satellites as possible."""
     deadline_s = min(snapshot.time_s + duration_s, world.contacts.end_s)
     links = get_links(world, snapshot.time_s, deadline_s, snapshot.failed_links)
@@ -155,7 +155,9 @@ def draft_control_epoch(
     while True:
         forest = ForestSearch(world, snapshot, roles, sizes, duration_s).build_forest(deadline_s)
         margins_wh = compute_margins(world, snapshot, deadline_s, forest.hops, training)
-        draft = Draft(forest, forest.hops, training, totals, eligible, margins_wh, np.inf, paused_s)
+        draft = RoundDraft(
+            forest, forest.hops, training, totals, eligible, margins_wh, np.inf, paused_s
+        )
         exceeds_energy_budget = _find_energy_deficits(draft)
         if exceeds_energy_budget.any():
             roles = roles.restrict_roles(exceeds_energy_budget)
@@ -197,12 +199,12 @@ def _reaches_enough(
     return bool(is_reached[search.roles.may_join].all())
 
 
-def _find_energy_deficits(draft: Draft) -> BoolArray:
+def _find_energy_deficits(draft: RoundDraft) -> BoolArray:
     is_member = np.isfinite(draft.forest.arrivals_s[: len(draft.margins_wh)])
     return np.asarray((draft.margins_wh < 0) & is_member)
 
 
-def _has_control_capacity(snapshot: PlannerInput, draft: Draft) -> bool:
+def _has_control_capacity(snapshot: PlannerInput, draft: RoundDraft) -> bool:
     senders, transfers = draft.sample_totals > 0, np.zeros(0, TRANSFER)
     return has_control_capacity(snapshot, draft.forest.sizes, senders, draft.hops, transfers)
 
@@ -230,7 +232,7 @@ def _select_participants(
 
 def _build_draft(
     world: World, snapshot: PlannerInput, shape: RoundShape, builder: CandidateBuilder
-) -> Draft:
+) -> RoundDraft:
     candidate = shape.candidate
     totals = candidate.sample_totals
     trains, training_s = totals > 0, builder.compute_training_times(totals)
@@ -247,7 +249,7 @@ def _build_draft(
     usable_s = np.minimum(builder.compute_training_times(builder.max_totals), shape.duration_s)
     affordable = candidate.affordable_totals
     affordable_s = builder.compute_training_times(affordable * (affordable >= builder.batch_totals))
-    return Draft(
+    return RoundDraft(
         forest._replace(deadline_s=deadline_s),
         forest.hops,
         training,

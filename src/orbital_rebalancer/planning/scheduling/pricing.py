@@ -51,31 +51,35 @@ def price_transfer_energy(
     world: World,
     budget: EnergyBudget,
     snapshot: PlannerInput,
-    outlook: RemainingWorkEstimate,
+    remaining_work: RemainingWorkEstimate,
     end_s: float,
 ) -> TransferEnergy:
     """Price the energy that transfers could spend between snapshot.time_s and end_s."""
     energy, start_s = world.energy, snapshot.time_s
-    totals = np.minimum(snapshot.held_counts.sum(1), outlook.sample_total)
-    training_w = np.minimum(totals * budget.sample_wh * HOUR_S / outlook.round_s, energy.compute_w)
-    training_w += np.where(totals > 0, 2 * budget.leaf_wh * HOUR_S / outlook.round_s, 0)
+    totals = np.minimum(snapshot.held_counts.sum(1), remaining_work.sample_total)
+    training_w = np.minimum(
+        totals * budget.sample_wh * HOUR_S / remaining_work.round_s, energy.compute_w
+    )
+    training_w += np.where(totals > 0, 2 * budget.leaf_wh * HOUR_S / remaining_work.round_s, 0)
 
-    lookahead_s = min(LOOKAHEAD_MARGIN * outlook.remaining_s, float(energy.period_s.max()))
+    lookahead_s = min(LOOKAHEAD_MARGIN * remaining_work.remaining_s, float(energy.period_s.max()))
     lookahead_s = max(lookahead_s, end_s - start_s)
     surplus_wh = np.full(world.satellite_count, np.inf)
     for time_s in np.linspace(end_s, start_s + lookahead_s, LOOKAHEAD_POINT_COUNT).tolist():
-        needed_wh = training_w * (time_s - start_s + outlook.round_s) / HOUR_S
+        needed_wh = training_w * (time_s - start_s + remaining_work.round_s) / HOUR_S
         spare_wh = budget.compute_spare_energy(snapshot, time_s, needed_wh)
         surplus_wh = np.minimum(surplus_wh, spare_wh)
     surplus_wh = np.maximum(surplus_wh, 0)
 
-    final_s = min(start_s + outlook.remaining_s, energy.end_s)
+    final_s = min(start_s + remaining_work.remaining_s, energy.end_s)
     floors_wh, reserves_wh = budget.get_relay_reserves(final_s)
     supply_wh = snapshot.levels_wh + energy.get_net_income_wh(start_s, final_s)
     supply_wh -= floors_wh + reserves_wh
-    training_wh = np.clip(supply_wh, 0, training_w * outlook.remaining_s / HOUR_S)
-    fleet_wh = max(float(training_wh.sum()), float(training_w.sum()) * outlook.round_s / HOUR_S)
-    price_s_per_wh = TIME_ELASTICITY * outlook.remaining_s / max(fleet_wh, 1e-3)
+    training_wh = np.clip(supply_wh, 0, training_w * remaining_work.remaining_s / HOUR_S)
+    fleet_wh = max(
+        float(training_wh.sum()), float(training_w.sum()) * remaining_work.round_s / HOUR_S
+    )
+    price_s_per_wh = TIME_ELASTICITY * remaining_work.remaining_s / max(fleet_wh, 1e-3)
 
     has_surplus = surplus_wh > MIN_SURPLUS_SHARE * training_wh
     spare_wh = np.maximum(budget.compute_spare_energy(snapshot, end_s), 0)

@@ -33,7 +33,7 @@ class RoundShape(NamedTuple):
 
     @property
     def mission_time_s(self) -> float:
-        """Time to target if every round were like this one. Infinite without a quorum."""
+        """Time to target if every round were like this one. Infinite below min_participation."""
         return self.duration_s * self.predicted_rounds
 
 
@@ -58,7 +58,7 @@ class DeadlineSearch:
         self._evaluate = cache(self._evaluate_duration)
 
     def choose_shape(self, is_connected: bool, previous_s: float) -> RoundShape | None:
-        """Return the best round, or None if no deadline gives a quorum.
+        """Return the best round, or None if no deadline meets min_participation.
 
         In a connected mesh the predicted time is smooth in the deadline, so the search starts at
         previous_s, the last round's duration (0 if none). Otherwise it scans all deadlines.
@@ -75,13 +75,15 @@ class DeadlineSearch:
             not is_connected
             and self._training.min_participation == "auto"
             and is_auto
-            and (shape_or_none := self._scan())
+            and (shape_or_none := self._scan_deadlines())
         ):
             return shape_or_none
         if not is_connected:
             builder.exclude_late_returns()
         shape_or_none = (
-            self._scan() if is_auto else self._fit_fixed_samples(previous_s if is_connected else 0)
+            self._scan_deadlines()
+            if is_auto
+            else self._fit_fixed_samples(previous_s if is_connected else 0)
         )
         if shape_or_none is None and is_connected:
             return self.choose_shape(False, previous_s)
@@ -108,7 +110,7 @@ class DeadlineSearch:
                 break
         return best
 
-    def _scan(self) -> RoundShape | None:
+    def _scan_deadlines(self) -> RoundShape | None:
         builder = self._builder
         self._evaluate.cache_clear()
         lowest_s = builder.compute_min_duration()
@@ -130,9 +132,9 @@ class DeadlineSearch:
         return best
 
     def _fit_fixed_samples(self, guess_s: float) -> RoundShape | None:
-        """Return the shortest round in which a quorum draws samples_per_round.
+        """Return the shortest round in which the required participants draw samples_per_round.
 
-        A satellite that is slower than the median or short of energy or tiles owes fewer.
+        A satellite that is slower than the median or short of energy or tiles has a lower quota.
         """
         builder = self._builder
         self._evaluate.cache_clear()
@@ -164,7 +166,7 @@ class DeadlineSearch:
         duration_s = find_shortest_duration(is_sufficient, lowest_s, self._highest_s)
         if duration_s is None:
             # The contacts are too short for samples_per_round.
-            return self._scan()
+            return self._scan_deadlines()
         if is_energy_bound(duration_s):
             return self._scan_upwards(duration_s)
         return self._evaluate(extend_for_stragglers(count_complete, duration_s))

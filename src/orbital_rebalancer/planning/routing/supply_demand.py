@@ -7,7 +7,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.planning.demand import Demand
-from orbital_rebalancer.planning.routing.network import Network
+from orbital_rebalancer.planning.routing.network import FlowNetwork
 from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.tuning import TUNING
@@ -35,8 +35,8 @@ class SupplyAndDemand(NamedTuple):
     offers: Segments
 
 
-def build_market(
-    demand: Demand, network: Network, state: RoutingState, deferral_ratio: float
+def build_supply_and_demand(
+    demand: Demand, network: FlowNetwork, state: RoutingState, deferral_ratio: float
 ) -> SupplyAndDemand:
     """Keep the requests that are reachable, cover their least cost and fit in storage.
 
@@ -111,7 +111,7 @@ def _list_segments(counts: IntArray, values_s: FloatArray) -> Segments:
     return Segments(indices[0], indices[1], counts[indices], values_s[indices])
 
 
-def _compute_least_costs(offers: Segments, network: Network, class_count: int) -> FloatArray:
+def _compute_least_costs(offers: Segments, network: FlowNetwork, class_count: int) -> FloatArray:
     """Return costs[N, C, 1]: the least loss plus path cost of one tile on an empty network."""
     losses_s = np.full((network.satellite_count, class_count), np.inf)
     np.minimum.at(losses_s, (offers.satellites, offers.classes), offers.values_s)
