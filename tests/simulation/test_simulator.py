@@ -28,6 +28,18 @@ def test_quick_seeds_pass_and_cover_every_fault():
     assert coverage.keys() >= expected | {f"fault.{kind}" for kind in FAULT_RATES}
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(26793, id="deposed leader reads its successor's plan"),
+        pytest.param(2025836, id="replaced disk cannot be read"),
+        pytest.param(20265, id="moves compete with restorations for energy"),
+    ],
+)
+def test_rare_interleaving_passes(seed):
+    assert run_seed(seed).failures == []
+
+
 def test_seed_replays_byte_for_byte_in_another_process():
     seeds = [1, 9, 10]
     other_digests = {run_seed(seed + JOB_COUNT).digest for seed in seeds}  # fills the job's caches

@@ -39,6 +39,7 @@ from orbital_rebalancer.storage.commit_log import (
     FencedError,
     LogUnavailableError,
     LogUnwritableError,
+    read_payloads,
 )
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
@@ -119,7 +120,7 @@ class CoordinatorProcess:
         )
         set_parity(transitions, endpoint, True)
         self._leader = Leader(self._config, term, self._get_first_epoch)
-        handler = self._leader.run(entry.payload for entry in self._log.read_entries())
+        handler = self._leader.run(read_payloads(self._log, term))
         result = None
         try:
             while True:

@@ -17,7 +17,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
-from orbital_rebalancer.storage.commit_log import FencedError
+from orbital_rebalancer.storage.commit_log import FencedError, read_payloads
 from orbital_rebalancer.storage.tile_store import TileStore
 
 if TYPE_CHECKING:
@@ -131,7 +131,7 @@ class SimulatedCoordinator(SimulatedNode):
         self._term, count = term, job.world.satellite_count
         self._executor = LeaderExecutor(self, log, term, count, simulation.has_barrier)
         self.leader = Leader(simulation.build_leader_config(slot), term)
-        self._handler = self.leader.run(entry.payload for entry in log.read_entries())
+        self._handler = self.leader.run(read_payloads(log, term))
         self._is_waiting = False
         self.is_alive = True
         self.post_call("step", partial(self._resume_handler, None))
@@ -141,7 +141,7 @@ class SimulatedCoordinator(SimulatedNode):
             effect = self._handler.send(result)
         except StopIteration as stop:
             raise AssertionError(f"the job ended: {stop.value.reason}") from None
-        except ConflictError:
+        except (ConflictError, FencedError):
             if self.simulation.log.get_leadership().term == self._term:
                 raise
             raise SimulatedCrashError from None

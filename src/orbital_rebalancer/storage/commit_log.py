@@ -90,6 +90,17 @@ class CommitLog(Protocol):
         """Release connections. Idempotent."""
 
 
+def read_payloads(log: CommitLog, term: int) -> Iterator[bytes]:
+    """Yield the payloads that the leader of term replays, or raise FencedError if it is deposed.
+
+    A leader that took a later term's plan for its own open one would execute it a second time.
+    """
+    for entry in log.read_entries():
+        if entry.term > term:
+            raise FencedError(term, entry.index, entry.term, entry.index + 1)
+        yield entry.payload
+
+
 def validate_entry(term: int, index: int, payload: bytes) -> None:
     """Raise ValueError for arguments that no back end accepts."""
     if term < 1 or index < 0:

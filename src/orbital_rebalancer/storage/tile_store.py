@@ -125,8 +125,12 @@ class TileStore:
             if not self.disk.is_replaced():
                 return True
             self._record_event(DiskDamaged(self._satellite, "replaced"))
-        with contextlib.suppress(OSError):
+        had_tiles = bool(self.held)
+        try:
             self.recover(self._initial_ranges, must_verify=True)
+        except OSError:
+            if had_tiles:  # the next report lists them as lost
+                self._record_recovery(has_bad_tiles=True)
         return False
 
     def test_disk(self) -> None:

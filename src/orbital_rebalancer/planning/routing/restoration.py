@@ -14,6 +14,9 @@ from orbital_rebalancer.planning.routing.state import RoutingState
 MAX_PASS_COUNT = 6
 """Each pass gives every satellite one more route."""
 
+RESTORATION_DUTY = 0.1
+"""Share of an epoch that restorations get even if moves and training could use it."""
+
 
 def restore_missing_tiles(
     state: RoutingState, reservations: Reservations, max_tile_count: float = math.inf

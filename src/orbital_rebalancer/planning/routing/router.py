@@ -108,7 +108,9 @@ class Router:
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)
         if plan.routes and state.missing_counts.any():  # moves must not starve the restorations
-            state = restore_missing_tiles(state, reservations, max_tile_count=1)
+            reserved_s = RESTORATION_DUTY * (state.end_s - state.start_s)
+            tile_count = int(reserved_s * links.rate_bps.max(initial=0) / self._tile_bits)
+            state = restore_missing_tiles(state, reservations, max(tile_count, 1))
         continued_count = len(reservations.transfers)
         later_contacts = set(links.contact[links.end_s > state.end_s].tolist())
         # The limit yields if it leaves nothing to move: no newer plan could arrive in time.
