@@ -17,7 +17,7 @@ from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import FlowNetwork, build_network
 from orbital_rebalancer.planning.routing.packing import pack_routes
 from orbital_rebalancer.planning.routing.reservations import Reservations
-from orbital_rebalancer.planning.routing.restoration import restore_missing_tiles
+from orbital_rebalancer.planning.routing.restoration import RESTORATION_DUTY, restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.routing.supply_demand import (
     SupplyAndDemand,
