@@ -87,3 +87,14 @@ test could find it.
 All 14 variants of the 11 bugs are reported with the expected code within the first 6 seeds, 10 of
 them by seed 0. Only the doubled contribution and the closed link needed a production guard disabled
 besides the bug itself.
+
+## 10,000 new seeds on the rewritten protocol
+
+Ten ranges of 1,000 seeds, from `(k mod 3) x 1,000,000 + 20,000 + 1,000 k`. Four failed, after some
+thousands of earlier seeds had passed:
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 26793 | Two terms executed one plan (P4) | A leader paused between acquiring its term and reading the log, and took its successor's plan for its own open one. The launchers had not yet heard of the successor's attempt. | Replay stops at an entry of a later term. |
+| 2025836, 2028378 | An unexplained loss report | The recovery of a replaced disk hit an I/O error. The store correctly held nothing, but recorded no event. | It records the empty recovery. |
+| 20265 | No recovery in 30 epochs | In a fleet at its energy floor, moves left restorations one tile an epoch. | Restorations first get a tenth of an epoch's link time. |

@@ -89,3 +89,20 @@ and the first tiles of each class bring nearly all of the gain.
 Times to 0.83 for the other policies and for the trainer of `lab.toml`; tuning at 600 satellites;
 FedAvg's learning rate and its real time to 0.80 (only 2 of its 140 runs on non-`iid` data finished); and a
 scheduler that picks complementary satellites.
+
+## With automatic training choices
+
+The planner now picks each policy's algorithm, so the screening and confirmation stages went, and all
+runs have 600 satellites. A short run costs about 40 s on 4 cores, half of it rendering its 9.3 GB of
+tiles. The earlier results are at commit `4d6373f`.
+
+- **The best fixed policy is picked on the measured seeds.** A separate selection would double the
+  grid. The bias is against `planned`: among seven equivalent policies the best looks 2 to 5% faster,
+  which is under one round.
+- **A first grid on seeds 0 and 1 found what link-free trials had not:** `batch_norm` took 284 s under
+  `planned` against 137 s under `none`, `deep_slow_uplink` never chose local steps, and `conv_net` needed
+  23 GB.
+- **Wrong guess: that moving would pay in `slow_uplink`.** A 2.7-bit broadcast and 13 one-gradient rounds
+  leave `free` nothing to gain.
+- **Wrong guess: the cost of `none` in `fixed_trainer`.** It needs over 600 rounds, five times the
+  estimate that balanced the shards.

@@ -53,3 +53,18 @@ are unchanged, and so is the model of a real run of 600 satellites with 2% fault
   connection per file: 207 handshakes and 27 MB a round with 70 hosts. Planning now overlaps this.
 - The first epoch sends 4.2 MB of contacts to each host, of which it needs 1.8 MB. All sampled hosts
   had them within about a second of each other.
+
+## On 70 machines
+
+Four cores and 150 satellites each, with 2% of the satellites failing. Every run passed `check` and
+took 24.04 s of mission time.
+
+| Code | Cache | 10,476 satellites | 600 on four machines | Ratio |
+|---|---|---|---|---|
+| Before these changes | Cold | 85 s | 32 s | 2.6x |
+| After | Cold | 73 s | 30 s | 2.4x |
+| After | Warm | 62, 58, 61 s | 18.8, 17.2, 18.0 s | 3.4x |
+
+The goal of 3x is missed with warm caches. Later rounds fell from about 2.7 s to 2.3 s. Planning the
+first epoch while the hosts join helped less than expected: it then competes with the forks and takes
+7 to 8 s instead of 6.

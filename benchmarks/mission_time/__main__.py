@@ -6,9 +6,8 @@
 DATA_DIRECTORY holds eurosat_rgb.zip and landcover_igbp.npz. `run` skips the runs that already have
 a checked row in OUTPUT_DIRECTORY/*.csv, so repeating it resumes.
 
-On N machines, run one stage at a time with --stage NAME --shard I/N. Then copy every machine's
-OUTPUT_DIRECTORY/shards/*.csv into one OUTPUT_DIRECTORY/shards, call `merge`, and copy the merged
-tables to every machine.
+On N machines, pass --shard I/N. Then copy every machine's OUTPUT_DIRECTORY/shards/*.csv into one
+OUTPUT_DIRECTORY/shards, and call `merge`.
 """
 
 import argparse
@@ -19,28 +18,30 @@ from markdown_tables import format_tables
 from result_tables import is_counted, read_results, write_results
 from stages import STAGES
 
+from orbital_rebalancer.experiments.seeds import parse_seeds
+
 
 def merge_shards(output_directory: Path) -> None:
-    for stage in STAGES:
-        path = output_directory / f"{stage}.csv"
-        if shard_paths := sorted(output_directory.glob(f"shards/{stage}-shard*.csv")):
-            write_results(path, read_results([*output_directory.glob(path.name), *shard_paths]))
+    paths = [*output_directory.glob("*.csv"), *sorted(output_directory.glob("shards/*.csv"))]
+    write_results(output_directory / "runs.csv", read_results(paths))
 
 
 def run_stages(arguments: argparse.Namespace) -> None:
     output_directory = arguments.output_directory
     shard_index, shard_count = map(int, arguments.shard.split("/"))
-    if not 0 <= shard_index < shard_count or (shard_count > 1 and not arguments.stage):
-        raise SystemExit(f"--shard {arguments.shard}: expected 0 <= I < N, and --stage if N > 1.")
+    if not 0 <= shard_index < shard_count:
+        raise SystemExit(f"--shard {arguments.shard}: expected 0 <= I < N.")
     (output_directory / "shards").mkdir(parents=True, exist_ok=True)
-    for stage in arguments.stage or STAGES:
-        results = read_results(output_directory.glob("*.csv"))
-        runs = [run for run in set(STAGES[stage](results)) if not is_counted(run, results)]
-        if runs := select_shard(runs, shard_index, shard_count):
-            path = output_directory / "shards" / f"{stage}-shard{shard_index}.csv"
-            execute_runs(runs, arguments.data_directory.absolute(), path, arguments.jobs)
-        if shard_count == 1:
-            merge_shards(output_directory)
+    results = read_results(output_directory.glob("*.csv"))
+    runs = {run for stage in arguments.stage or STAGES for run in STAGES[stage]}
+    if arguments.seeds:
+        runs = {run._replace(seed=seed) for run in runs for seed in arguments.seeds}
+    pending = [run for run in runs if not is_counted(run, results)]
+    if shard := select_shard(pending, shard_index, shard_count):
+        path = output_directory / "shards" / f"shard{shard_index}.csv"
+        execute_runs(shard, arguments.data_directory.absolute(), path, arguments.jobs)
+    if shard_count == 1:
+        merge_shards(output_directory)
 
 
 def main() -> None:
@@ -52,6 +53,7 @@ def main() -> None:
     run_parser.add_argument("data_directory", type=Path)
     run_parser.add_argument("output_directory", type=Path)
     run_parser.add_argument("--stage", action="append", choices=STAGES, help="default: all")
+    run_parser.add_argument("--seeds", type=parse_seeds, help="replaces the measurement seeds")
     run_parser.add_argument("--shard", default="0/1", metavar="I/N")
     run_parser.add_argument("--jobs", type=int, help="simultaneous runs; default: half the cores")
     for name, description in [("merge", "add shards/*.csv"), ("tables", "print the tables")]:

@@ -5,13 +5,11 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
+import pandas as pd
 from design import Run, build_scenario, estimate_cost
 from result_tables import COUNTED_STATUSES, Outcome, Results, write_results
 
 from orbital_rebalancer.experiments.grid import Cell, CellResult, GridOptions, run_grid
-from orbital_rebalancer.experiments.statistics import find_time_to_accuracy
-from orbital_rebalancer.runs.outputs import RESULT_FILE, read_json
-from orbital_rebalancer.scenario.tables import read_table
 
 MAX_BATCH_COST = 4.0
 
@@ -19,8 +17,8 @@ MAX_BATCH_COST = 4.0
 def select_shard(runs: Sequence[Run], shard_index: int, shard_count: int) -> list[Run]:
     """Return one of shard_count parts of similar cost. Runs with equal tiles stay in batches."""
 
-    def get_tile_key(run: Run) -> tuple[int, str, int]:
-        return run.satellite_count, run.scenario, run.seed
+    def get_tile_key(run: Run) -> tuple[str, int]:
+        return run.scenario, run.seed
 
     batches: list[list[Run]] = []
     for _, group in itertools.groupby(sorted(sorted(runs), key=get_tile_key), get_tile_key):
@@ -59,19 +57,14 @@ def execute_runs(
         job_count=job_count,
         on_progress=record_progress,
     )
-    run_grid("sweep", cells, options)
+    run_grid("sweep", cells, options, ())
 
 
 def build_outcome(result: CellResult) -> Outcome:
     if result.status not in COUNTED_STATUSES:
         return Outcome(result.status)
     summary = result.summary
-    rounds = read_table(result.directory / "rounds.csv", ["mission_time_s", "validation_accuracy"])
-    time_to_075_s = find_time_to_accuracy(
-        rounds.get_numbers("mission_time_s").tolist(),
-        rounds.get_numbers("validation_accuracy", allow_empty=True).tolist(),
-        0.75,
-    )
+    algorithms = pd.read_csv(result.directory / "rounds.csv")["algorithm"].unique()
     predicted_low_s, predicted_high_s = summary["predicted_interval_s"] or (None, None)
 
     def round_optional(value: float | None, digit_count: int = 1) -> float | None:
@@ -79,8 +72,7 @@ def build_outcome(result: CellResult) -> Outcome:
 
     return Outcome(
         status=result.status,
-        mission_time_s=round(summary["mission_time_s"], 1),
-        time_to_075_s=round_optional(time_to_075_s),
+        mission_time_s=round(summary["mission_time_s"], 2),
         round_count=summary["round_count"],
         trained_sample_count=summary["trained_sample_count"],
         validation_accuracy=round_optional(summary["validation_accuracy"], 4),
@@ -91,6 +83,8 @@ def build_outcome(result: CellResult) -> Outcome:
         predicted_time_s=round_optional(summary["predicted_mission_time_s"]),
         predicted_low_s=round_optional(predicted_low_s),
         predicted_high_s=round_optional(predicted_high_s),
-        unverified_count=read_json(result.directory / RESULT_FILE)["check"]["unverified_count"],
+        algorithms=" ".join(algorithms),
+        max_planning_wall_s=round(summary["max_planning_wall_s"], 2),
+        max_plan_age_s=round(summary["max_plan_age_s"]),
         model_sha256_prefix=summary["model_sha256"][:8],
     )

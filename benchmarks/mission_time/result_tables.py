@@ -17,7 +17,6 @@ COUNTED_STATUSES = ("reached", "missed")
 class Outcome(NamedTuple):
     status: str
     mission_time_s: float | None = None
-    time_to_075_s: float | None = None
     round_count: int | None = None
     trained_sample_count: int | None = None
     validation_accuracy: float | None = None
@@ -28,7 +27,9 @@ class Outcome(NamedTuple):
     predicted_time_s: float | None = None
     predicted_low_s: float | None = None
     predicted_high_s: float | None = None
-    unverified_count: int | None = None
+    algorithms: str | None = None
+    max_planning_wall_s: float | None = None
+    max_plan_age_s: float | None = None
     model_sha256_prefix: str | None = None
 
 

@@ -1,160 +1,121 @@
-"""The stages of the benchmark, in order. Each lists its runs from the earlier results."""
+"""The runs of each stage."""
 
-from collections.abc import Callable
-
-from design import DEFAULT_HORIZON_S, SCENARIOS, Run, scale_horizon
-from result_tables import Results
-from tuning import (
-    FAMILIES,
-    choose_setting,
+from design import (
+    DEEP_SCENARIOS,
+    REDISTRIBUTION_SCENARIOS,
+    SCENARIOS,
+    STANDARD_SCENARIOS,
+    Run,
     expand_seeds,
-    list_confirmation_runs,
-    list_screening_runs,
 )
 
-MEASUREMENT_SEEDS = range(100, 120)
-LARGE_SEEDS = MEASUREMENT_SEEDS[:3]
-SWEEP_SEEDS = MEASUREMENT_SEEDS[:6]
-ROLES = ("planned", "none", "full", "full-first", "fixed", "free", "nearest-balanced", "fedavg")
-LARGE_ROLES = ("planned", "none", "full", "fixed", "free")
-HIGH_TARGET_ROLES = ("planned", "none", "fixed")
-SWEEP_ROLES = ("planned", "none", "full")
-BASELINE_HORIZON_S = 10_000
-HIGH_TARGET_HORIZON_S = 6_000
-README_RUN = Run("ocean", "lab", "planned", satellite_count=600, vary_start_time=False)
+FIXED_POLICIES = ("full", "fraction:0.02", "fraction:0.5", "floor:10", "floor:100", "floor:400")
+FEWER_POLICIES = ("planned", "free", "full", "floor:100")
+BASELINE_KEYS = (
+    "samples_per_round", "batch_size", "learning_rate", "gradient_clip", "server_learning_rate",
+    "server_momentum",
+)  # fmt: skip
+BASELINE_ALGORITHMS = {
+    "fedavg": [(100, 5, 0.2, 1.5, 2, 0)],
+    "fedavgm": [(50, 2, 0.12, 1.5, 1.7, 0.91), (103, 5, 0.21, 1.44, 1.47, 0.91)],
+    "fedprox": [(100, 5, 0.2, 1.5, 2, 0)],
+    "fedadam": [(30, 2, 0.07, 2, 0.05, 0.82), (67, 5, 0.11, 2, 0.034, 0.82)],
+    "scaffold": [(123, 11, 0.124, 2, 0.86, 0.83)],
+}
+"""The finalists of each baseline's tuning, as values of BASELINE_KEYS."""
+OWN_ALGORITHMS = ("kfac", "soap")
+HIGH_TARGET = "training.target_accuracy=0.85"
+SHORT_SEED_COUNT = 3
 
-SMALL_TILES = "data.tile_bytes=4096"
-SMALL_TILE_SCENARIOS = ("shards", "hot_spot")
-SWEEP_POINTS = (
-    ("shards", ""),
-    ("shards", SMALL_TILES),
-    ("shards", "data.tile_bytes=1e6"),
-    ("shards", "data.tile_bytes=270e6 data.storage_bytes=1e13"),
-    ("shards", "data.tile_bytes=2.7e9 data.storage_bytes=1e14"),
-    ("shards", "training.tiles_per_s=10"),
-    ("shards", "training.tiles_per_s=250"),
-    ("shards", "training.min_participation=0.3"),
-    ("shards", "training.min_participation=1.0"),
-    ("shards", "data.plane_images=true"),
-    ("ocean", ""),
-    ("ocean", "data.plane_images=true"),
-    ("sparse", ""),
-    ("sparse", "training.min_participation=0.3"),
-    ("sparse", "training.min_participation=0.5"),
-    ("sparse", "training.min_participation=1.0"),
-    ("low_energy", ""),
-    ("low_energy", "energy.allowance_wh_per_orbit=32"),
-    ("low_energy", "energy.allowance_wh_per_orbit=96"),
-)
-UNSEEN_POINTS = (
-    ("ground_track", "data.track_duration_s=600"),
-    ("ground_track", "constellation.inclination_deg=87 constellation.altitude_km=780"),
-    ("ground_track", "data.plane_images=true training.model_bytes=500e6"),
-    ("ground_track", "data.track_duration_s=1500 links.terminal_count=3 training.tiles_per_s=20"),
-    ("dirichlet", "data.alpha=0.01 constellation.planes=8"),
-    ("shards", "data.classes_per_satellite=4 data.tiles_per_satellite=1000"),
-)
-"""Scenarios whose label skew is not among the trials that the predictor was fitted to."""
+SMALL_FLEET = "constellation.planes=6 constellation.satellites_per_plane=10 links.max_range_km=5000"
+UNSEEN_JOBS = {
+    "`mlp` to 0.65": Run("shards", overrides="training.model=mlp training.target_accuracy=0.65"),
+    "8-pixel tiles, to 0.72": Run(
+        "ocean", overrides="data.tile_size=8 training.target_accuracy=0.72"
+    ),
+    "24-pixel tiles": Run("dirichlet", overrides="data.tile_size=24 data.tiles_per_satellite=5000"),
+    "60 satellites": Run("shards", overrides=SMALL_FLEET),
+    "`plane_images`": Run("shards", overrides="data.plane_images=true"),
+}
 
-
-def get_setting(scenario: str, family: str, role: str, results: Results) -> Run:
-    """Return the measured setting of a column of the tables, with seed 0."""
-    if role == "planned":
-        return Run(scenario, FAMILIES[family], "planned")
-    if role == "fedavg":
-        return choose_setting(scenario, family, role, results)
-    if role == "full-first":  # trains on balanced data, as `free` does
-        setting = choose_setting(scenario, family, "free", results)
-        return setting._replace(policy=role, horizon_s=DEFAULT_HORIZON_S)
-    if role == "nearest-balanced":  # has the demand of floor:100
-        setting = choose_setting(scenario, family, "floor:100", results)._replace(policy=role)
-    else:
-        setting = choose_setting(scenario, family, role, results)
-    return setting._replace(horizon_s=scale_horizon(scenario, BASELINE_HORIZON_S))
+MAP_POINTS = [
+    *(
+        Run(scenario, overrides=f"data.skew={skew} ground.uplink_rate_bps={rate}")
+        for scenario in ("slow_uplink", "deep_slow_uplink")
+        for skew in ("shards", "ocean")
+        for rate in ("100e3", "250e3", "1e6", "10e6")
+    ),
+    *(
+        Run(scenario, overrides=f"data.tile_bytes={size} data.storage_bytes=1e15")
+        for scenario in ("slow_uplink", "deep_slow_uplink")
+        for size in ("1e6", "270e6", "2.7e9")
+    ),
+]
 
 
-def get_high_target_setting(scenario: str, role: str, results: Results) -> Run:
-    return get_setting(scenario, "tuned", role, results)._replace(
-        target_accuracy=0.83, horizon_s=scale_horizon(scenario, HIGH_TARGET_HORIZON_S)
-    )
+def list_baselines(setting: Run, algorithm: str) -> list[Run]:
+    """Return setting with each finalist of algorithm."""
+    horizon_s = 2000 if setting.scenario == "low_energy" else 1000
+    settings = []
+    for values in BASELINE_ALGORITHMS[algorithm]:
+        keys = {"algorithm": algorithm, "horizon_s": horizon_s}
+        keys.update(zip(BASELINE_KEYS, values, strict=True))
+        overrides = " ".join(f"training.{key}={value}" for key, value in keys.items())
+        settings.append(setting._replace(overrides=f"{setting.overrides} {overrides}".strip()))
+    return settings
 
 
-def get_large_setting(scenario: str, family: str, role: str, results: Results) -> Run:
-    """Use "auto", since rounds have more overhead at 600 satellites than in the tuning runs."""
-    setting = get_setting(scenario, family, role, results)
-    return setting._replace(satellite_count=600, samples="auto")
+def list_unmoved_settings(scenario: str) -> list[Run]:
+    """Return `none` under the defaults, and then the candidates of its manual search."""
+    algorithms = OWN_ALGORITHMS if scenario in REDISTRIBUTION_SCENARIOS else ()
+    overrides = ["", *(f"training.algorithm={algorithm}" for algorithm in algorithms)]
+    return [Run(scenario, "none", override) for override in overrides]
 
 
-def get_sweep_setting(scenario: str, overrides: str, role: str, results: Results) -> Run:
-    """Use "auto", since the swept keys change the best number of samples."""
-    trainer = get_setting(scenario, "tuned", role, results).trainer if role == "none" else None
-    return Run(scenario, trainer or FAMILIES["tuned"], role, overrides=overrides)
+def expand_settings(settings: list[Run], seed_count: int | None = None) -> list[Run]:
+    return [run for setting in settings for run in expand_seeds(setting, seed_count)]
 
 
-def list_family_runs(family: str, results: Results) -> list[Run]:
-    settings = [get_setting(name, family, role, results) for name in SCENARIOS for role in ROLES]
-    return expand_seeds(settings, MEASUREMENT_SEEDS)
-
-
-def list_high_target_runs(results: Results) -> list[Run]:
+def list_policy_runs(scenarios: list[str]) -> list[Run]:
     settings = [
-        get_high_target_setting(scenario, role, results)
-        for scenario in SCENARIOS
-        for role in HIGH_TARGET_ROLES
-    ]
-    return expand_seeds(settings, MEASUREMENT_SEEDS)
-
-
-def list_large_runs(family: str, scenarios: tuple[str, ...], results: Results) -> list[Run]:
-    settings = [
-        get_large_setting(scenario, family, role, results)
+        Run(scenario, policy)
         for scenario in scenarios
-        for role in LARGE_ROLES
+        for policy in ("planned", "free", *FIXED_POLICIES)
+        if scenario not in ("deep", "batch_norm") or policy in FEWER_POLICIES
     ]
-    return expand_seeds(settings, LARGE_SEEDS)
+    settings += [run for scenario in scenarios for run in list_unmoved_settings(scenario)]
+    return expand_settings(settings)
 
 
-def list_readme_runs(results: Results) -> list[Run]:
-    return [README_RUN._replace(policy=policy) for policy in ("planned", "none", "full", "free")]
+def list_map_runs(scenario: str) -> list[Run]:
+    points = [point for point in MAP_POINTS if point.scenario == scenario]
+    settings = [point._replace(policy=name) for point in points for name in ("planned", "none")]
+    return expand_settings(settings, SHORT_SEED_COUNT)
 
 
-def list_sweep_runs(results: Results) -> list[Run]:
-    settings = [
-        get_sweep_setting(scenario, overrides, role, results)
-        for scenario, overrides in SWEEP_POINTS
-        for role in SWEEP_ROLES
-    ]
-    return expand_seeds(settings, SWEEP_SEEDS)
-
-
-def list_small_tile_runs(results: Results) -> list[Run]:
-    settings = [
-        get_sweep_setting(scenario, SMALL_TILES, role, results)
-        for scenario in SMALL_TILE_SCENARIOS
-        for role in ("planned", "full")
-    ]
-    return expand_seeds(settings, MEASUREMENT_SEEDS)
-
-
-def list_unseen_runs(results: Results) -> list[Run]:
-    settings = [
-        Run(scenario, trainer, "planned", overrides=overrides)
-        for scenario, overrides in UNSEEN_POINTS
-        for trainer in FAMILIES.values()
-    ]
-    return expand_seeds(settings, SWEEP_SEEDS)
-
-
-STAGES: dict[str, Callable[[Results], list[Run]]] = {
-    "screening": list_screening_runs,
-    "confirmation": list_confirmation_runs,
-    "tuned": lambda results: list_family_runs("tuned", results),
-    "lab": lambda results: list_family_runs("lab", results),
-    "high-target": list_high_target_runs,
-    "small-tiles": list_small_tile_runs,
-    "unseen": list_unseen_runs,
-    "sweep": list_sweep_runs,
-    "readme": list_readme_runs,
-    "large-lab": lambda results: list_large_runs("lab", ("ocean",), results),
-    "large-tuned": lambda results: list_large_runs("tuned", SCENARIOS, results),
+STAGES = {
+    "policies": list_policy_runs([name for name in SCENARIOS if name not in DEEP_SCENARIOS]),
+    "deep": list_policy_runs(list(DEEP_SCENARIOS)),
+    "high-target": expand_settings(
+        [Run(name, overrides=HIGH_TARGET) for name in STANDARD_SCENARIOS]
+    ),
+    "baselines": expand_settings(
+        [
+            run
+            for scenario in STANDARD_SCENARIOS
+            for algorithm in BASELINE_ALGORITHMS
+            for run in list_baselines(Run(scenario), algorithm)
+        ],
+        SHORT_SEED_COUNT,
+    ),
+    "unseen": expand_settings(
+        [
+            run
+            for job in UNSEEN_JOBS.values()
+            for run in (job, job._replace(policy="none"), *list_baselines(job, "fedavgm"))
+        ],
+        SHORT_SEED_COUNT,
+    ),
+    "map": list_map_runs("slow_uplink"),
+    "deep-map": list_map_runs("deep_slow_uplink"),
 }

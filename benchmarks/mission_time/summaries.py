@@ -5,9 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from statistics import fmean
 
-from design import Run
+from design import Run, expand_seeds
 from result_tables import Outcome, Results, is_counted
-from tuning import expand_seeds
 
 from orbital_rebalancer.experiments.statistics import compute_geometric_mean
 
@@ -19,29 +18,38 @@ BOUND_PREFIXES = {(False, False): "", (True, False): "≥ ", (False, True): "≤
 class Sample:
     """The checked runs of one setting, by seed."""
 
+    setting: Run
     outcomes: dict[int, Outcome]
-    column: str = "mission_time_s"
 
     def get_time(self, seed: int) -> float:
-        """Return the time in column, or the time at which a run without that value stopped."""
-        outcome = self.outcomes[seed]
-        return getattr(outcome, self.column) or outcome.mission_time_s
+        """Return the time to target, or the time at which a run that missed it stopped."""
+        return self.outcomes[seed].mission_time_s
 
     def is_missed(self, seed: int) -> bool:
-        if self.column == "mission_time_s":
-            return self.outcomes[seed].status == "missed"
-        return getattr(self.outcomes[seed], self.column) is None
+        return self.outcomes[seed].status == "missed"
 
     def compute_mean(self, column: str) -> float:
         values = [getattr(outcome, column) for outcome in self.outcomes.values()]
         return fmean(values) if values else math.nan
 
+    def compute_geometric_mean(self, column: str = "mission_time_s") -> float:
+        values = [getattr(outcome, column) for outcome in self.outcomes.values()]
+        return compute_geometric_mean(values).value or math.nan
 
-def collect_sample(
-    setting: Run, seeds: Sequence[int], results: Results, column: str = "mission_time_s"
-) -> Sample:
-    runs = [run for run in expand_seeds([setting], seeds) if is_counted(run, results)]
-    return Sample({run.seed: results[run] for run in runs}, column)
+
+def collect_sample(setting: Run, results: Results) -> Sample:
+    runs = [run for run in expand_seeds(setting) if is_counted(run, results)]
+    return Sample(setting, {run.seed: results[run] for run in runs})
+
+
+def find_fastest(settings: Sequence[Run], results: Results) -> Sample:
+    """Return the setting that misses the target least often, and then is the fastest."""
+
+    def get_rank(sample: Sample) -> tuple[float, float]:
+        missed_share = fmean(map(sample.is_missed, sample.outcomes)) if sample.outcomes else 2.0
+        return missed_share, sample.compute_geometric_mean()
+
+    return min((collect_sample(setting, results) for setting in settings), key=get_rank)
 
 
 def format_time(sample: Sample, has_interval: bool = True) -> str:

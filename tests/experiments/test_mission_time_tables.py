@@ -11,7 +11,7 @@ def test_documented_tables_follow_from_the_published_results():
     command = [sys.executable, BENCHMARK_DIRECTORY, "tables", BENCHMARK_DIRECTORY / "results"]
     output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     page, _wall_clock = (ROOT / "docs" / "benchmarks.md").read_text().split("\n## Wall-clock time")
-    _summary, *tables = re.findall(r"(?:^\|.*\n)+", page, re.MULTILINE)
+    tables = re.findall(r"(?:^\|.*\n)+", page, re.MULTILINE)
     assert tables
     assert [table for table in tables if table not in output] == []
     assert "not run" not in output
