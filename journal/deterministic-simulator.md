@@ -96,5 +96,6 @@ thousands of earlier seeds had passed:
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 26793 | Two terms executed one plan (P4) | A leader paused between acquiring its term and reading the log, and took its successor's plan for its own open one. The launchers had not yet heard of the successor's attempt. | Replay stops at an entry of a later term. |
-| 2025836, 2028378 | An unexplained loss report | The recovery of a replaced disk hit an I/O error. The store correctly held nothing, but recorded no event. | It records the empty recovery. |
-| 20265 | No recovery in 30 epochs | In a fleet at its energy floor, moves left restorations one tile an epoch. | Restorations first get a tenth of an epoch's link time. |
+| 2025836, 2028378 | An unexplained loss report | The recovery of a replaced disk hit an I/O error. The store correctly held nothing, but recorded no event. | It records the empty recovery, and that the damage is still unexamined. |
+| 2022149, after the other fixes changed its course | Receipted tiles lost in a power loss (P1) | A sync failed on a disk that had just been emptied. The journal was cut to its old length, which kept the unwritten frame, and later records followed it. | A failed write on a replaced disk empties the journal. |
+| 20265 | No recovery in 30 epochs | In a fleet at its energy floor, moves left restorations one tile an epoch. | Restorations first get 4% of an epoch's link time. A tenth cost the moves more than a routing test allows. |

@@ -33,6 +33,7 @@ def test_quick_seeds_pass_and_cover_every_fault():
     [
         pytest.param(26793, id="deposed leader reads its successor's plan"),
         pytest.param(2025836, id="replaced disk cannot be read"),
+        pytest.param(2022149, id="sync fails on a disk that was just emptied"),
         pytest.param(20265, id="moves compete with restorations for energy"),
     ],
 )

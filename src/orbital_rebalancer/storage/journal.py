@@ -50,6 +50,8 @@ class Journal:
                 self._append_frame(record, must_sync and record is records[-1])
         except OSError:
             # After a failed sync, Linux still reads the unsynced frames but never writes them.
+            if self._disk.is_replaced():  # the old offsets say nothing about this file
+                self._synced_size = 0
             self._size, self._has_torn_tail = self._synced_size, True
             with contextlib.suppress(OSError):
                 self._disk.truncate(JOURNAL_NAME, self._size)

@@ -131,6 +131,8 @@ class TileStore:
         except OSError:
             if had_tiles:  # the next report lists them as lost
                 self._record_recovery(has_bad_tiles=True)
+                # Only the next successful recovery shows what the replacement removed.
+                self._record_event(DiskDamaged(self._satellite, "replaced"))
         return False
 
     def test_disk(self) -> None:

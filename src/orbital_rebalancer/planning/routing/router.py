@@ -17,7 +17,7 @@ from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import FlowNetwork, build_network
 from orbital_rebalancer.planning.routing.packing import pack_routes
 from orbital_rebalancer.planning.routing.reservations import Reservations
-from orbital_rebalancer.planning.routing.restoration import RESTORATION_DUTY, restore_missing_tiles
+from orbital_rebalancer.planning.routing.restoration import PRIORITY_SHARE, restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.routing.supply_demand import (
     SupplyAndDemand,
@@ -108,7 +108,7 @@ class Router:
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)
         if plan.routes and state.missing_counts.any():  # moves must not starve the restorations
-            reserved_s = RESTORATION_DUTY * (state.end_s - state.start_s)
+            reserved_s = PRIORITY_SHARE * (state.end_s - state.start_s)
             tile_count = int(reserved_s * links.rate_bps.max(initial=0) / self._tile_bits)
             state = restore_missing_tiles(state, reservations, max(tile_count, 1))
         continued_count = len(reservations.transfers)
