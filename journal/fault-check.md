@@ -257,3 +257,20 @@ Not covered here: real power loss, and a host's slow disk or partition, which on
 imitates on one machine. A full etcd quota and a host that never returns are also left to the tests; the old reproduction no
 longer fills the quota, because tensors have left the log. The audit cannot judge lost tiles in a scenario
 that schedules disk faults, since it does not know what they destroyed.
+
+## The rewritten protocol on five machines
+
+600 satellites with 4,000 tiles each, `shards`, policy `full`, to 0.885: about 60 rounds and 420,000
+moved tiles. Within 70 s each run met a follower's power loss, an emptied and a replaced live store,
+SIGSTOP of a host's newest process, a partition of two followers, the leader's power loss, a disk at
+50 operations a second and an isolated standby.
+
+| Seed | Result |
+|---|---|
+| 71 | No violation, 2.4 million tiles verified, all 143 observed log entries kept. `incomplete`: a power loss took the history's tail. |
+| 72 | Reached the target, and then waited without a message. After SIGCONT it finished, and `check` passed. |
+
+In the second run the newest process was a tensor fetch worker, which no watchdog covered. Commits
+went on with the other hosts' copies, but the end of the run waited for it. A stopped worker is now
+replaced. That fix has a unit test and was not repeated on five machines. The history sync and
+heartbeat services are restarted when they die; stopping them was not tried.

@@ -11,7 +11,7 @@ import msgspec
 
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.tensor_files import is_intact
-from orbital_rebalancer.runtime.children import Child, fork_child
+from orbital_rebalancer.runtime.children import Child, ProcessState, fork_child
 from orbital_rebalancer.runtime.control import FetchTensors, ReadTensorChunk
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.storage.tensor_store import TensorStore
@@ -133,6 +133,22 @@ class TensorService:
             (connection, request), self._pending = self._pending, None
             self._worker = worker = fork_child(partial(_serve_fetch, self._host, request))
             self._loop.add_reader(worker.control, self._send_reply, connection, worker)
+            self._watch_worker(worker, connection, request)
+
+    def _watch_worker(self, worker: Child, connection: Connection, request: FetchTensors) -> None:
+        """Replace a stopped worker, which would block all later requests. A fetch is idempotent."""
+        if self._worker is not worker:
+            return
+        if worker.read_state() != ProcessState.STOPPED:
+            timeout_s = self._host.job.scenario.cluster.failure_timeout_s
+            self._loop.call_later(timeout_s, self._watch_worker, worker, connection, request)
+            return
+        self.close()
+        if self._pending is None:
+            self._pending = connection, request
+        else:
+            connection.abort()
+        self._start_worker()
 
     def _send_reply(self, connection: Connection, worker: Child) -> None:
         with contextlib.suppress(ConnectionError):
