@@ -21,7 +21,6 @@ from orbital_rebalancer.planning.policies.registry import (
     moves_before_training,
 )
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.routing.restoration import RESTORATION_DUTY
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, sum_radio_energy
@@ -40,6 +39,9 @@ from orbital_rebalancer.planning.valuation import (
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
+
+RESTORATION_DUTY = 0.1
+"""Share of an epoch for which a satellite without a surplus still relays restorations."""
 
 
 class FlowProblem(NamedTuple):

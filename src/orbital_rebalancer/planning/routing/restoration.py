@@ -14,9 +14,6 @@ from orbital_rebalancer.planning.routing.state import RoutingState
 MAX_PASS_COUNT = 6
 """Each pass gives every satellite one more route."""
 
-RESTORATION_DUTY = 0.1
-"""Share of an epoch for which a satellite without a surplus still relays restorations."""
-
 PRIORITY_SHARE = 0.04
 """Share of one link's time that restorations get ahead of the moves."""
 
