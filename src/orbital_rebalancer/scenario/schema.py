@@ -97,6 +97,13 @@ class LinkSettings(Section, frozen=True):
     ] = None
     min_rate_bps: Annotated[Positive, describe_key("Rate at `max_range_km`.")] = 1.0e9
     max_rate_bps: Annotated[Positive, describe_key("Rate at zero range; linear between.")] = 2.5e9
+    pattern: Annotated[
+        Literal["nearest", "rings"],
+        describe_key("With `rings`, a satellite links to both neighbours in its orbital plane."),
+    ] = "nearest"
+    cross_plane_share: Annotated[
+        Share, describe_key("Share of a third terminal's contacts with other planes, for `rings`.")
+    ] = 0.02
 
 
 class GroundSettings(Section, frozen=True):
@@ -130,6 +137,9 @@ class GroundSettings(Section, frozen=True):
         tuple[str, ...],
         describe_key("Ids in `constellation.contacts` that are stations, besides those named gs*."),
     ] = ()
+    archive: Annotated[
+        bool, describe_key("Whether the ground has a copy of every tile, and uplinks lost ones.")
+    ] = True
 
 
 class EnergySettings(Section, frozen=True):
@@ -219,6 +229,10 @@ class TrainingSettings(Section, frozen=True):
     algorithm: Annotated[
         str, describe_key('"auto", the name of an algorithm, or "package.module:name".')
     ] = "auto"
+    aggregator: Annotated[
+        Literal["auto", "ground", "orbit"],
+        describe_key('Where the leader runs. With "auto" the planner chooses.'),
+    ] = "auto"
     update_bits: Annotated[
         Annotated[int, Meta(ge=2, le=64)] | Literal["auto"],
         describe_key("Bits per value of an update: 2 to 32, or 64 for no quantization."),
@@ -228,6 +242,13 @@ class TrainingSettings(Section, frozen=True):
         describe_key("Bits per weight of the broadcast model: 2 to 16, or 32 for float32."),
     ] = "auto"
     tiles_per_s: Annotated[Positive, describe_key("Nominal training rate of a satellite.")] = 50.0
+    flops: Annotated[
+        Positive | None,
+        describe_key(
+            "A satellite's operations per second, for the server's step. If unset: `tiles_per_s` "
+            "x 5e11 x `model_bytes` / 1e8 x `data.tile_bytes` / 27e6, but at most 1e12."
+        ),
+    ] = None
     samples_per_round: Annotated[
         Count | Literal["auto"],
         describe_key('Samples per satellite and round. With "auto" the planner chooses.'),
@@ -376,3 +397,9 @@ class Scenario(Section, frozen=True):
     cluster: ClusterSettings = field(default_factory=ClusterSettings)
     variants: dict[str, dict[str, Any]] = field(default_factory=dict)
     """Named sets of overrides, each by dotted key."""
+
+    def get_satellite_flops(self) -> float:
+        """Return training.flops, or its default."""
+        training = self.training
+        tile_flops = 5e11 * (training.model_bytes / 1e8) * (self.data.tile_bytes / 27e6)
+        return training.flops or min(training.tiles_per_s * tile_flops, 1e12)

@@ -18,6 +18,7 @@ VERSION_1_VALUES: dict[str, Any] = {
     "ground.round_overhead_s": 0.0,
     "ground.flops": 1e18,
     "planner.pilot": False,
+    "training.aggregator": "ground",
 }
 """What format version 1 did, for each later key whose default does something else."""
 
