@@ -41,6 +41,15 @@ def test_shards_cover_all_classes_equally(build_counts):
     assert counts.sum(axis=0).tolist() == [2000] * 10
 
 
+def test_plane_shards_give_a_planes_satellites_the_same_classes(build_scenario):
+    scenario = build_scenario(skew="plane_shards", classes_per_satellite=2)
+    world = build_world(scenario)
+    counts = build_label_counts(scenario, CLASS_NAMES, world)
+    assert (np.sort(counts) == [0] * 8 + [500, 500]).all()
+    is_same_mix = (counts[:, None] == counts).all(axis=2)
+    assert np.array_equal(is_same_mix, world.plane_indices[:, None] == world.plane_indices)
+
+
 def test_hot_spot_has_few_balanced_satellites(build_counts):
     counts = build_counts(skew="hot_spot")
     is_balanced = (counts == 100).all(axis=1)

@@ -49,6 +49,7 @@ class OpenLinks:
         self._integrals_km_s: FloatArray = np.empty(0)
         self._max_ranges_km: FloatArray = np.empty(0)
         self._expiries_s: FloatArray = np.empty(0)
+        self._is_active: BoolArray = np.empty(0, bool)
         self.row_starts_s: FloatArray = np.empty(0)
         """The start of each link's unfinished row. In the future during set-up."""
 
@@ -70,6 +71,7 @@ class OpenLinks:
         def extend_column(values: FloatArray, added_values: FloatArray) -> FloatArray:
             return np.concatenate((values[is_kept], added_values))
 
+        self._is_active = np.append(self._is_active[is_kept], rule.select_active_links(*added))
         self._expiries_s = extend_column(self._expiries_s, time_s + rule.setup_s + lifetimes_s)
         self.row_starts_s = extend_column(self.row_starts_s, zeros + max(time_s + rule.setup_s, 0))
         self._integrals_km_s = extend_column(self._integrals_km_s, zeros)
@@ -80,7 +82,7 @@ class OpenLinks:
         return rows
 
     def _end_rows(self, time_s: float, is_kept: BoolArray) -> RecordArray:
-        """Return the rows of the links that close or reach their row's age limit."""
+        """Return the rows of the active links that close or reach their row's age limit."""
         ends_s = np.minimum(self._expiries_s, time_s)
         ages_s = ends_s - self.row_starts_s
         stagger = (self._firsts * 7 + self._seconds * 11) % 31 / 30
@@ -93,7 +95,7 @@ class OpenLinks:
         rows["light_s"] = (self._max_ranges_km[ended] + RANGE_MARGIN_KM) / LIGHT_SPEED_KM_S
         self.row_starts_s[ended] = time_s
         self._integrals_km_s[ended] = self._max_ranges_km[ended] = 0
-        return rows
+        return rows[self._is_active[ended]]
 
     def _accumulate_ranges(self, end_s: float, start_ranges_km: FloatArray) -> None:
         """Add the part of the step up to end_s that is inside each row to the row's statistics."""

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -27,7 +28,8 @@ from orbital_rebalancer.constellation.geometry import convert_to_days
 from orbital_rebalancer.constellation.links import LinkSimulator
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.orbits import Orbits, build_walker_orbits
-from orbital_rebalancer.constellation.visibility import GroundRule, InterSatelliteRule
+from orbital_rebalancer.constellation.rings import CrossPlaneRule, InPlaneRule, find_plane_neighbors
+from orbital_rebalancer.constellation.visibility import GroundRule, InterSatelliteRule, LinkRule
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import find_names
@@ -138,17 +140,10 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
     if topology.contact_rows is not None:
         return ContactPlan(topology.contact_rows, end_s=end_s)
     assert topology.orbits is not None
-    links, ground = scenario.links, scenario.ground
+    ground = scenario.ground
     node_counts = len(topology.satellite_names), len(topology.station_names)
     rules = (
-        InterSatelliteRule(
-            setup_s=links.setup_s,
-            max_contact_s=links.max_contact_s or math.inf,
-            terminal_counts=np.repeat([links.terminal_count, 0], node_counts),
-            max_range_km=links.max_range_km,
-            min_rate_bps=links.min_rate_bps,
-            max_rate_bps=links.max_rate_bps,
-        ),
+        *_build_inter_satellite_rules(scenario, topology.orbits, node_counts),
         GroundRule(
             terminal_counts=np.repeat([len(ground.stations), ground.terminal_count], node_counts),
             min_elevation_deg=ground.min_elevation_deg,
@@ -159,3 +154,31 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
     uplink_rate_bps = ground.uplink_rate_bps or ground.rate_bps
     simulator = LinkSimulator(topology.orbits, coordinates_deg, rules, uplink_rate_bps)
     return ContactPlan(source=simulator, end_s=end_s)
+
+
+def _build_inter_satellite_rules(
+    scenario: Scenario, orbits: Orbits, node_counts: tuple[int, int]
+) -> list[LinkRule]:
+    links = scenario.links
+    limits: dict[str, Any] = {
+        "setup_s": links.setup_s,
+        "max_contact_s": links.max_contact_s or math.inf,
+        "max_range_km": links.max_range_km,
+        "min_rate_bps": links.min_rate_bps,
+        "max_rate_bps": links.max_rate_bps,
+    }
+    is_satellite = np.repeat([1, 0], node_counts)
+    if links.pattern == "nearest":
+        return [InterSatelliteRule(**limits, terminal_counts=links.terminal_count * is_satellite)]
+    return [
+        InPlaneRule(
+            **limits, terminal_counts=2 * is_satellite, neighbor_pairs=find_plane_neighbors(orbits)
+        ),
+        CrossPlaneRule(
+            **limits,
+            terminal_counts=is_satellite,
+            plane_indices=orbits.plane_indices,
+            share=links.cross_plane_share,
+            rng=np.random.default_rng([scenario.seed, *b"rings"]),
+        ),
+    ]

@@ -55,6 +55,9 @@ class LinkRule(Protocol):
     def compute_rates(self, mean_ranges_km: FloatArray) -> FloatArray:
         """Return the rate in bits per second at each mean range."""
 
+    def select_active_links(self, firsts: IntArray, seconds: IntArray) -> BoolArray:
+        """Return which of these new links carry data. The others only occupy their terminals."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class InterSatelliteRule:
@@ -103,6 +106,9 @@ class InterSatelliteRule:
         fractions = np.minimum(mean_ranges_km * 1.0001 / self.max_range_km, 1)
         return self.max_rate_bps + (self.min_rate_bps - self.max_rate_bps) * fractions
 
+    def select_active_links(self, firsts: IntArray, seconds: IntArray) -> BoolArray:
+        return np.ones(len(firsts), bool)
+
 
 @dataclass(frozen=True, kw_only=True)
 class GroundRule:
@@ -136,3 +142,6 @@ class GroundRule:
 
     def compute_rates(self, mean_ranges_km: FloatArray) -> FloatArray:
         return np.full(len(mean_ranges_km), self.rate_bps)
+
+    def select_active_links(self, firsts: IntArray, seconds: IntArray) -> BoolArray:
+        return np.ones(len(firsts), bool)

@@ -76,6 +76,10 @@ def _draw_mixes(
             return rng.dirichlet(np.full(class_count, data.alpha), count)
         case "shards":
             return _draw_shards(count, class_count, data.classes_per_satellite, rng)
+        case "plane_shards":
+            planes, plane_ranks = np.unique(world.plane_indices, return_inverse=True)
+            plane_mixes = _draw_shards(len(planes), class_count, data.classes_per_satellite, rng)
+            return plane_mixes[plane_ranks]
         case "ground_track":
             return compute_track_mixes(data, class_names, world)
         case "ocean":

@@ -172,13 +172,13 @@ class DataSettings(Section, frozen=True):
     ] = 27e6
     storage_bytes: Annotated[Positive, describe_key("Nominal storage per satellite.")] = 1e12
     skew: Annotated[
-        Literal["ocean", "dirichlet", "shards", "ground_track", "hot_spot", "iid"],
+        Literal["ocean", "dirichlet", "shards", "plane_shards", "ground_track", "hot_spot", "iid"],
         describe_key("How labels are distributed over the satellites."),
     ] = "ocean"
     water_class: Annotated[str, describe_key("Dominates skews `ocean`, `hot_spot`.")] = "SeaLake"
     alpha: Annotated[Positive, describe_key("Concentration of skew `dirichlet`.")] = 0.1
     classes_per_satellite: Annotated[
-        Count, describe_key("Classes on each satellite with skew `shards`.")
+        Count, describe_key("Classes on each satellite with skews `shards`, `plane_shards`.")
     ] = 2
     label_counts: Annotated[
         str | None,
