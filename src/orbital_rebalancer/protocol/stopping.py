@@ -8,26 +8,12 @@ from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.log import Commit, FinishStatus, Plan
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.convergence import (
-    MIN_PLATEAU_ROUND_COUNT,
-    TARGET_STREAK,
-    find_target_round,
-    is_stationary,
-    is_still_fitting,
-)
+from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
+from orbital_rebalancer.training.plateau import PlateauDetector, VersionResult
 
 Stop = tuple[FinishStatus, str]
 """The status and reason of a Finish entry."""
 
-PLATEAU_TEST_GROWTH = 1.1
-"""The plateau test is repeated whenever the round count has grown by this factor."""
-MAX_UNAVAILABLE_SHARE = 0.2
-"""A round in which more of a class is lost or on silent satellites says nothing of a plateau."""
-MAX_RECENT_MOVE_SHARE = 0.05
-"""Redistribution is under way if the second half of the rounds moved more of the moved tiles."""
-NEAR_TARGET_MARGIN = 0.01
-NEAR_TARGET_ROUND_COUNT = 2000
-"""A plateau within NEAR_TARGET_MARGIN may meet the target by its noise, so it runs this long."""
 CHANCE_ACCURACY_FACTOR = 1.5
 
 
@@ -42,10 +28,7 @@ class StoppingRule:
         self._unreported: BoolArray = np.zeros_like(committed.silent)
         self._polling_end_s = 0.0
         self._restoration_start_clock_s: float | None = None
-        self._moved_tile_counts: list[int] = []
-        self._losses: list[float] = []
-        """Both per round since the last one that lacked part of the data."""
-        self._next_test_count = MIN_PLATEAU_ROUND_COUNT
+        self._detector = PlateauDetector(*committed.ownership.counts.shape[1:])
         self._plateau: Stop | None = None
 
     @property
@@ -61,7 +44,8 @@ class StoppingRule:
             return
         margins = self._list_margins(TARGET_STREAK)
         if not find_target_round(margin >= 0 for margin in margins):
-            self._add_round(plan, commit.model.loss or 0.0)
+            self._add_round(plan)
+            self._plateau = self._find_plateau(margins[-1], commit.model.loss or 0.0)
         elif committed.time_s <= self._settings.horizon_s:
             self.target_epoch = commit.epoch
             if self._has_failures:
@@ -127,37 +111,29 @@ class StoppingRule:
             )
         ]
 
-    def _add_round(self, plan: Plan, loss: float) -> None:
-        committed = self._committed
-        owned_counts = committed.ownership.counts.sum(axis=(0, 1))
-        available_counts = committed.ownership.counts[0][~committed.silent].sum(axis=0)
-        available_counts *= plan.schedule.sample_counts.any(axis=0)
-        if (available_counts < (1 - MAX_UNAVAILABLE_SHARE) * owned_counts).any():
-            self._moved_tile_counts, self._losses = [], []
-            self._next_test_count = MIN_PLATEAU_ROUND_COUNT
-            return
-        self._moved_tile_counts.append(committed.moved_tile_count)
-        self._losses.append(loss)
-        if self._settings.stop_on_plateau and len(self._moved_tile_counts) == self._next_test_count:
-            self._plateau = self._find_plateau(self._next_test_count)
-            self._next_test_count = round(PLATEAU_TEST_GROWTH * self._next_test_count)
+    def _add_round(self, plan: Plan) -> None:
+        committed, schedule = self._committed, plan.schedule
+        self._detector.add_round(
+            committed.ownership.counts, committed.silent, schedule.eligible, schedule.sample_counts
+        )
 
-    def _find_plateau(self, round_count: int) -> Stop | None:
-        committed, half_count = self._committed, round_count // 2
-        recent_move_count = committed.moved_tile_count - self._moved_tile_counts[half_count]
-        is_near_target = max(self._list_margins(half_count)) > -NEAR_TARGET_MARGIN
-        accuracy = float(np.mean(committed.accuracies[-half_count:]))
-        series = [committed.accuracies]
-        if self._settings.target_class_recall:
-            series.append(committed.min_recalls)
-        if (
-            recent_move_count > MAX_RECENT_MOVE_SHARE * committed.moved_tile_count
-            or (is_near_target and round_count < NEAR_TARGET_ROUND_COUNT)
-            or is_still_fitting(self._losses)
-            or not all(is_stationary(values[-round_count:]) for values in series)
+    def _find_plateau(self, margin: float, loss: float) -> Stop | None:
+        """Pass the newest version to the detector."""
+        committed = self._committed
+        version = VersionResult(
+            accuracy=committed.accuracies[-1],
+            min_recall=committed.min_recalls[-1] if self._settings.target_class_recall else 0.0,
+            margin=margin,
+            loss=loss,
+            moved_tile_count=committed.moved_tile_count,
+            time_s=committed.time_s,
+        )
+        if not (
+            self._settings.stop_on_plateau and (plateau := self._detector.add_version(version))
         ):
             return None
-        evidence = f"the validation accuracy has stayed at {accuracy:.3f} for {half_count} rounds"
+        accuracy, round_count = plateau
+        evidence = f"the validation accuracy has stayed at {accuracy:.3f} for {round_count} rounds"
         if accuracy * committed.ownership.counts.shape[2] < CHANCE_ACCURACY_FACTOR:
             return "diverged", f"training has diverged or does not learn: {evidence}"
         return "plateau", f"training has plateaued below the target: {evidence}"

@@ -1,0 +1,39 @@
+"""The plateau detector on a flat accuracy, while satellites come into reach."""
+
+import numpy as np
+
+from orbital_rebalancer.training.plateau import REACH_TIMEOUT_S, PlateauDetector, VersionResult
+
+COUNTS = np.stack([np.full((10, 2), 100), np.zeros((10, 2), int)])
+
+
+def find_plateau_round(count_eligible, round_s=1.0, rounds_per_version=1, get_classes=None):
+    detector = PlateauDetector(10, 2)
+    for number in range(1, 5001):
+        eligible = np.arange(10) < count_eligible(number)
+        samples = np.outer(eligible, get_classes(number) if get_classes else [1, 1])
+        detector.add_round(COUNTS, np.zeros(10, bool), eligible, samples)
+        version = VersionResult(0.7, 0.0, -0.1, 1.0, 0, number * round_s)
+        if number % rounds_per_version == 0 and detector.add_version(version):
+            return number
+    return None
+
+
+def test_no_plateau_until_half_of_the_rounds_had_most_of_the_data():
+    assert find_plateau_round(lambda _: 10) == 200
+    assert 2000 <= find_plateau_round(lambda number: 2 if number < 1000 else 10) <= 2200
+
+
+def test_satellites_that_never_come_into_reach_are_awaited_for_a_day():
+    assert find_plateau_round(lambda _: 2) is None
+    assert 1000 <= find_plateau_round(lambda _: 2, round_s=REACH_TIMEOUT_S / 1000) <= 1100
+
+
+def test_version_may_span_many_rounds():
+    assert find_plateau_round(lambda _: 10, rounds_per_version=5) == 200
+    assert find_plateau_round(lambda _: 10, rounds_per_version=100) == 2000
+
+
+def test_every_class_must_be_sampled_but_not_in_every_round():
+    assert find_plateau_round(lambda _: 10, get_classes=lambda _: [1, 0]) is None
+    assert find_plateau_round(lambda _: 10, get_classes=lambda n: [n % 2, 1 - n % 2]) == 200
