@@ -1,5 +1,7 @@
 """A few satellites with fixed samples, which run rounds through training.round."""
 
+from types import SimpleNamespace
+
 import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
@@ -43,7 +45,7 @@ class Fleet:
         predictions = self.model.compute_logits(self.validation_tiles).argmax(axis=1)
         return (predictions == self.validation_labels).reshape(SPEC.class_count, -1).mean(axis=1)
 
-    def run_round(self, recipe, evaluate=None):
+    def run_round(self, recipe):
         """Satellite i shuffles with default_rng(i) in every round."""
         self.broadcast = build_broadcast(self.layout, self.state, recipe, self.sample_counts)
         results = [
@@ -61,6 +63,6 @@ class Fleet:
         self.updates = [result.update for result in results]
         self.client_states = [result.client_state for result in results]
         total = add_updates(self.updates)
-        result = apply_update(self.layout, self.state, recipe, total, evaluate or self.evaluate)
+        result = apply_update(self.layout, self.state, recipe, total)
         self.state = result.state
-        return result
+        return SimpleNamespace(**result._asdict(), recalls=self.evaluate(result.parameters))

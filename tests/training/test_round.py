@@ -13,7 +13,6 @@ from orbital_rebalancer.training.class_balance import compute_class_balance
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import build_recipe
-from orbital_rebalancer.training.recovery import get_backoff
 from orbital_rebalancer.training.round import DivergenceError
 
 SCENARIO = load_scenario()
@@ -33,7 +32,7 @@ def test_algorithm_learns(recipe, broadcast_bits):
 
 
 def test_stored_state_continues_identically_and_is_not_modified(recipe):
-    recipe = replace(recipe, has_recovery=True)
+    recipe = replace(recipe, has_recovery=True, has_tally=True)
     fleet, restarted = Fleet(), Fleet()
     fleet.run_round(recipe)
     state = fleet.run_round(recipe).state
@@ -93,39 +92,9 @@ def test_divergence_without_recovery_names_the_keys():
 
 @pytest.mark.parametrize("update_bits", [8, 64])
 def test_recovery_shortens_the_steps_until_training_converges(update_bits):
-    fleet, recipe = Fleet(), replace(DIVERGING, has_recovery=True, update_bits=update_bits)
+    fleet = Fleet()
+    recipe = replace(DIVERGING, has_recovery=True, has_tally=True, update_bits=update_bits)
     results = [fleet.run_round(recipe) for _ in range(40)]
     assert results[0].is_recovery
     assert all(np.isfinite(result.parameters).all() for result in results)
     assert results[-1].recalls.mean() > 0.9
-
-
-def run_scripted_rounds(fleet, accuracies):
-    recipe = Recipe(learning_rate=0.01, has_recovery=True)
-    return [
-        fleet.run_round(recipe, lambda _, accuracy=accuracy: np.full(3, accuracy))
-        for accuracy in accuracies
-    ]
-
-
-def test_collapse_restarts_from_the_best_model():
-    fleet = Fleet()
-    results = run_scripted_rounds(fleet, [0.6, 0.9, 0.4, 0.85, 0.4, 0.4, 0.4])
-    assert [result.is_recovery for result in results] == [False] * 6 + [True]
-    assert np.array_equal(fleet.state["parameters"], results[1].parameters)
-    assert "fedavgm/momentum" not in fleet.state
-    assert get_backoff(fleet.state) < 1
-
-
-def test_stall_at_chance_accuracy_restarts():
-    fleet = Fleet()
-    results = run_scripted_rounds(fleet, [0.36] + [1 / 3] * 20)
-    assert np.array_equal(fleet.state["parameters"], results[0].parameters)
-
-
-def test_stall_shortens_the_steps_and_keeps_the_model():
-    fleet = Fleet()
-    results = run_scripted_rounds(fleet, [0.8] + [0.79] * 20)
-    assert [result.is_recovery for result in results] == [False] * 20 + [True]
-    assert np.array_equal(fleet.state["parameters"], results[-1].parameters)
-    assert get_backoff(fleet.state) < 1

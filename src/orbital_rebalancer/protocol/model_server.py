@@ -29,7 +29,12 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import compute_checksum
-from orbital_rebalancer.training.round import apply_update, build_broadcast, get_components
+from orbital_rebalancer.training.round import (
+    apply_update,
+    build_broadcast,
+    count_exact_values,
+    get_components,
+)
 from orbital_rebalancer.training.server_state import (
     ServerState,
     get_published_parameters,
@@ -67,7 +72,7 @@ class ModelServer:
         self._evaluate = evaluate
         self._broadcast: tuple[Schedule, ByteArray] | None = None
         self._versions: list[TensorFiles] = []
-        self._last_round: tuple[Recipe, FloatArray] | None = None
+        self._last_recipe: Recipe | None = None
         self.state: ServerState = {}
 
     def add_initial_version(self, files: TensorFiles) -> None:
@@ -79,7 +84,7 @@ class ModelServer:
         if len(previous) == 2:  # frees the tensors of an entry of format version 1
             self._versions[-2] = TensorFiles(previous[0].model)
         self._versions.append(model.files)
-        self._last_round = recipe, model.recalls
+        self._last_recipe = recipe
 
     def build_broadcast(self, schedule: Schedule) -> ByteArray:
         """Return what the trainers of schedule receive. The last result is cached."""
@@ -99,7 +104,7 @@ class ModelServer:
         return RoundSpec(
             broadcast_hash=xxh3_64_intdigest(broadcast.data),
             broadcast_byte_count=len(broadcast),
-            exact_count=codec.exact_count,
+            exact_count=count_exact_values(layout, schedule.get_recipe()),
             value_count=codec.value_count,
             sample_cost=cost.sample_cost,
             fixed_sample_cost=cost.fixed_sample_cost,
@@ -130,7 +135,8 @@ class ModelServer:
         """Advance state and make it durable. The caller commits the result, or ends its term."""
         checksum, version = compute_checksum(update_sum), len(self._versions)
         verify_sum(checksum, update_sum.term_count, contributions)
-        result = apply_update(self._layout, self.state, recipe, update_sum, self._evaluate)
+        result = apply_update(self._layout, self.state, recipe, update_sum)
+        recalls = self._evaluate(result.parameters)
         self.state, data = result.state, encode_tensors(convert_update_to_tensors(update_sum))
         files = {build_file_name(version, "update", data): data}
         return ModelVersion(
@@ -138,8 +144,8 @@ class ModelServer:
             files=(yield from self._store_version(version, files)),
             update_checksum=checksum,
             contributions=contributions,
-            recalls=result.recalls,
-            accuracy=float(result.recalls.mean()),
+            recalls=recalls,
+            accuracy=float(recalls.mean()),
             loss=result.loss,
             is_recovery=result.is_recovery,
         )
@@ -172,15 +178,14 @@ class ModelServer:
 
     def _recompute_state(self) -> Effects[ServerState]:
         """Repeat the last server step. Return an empty state if an input of it is lost."""
-        if self._last_round is None:
+        if self._last_recipe is None:
             return initialize_state(self._config.initialize())
         previous = yield from self._load_state(self._versions[-2])
         data = yield LoadTensors(self._versions[-1].update)
         if not previous or data is None:
             return {}
-        recipe, recalls = self._last_round
         update_sum = convert_tensors_to_update(decode_tensors(data))
-        return apply_update(self._layout, previous, recipe, update_sum, lambda _: recalls).state
+        return apply_update(self._layout, previous, self._last_recipe, update_sum).state
 
     def _encode_version(self, version: int) -> dict[str, bytes]:
         model = self._config.export(get_published_parameters(self.state))

@@ -23,7 +23,9 @@ class Recipe(
     range_headroom: float = 2.0
     """A tensor's range over the satellites' mean largest magnitude in the round before."""
     has_recovery: bool = False
-    """Whether the server recovers from divergence and stalls. If not, divergence is an error."""
+    """Whether the server recovers from divergence. If not, divergence is an error."""
+    has_tally: bool = False
+    """Whether an update's exact part ends with its samples per class and their untrained loss."""
 
     learning_rate: float = 0.25
     final_rate_ratio: float = 1.0

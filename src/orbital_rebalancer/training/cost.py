@@ -10,7 +10,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.factors import count_factor_flops
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import count_packed_bytes
-from orbital_rebalancer.training.round import get_components
+from orbital_rebalancer.training.round import count_exact_values, get_components
 from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
 
 CODEC_FLOPS = 8
@@ -58,7 +58,8 @@ def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenar
         server_flops += 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application
     return RoundCost(
         broadcast_bits=ratio * 8 * broadcast_codec.byte_count,
-        update_bits=ratio * (64 * update_codec.exact_count + recipe.update_bits * plane_bits),
+        update_bits=ratio
+        * (64 * count_exact_values(layout, recipe) + recipe.update_bits * plane_bits),
         carry_bits=ratio * plane_bits,
         sample_cost=1 + sample_flops / layout.sample_flops,
         fixed_sample_cost=(round_flops + codec_flops) / layout.sample_flops,

@@ -74,7 +74,8 @@ def list_recipes(
         candidates = list_deep_settings(scenario, layout, is_narrow)
     else:
         candidates = {name: tuned.get(name, {}) for name in AUTO_ALGORITHMS}
-    common = {"has_recovery": not named_algorithm} | (NARROW_BITS if is_narrow else {})
+    common: dict[str, Any] = {} if named_algorithm else {"has_recovery": True, "has_tally": True}
+    common |= NARROW_BITS if is_narrow else {}
     return [build_recipe(name, training, common | values) for name, values in candidates.items()]
 
 

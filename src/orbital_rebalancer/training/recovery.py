@@ -1,7 +1,15 @@
-"""Recovery from divergence and stalls. It changes what later versions start from, and no commit."""
+"""Recovery from divergence, judged from the sums alone (journal/divergence-recovery.md).
+
+A recovery changes what later rounds start from, and no commit. Losses are judged in blocks: runs
+of consecutive rounds with at least MIN_BLOCK_SAMPLE_COUNT samples.
+"""
 
 import math
+from dataclasses import asdict, dataclass, fields
 
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.training.server_state import (
     ServerState,
     add_prefix,
@@ -10,22 +18,27 @@ from orbital_rebalancer.training.server_state import (
     get_scalar,
     select_prefix,
 )
+from orbital_rebalancer.training.tally import Tally
 
-DIVERGENCE_BACKOFF = 0.5
-STALL_BACKOFF = 0.7
-MIN_STALL_BACKOFF = 0.2
-MAX_LOSS_RATIO = 4.0
-"""A loss above this multiple of the first round's, and of a uniform guess's, is divergence."""
+BACKOFF_FACTOR = 0.5
+MIN_BACKOFF = 2**-12
+MIN_FINITE_BACKOFF = 2**-4
+"""At this backoff a finite loss causes no further recovery, so that a false alarm cannot repeat."""
+REGROWTH_BLOCK_COUNT = 4
+"""Healthy blocks that undo one backoff. The count doubles with each divergence after a regrowth."""
+MIN_BLOCK_SAMPLE_COUNT = 64
+MAX_HEALTHY_LOSS_RATIO = 0.97
+"""A block is healthy if its loss is below this share of the loss of an untrained model."""
 UNSTABLE_LOSS_RATIO = 1.2
-"""So is a loss above this multiple of a uniform guess's, once the accuracy has stopped rising."""
-MAX_CHANCE_RATIO = 1.1
-"""So is a stall below this multiple of chance accuracy: shorter steps revive no dead units."""
-COLLAPSE_ROUNDS = 3
-MIN_COLLAPSE = 0.1
-"""Training has diverged if it loses half of its gain over chance, and at least this accuracy."""
-MIN_STALL_ROUNDS = 20
-STALL_SHARE = 0.5
-"""Training has stalled if this share of all rounds has passed since the best accuracy."""
+TIMEOUT_BLOCK_COUNTS = ((4.0, 1), (UNSTABLE_LOSS_RATIO, 3), (0.0, 20))
+"""By the loss over the baseline: how many unhealthy blocks without a new minimum are divergence."""
+MIN_LOSS_DECREASE = 0.01
+MIX_DECAY = 0.8
+MAX_FAMILIAR_RATIO = 2.0
+MAX_NOVEL_SHARE = 0.02
+"""A block is novel if more of it exceeds MAX_FAMILIAR_RATIO times each class's recent share."""
+MIN_PRIOR_LOSS = 0.1
+"""Below it a block has about one class, and its loss says nothing about the model."""
 
 
 def get_backoff(state: ServerState) -> float:
@@ -33,55 +46,89 @@ def get_backoff(state: ServerState) -> float:
     return get_scalar(state, "recovery/backoff", 1.0)
 
 
+@dataclass
+class _Monitor:
+    """The scalars of the state's prefix "recovery"."""
+
+    backoff: float = 1.0
+    regrowth_block_count: float = REGROWTH_BLOCK_COUNT
+    has_regrown: float = False
+    healthy_block_count: float = 0
+    baseline_loss: float = 0.0
+    """The loss of the last novel block, until a block is healthy."""
+    has_moved: float = False
+    """Whether a block was healthy or unstable. Before that, a flat loss means short steps."""
+    min_loss: float = 0.0
+    stalled_block_count: float = 0
+    """Unhealthy blocks since min_loss, which is 0 unless the last block was unhealthy."""
+
+    def judge_block(self, loss: float, prior_loss: float, is_novel: bool, class_count: int) -> bool:
+        """Return whether training has diverged."""
+        if loss < MAX_HEALTHY_LOSS_RATIO * prior_loss:
+            self._add_healthy_block()
+            return False
+        if is_novel:  # A model is confidently wrong about classes that it has not seen lately.
+            self.baseline_loss = max(self.baseline_loss, loss)
+            self.min_loss = self.stalled_block_count = 0
+            return False
+        ratio = loss / max(self.baseline_loss, math.log(class_count))
+        self.has_moved = self.has_moved or ratio > UNSTABLE_LOSS_RATIO
+        if loss < (1 - MIN_LOSS_DECREASE) * self.min_loss:
+            self.min_loss, self.stalled_block_count = loss, 0
+        elif self.has_moved and (prior_loss > MIN_PRIOR_LOSS or ratio > UNSTABLE_LOSS_RATIO):
+            self.min_loss = self.min_loss or loss
+            self.stalled_block_count += 1
+        timeout = next(count for bound, count in TIMEOUT_BLOCK_COUNTS if ratio >= bound)
+        return self.stalled_block_count >= timeout and self.backoff > MIN_FINITE_BACKOFF
+
+    def reduce_steps(self) -> None:
+        self.backoff = max(self.backoff * BACKOFF_FACTOR, MIN_BACKOFF)
+        self.regrowth_block_count *= 2 if self.has_regrown else 1
+        self.has_regrown = self.has_moved = False
+        self.healthy_block_count = self.min_loss = self.stalled_block_count = 0
+
+    def _add_healthy_block(self) -> None:
+        self.baseline_loss = self.min_loss = self.stalled_block_count = 0
+        self.has_moved = True
+        self.healthy_block_count += 1
+        if self.backoff < 1 and self.healthy_block_count >= self.regrowth_block_count:
+            self.backoff = min(max(self.backoff, MIN_BACKOFF) / BACKOFF_FACTOR, 1.0)
+            self.healthy_block_count, self.has_regrown = 0, True
+
+
 def supervise_round(
-    previous: ServerState, state: ServerState, accuracy: float, loss: float, class_count: int
+    previous: ServerState, state: ServerState, loss: float, tally: Tally | None
 ) -> tuple[ServerState, bool]:
     """Return the state to continue from, and whether that is a recovery.
 
-    After divergence, training restarts from the best model with an empty optimizer state and
-    shorter steps. After a stall it only shortens the steps.
+    loss is that of previous, or infinite if the step to state failed. A recovery returns to the
+    last healthy model, with an empty optimizer state and shorter steps.
     """
     history = select_prefix(previous, "recovery")
-    round_count, backoff = get_scalar(state, "round_count"), get_backoff(previous)
-    best_parameters = history.get("best_parameters", get_published_parameters(previous))
-    best_accuracy = get_scalar(history, "best_accuracy")
-    progress_round = get_scalar(history, "progress_round")
-    first_loss = get_scalar(history, "first_loss", loss if math.isfinite(loss) else 0.0)
+    names = [field.name for field in fields(_Monitor) if field.name in history]
+    monitor = _Monitor(**{name: get_scalar(history, name) for name in names})
+    tensors = {"best_parameters": get_published_parameters(previous)}
+    tensors |= {name: history[name] for name in (*tensors, "block", "mix") if name in history}
+    has_diverged = not math.isfinite(loss)
+    if tally is not None and not has_diverged:
+        totals = [max(loss, 0.0) * tally.sample_count, tally.prior_loss_sum, *tally.class_counts]
+        tensors["block"] = tensors.get("block", 0.0) + np.array(totals)
+        if (sample_count := tensors["block"][2:].sum()) >= MIN_BLOCK_SAMPLE_COUNT:
+            means = tensors.pop("block") / sample_count
+            (block_loss, prior_loss), mix = means[:2].tolist(), means[2:]
+            is_novel = _update_recent_mix(tensors, mix)
+            has_diverged = monitor.judge_block(block_loss, prior_loss, is_novel, len(mix))
+            if block_loss < MAX_HEALTHY_LOSS_RATIO * prior_loss:
+                tensors["best_parameters"] = get_published_parameters(previous)
+    if has_diverged:
+        monitor.reduce_steps()
+        tensors.pop("block", None)
+        state = {"parameters": tensors["best_parameters"], "round_count": state["round_count"]}
+    return state | add_prefix(tensors | build_scalars(**asdict(monitor)), "recovery"), has_diverged
 
-    max_drop = max((best_accuracy - 1 / class_count) / 2, MIN_COLLAPSE)
-    is_collapsed = accuracy < best_accuracy - max_drop
-    collapse_count = get_scalar(history, "collapse_count") + 1 if is_collapsed else 0
-    max_loss = MAX_LOSS_RATIO * max(first_loss, math.log(class_count))
-    rounds_since_progress = round_count - progress_round
-    is_stalled = rounds_since_progress >= max(MIN_STALL_ROUNDS, STALL_SHARE * round_count)
-    is_unstable = loss > UNSTABLE_LOSS_RATIO * math.log(class_count)
-    has_diverged = (
-        loss > max_loss
-        or collapse_count >= COLLAPSE_ROUNDS
-        or (is_unstable and rounds_since_progress >= COLLAPSE_ROUNDS)
-        or (is_stalled and accuracy * class_count < MAX_CHANCE_RATIO)
-    )
-    is_recovery = False
-    if accuracy > best_accuracy and math.isfinite(loss):
-        best_parameters = get_published_parameters(state)
-        best_accuracy, progress_round = accuracy, round_count
-    elif has_diverged:
-        state = {
-            "parameters": best_parameters,
-            "average": get_published_parameters(state),
-            "round_count": state["round_count"],
-        }
-        backoff *= DIVERGENCE_BACKOFF
-        progress_round, collapse_count, is_recovery = round_count, 0, True
-    elif is_stalled:
-        is_recovery = backoff * STALL_BACKOFF >= MIN_STALL_BACKOFF
-        backoff *= STALL_BACKOFF if is_recovery else 1
-        progress_round = round_count
-    history = {"best_parameters": best_parameters} | build_scalars(
-        best_accuracy=best_accuracy,
-        progress_round=progress_round,
-        first_loss=first_loss,
-        collapse_count=collapse_count,
-        backoff=backoff,
-    )
-    return state | add_prefix(history, "recovery"), is_recovery
+
+def _update_recent_mix(tensors: ServerState, mix: FloatArray) -> bool:
+    """Add a block's class mix to the moving average tensors["mix"]. Return whether it is novel."""
+    recent_mix = tensors.get("mix", np.zeros_like(mix))
+    tensors["mix"] = mix + MIX_DECAY * (tensors.get("mix", mix) - mix)
+    return bool(np.maximum(mix - MAX_FAMILIAR_RATIO * recent_mix, 0).sum() > MAX_NOVEL_SHARE)

@@ -116,8 +116,7 @@ def _run_round(
 ) -> Float32Array:
     layout, state = trainer.model.layout, initialize_state(trainer.initialize(seed))
     update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
-    evaluate = partial(trainer.evaluate, tiles=tiles, labels=labels)
-    return apply_update(layout, state, recipe, update_sum, evaluate).parameters
+    return apply_update(layout, state, recipe, update_sum).parameters
 
 
 @contextmanager

@@ -4,13 +4,12 @@ build_broadcast -> compute_update on each satellite -> packing.add_updates -> ap
 """
 
 import math
-from collections.abc import Callable
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
@@ -39,6 +38,12 @@ from orbital_rebalancer.training.server_state import (
     select_prefix,
 )
 from orbital_rebalancer.training.shaped_codec import ShapedCodec
+from orbital_rebalancer.training.tally import (
+    append_tally,
+    compute_tally,
+    count_tally_values,
+    split_tally,
+)
 from orbital_rebalancer.training.update_codec import (
     MAX_MAGNITUDE,
     Update,
@@ -65,8 +70,7 @@ class ClientResult(NamedTuple):
 class RoundResult(NamedTuple):
     state: ServerState
     parameters: Float32Array
-    """The published model, which recalls describes."""
-    recalls: FloatArray
+    """The published model."""
     loss: float
     """The mean training loss of the round's samples."""
     is_recovery: bool
@@ -174,18 +178,23 @@ def compute_update(
     packed = components.update_codec.encode(
         update, len(labels), received.max_sample_count, received.ranges, rng
     )
+    if recipe.has_tally:
+        packed = append_tally(packed, compute_tally(labels, class_weights, logit_offsets))
     model.release_buffers()
     return ClientResult(packed, compute_checksum(packed), add_prefix(task.state, recipe.algorithm))
 
 
+def count_exact_values(layout: ParameterLayout, recipe: Recipe) -> int:
+    """Return the length of PackedUpdate.exact."""
+    codec = get_components(layout, recipe).update_codec
+    return codec.exact_count + count_tally_values(layout, recipe)
+
+
 def apply_update(
-    layout: ParameterLayout,
-    state: ServerState,
-    recipe: Recipe,
-    update_sum: PackedUpdate,
-    evaluate: Callable[[Float32Array], FloatArray],
+    layout: ParameterLayout, state: ServerState, recipe: Recipe, update_sum: PackedUpdate
 ) -> RoundResult:
-    """Take the server's step. evaluate maps parameters to recalls, and is called once."""
+    """Take the server's step. The result depends only on the arguments, which are not modified."""
+    update_sum, tally = split_tally(layout, recipe, update_sum)
     components = get_components(layout, recipe)
     mean, magnitudes = components.update_codec.decode(update_sum)
     with np.errstate(all="ignore"):
@@ -194,22 +203,16 @@ def apply_update(
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
     is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())
-    if not is_finite:
-        if not recipe.has_recovery:
-            raise DivergenceError(
-                f"the server step of {recipe.algorithm} is not finite; lower "
-                "training.server_learning_rate or training.learning_rate"
-            )
-        next_state = state | {"round_count": next_state["round_count"]}
-    parameters = get_published_parameters(next_state)
-    recalls = evaluate(parameters)
     is_recovery = False
     if recipe.has_recovery:
         loss = mean.loss if is_finite and mean.loss < MAX_MAGNITUDE / 2 else math.inf
-        next_state, is_recovery = supervise_round(
-            state, next_state, float(recalls.mean()), loss, layout.class_count
+        next_state, is_recovery = supervise_round(state, next_state, loss, tally)
+    elif not is_finite:
+        raise DivergenceError(
+            f"the server step of {recipe.algorithm} is not finite; lower "
+            "training.server_learning_rate or training.learning_rate"
         )
-    return RoundResult(next_state, parameters, recalls, mean.loss, is_recovery)
+    return RoundResult(next_state, get_published_parameters(next_state), mean.loss, is_recovery)
 
 
 def _compute_schedule(state: ServerState, recipe: Recipe) -> float:

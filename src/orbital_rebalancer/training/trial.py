@@ -4,9 +4,13 @@ It uses the run's own tiles, sampler, codecs and algorithms, so its accuracy cur
 distribution of a real run's. It reads only the training and validation splits.
 """
 
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property, partial
+
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
@@ -17,7 +21,6 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.round import (
-    RoundResult,
     apply_update,
     build_broadcast,
     compute_update,
@@ -43,6 +46,20 @@ def render_tile_pool(scenario: Scenario, dataset: Dataset, world: World) -> Byte
     return records.reshape(spec.class_count, tile_count, -1)[..., : spec.pixel_byte_count]
 
 
+@dataclass
+class TrialRound:
+    """The result of a round. Its model is evaluated only if recalls is read."""
+
+    parameters: Float32Array
+    loss: float
+    is_recovery: bool
+    evaluate: Callable[[Float32Array], FloatArray]
+
+    @cached_property
+    def recalls(self) -> FloatArray:
+        return self.evaluate(self.parameters)
+
+
 class Trial:
     """A job's training from model version 0. Recipe and placement may change in every round."""
 
@@ -57,7 +74,7 @@ class Trial:
 
     def run_round(
         self, recipe: Recipe, held_counts: IntArray, totals: IntArray | int
-    ) -> RoundResult:
+    ) -> TrialRound:
         """Train on totals[N] of each satellite's held_counts[N, C] tiles. 0 leaves one out."""
         scenario, model = self._scenario, self._trainer.model
         rng = np.random.default_rng([scenario.seed, self.round_count, *b"trial"])
@@ -76,16 +93,11 @@ class Trial:
             if len(updates) == MAX_PENDING_UPDATES:
                 updates = [add_updates(updates)]
         tiles, labels = self._validation.tiles, self._validation.labels
-        result = apply_update(
-            model.layout,
-            self.state,
-            recipe,
-            add_updates(updates),
-            lambda parameters: self._trainer.evaluate(parameters, tiles, labels),
-        )
+        evaluate = partial(self._trainer.evaluate, tiles=tiles, labels=labels)
+        result = apply_update(model.layout, self.state, recipe, add_updates(updates))
         self.state = result.state
         self.round_count += 1
-        return result
+        return TrialRound(result.parameters, result.loss, result.is_recovery, evaluate)
 
 
 def _draw_windows(

@@ -1,0 +1,55 @@
+"""Exact counts that travel in an update, so that the server knows what a sum consists of."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import Float32Array, IntArray
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.layout import ParameterLayout
+
+LOSS_SCALE = 2**24
+
+
+class Tally(NamedTuple):
+    class_counts: IntArray
+    """The samples of each class."""
+    prior_loss_sum: float
+    """Their summed loss under logits of 0, which is that of a model that has learned nothing."""
+
+    @property
+    def sample_count(self) -> int:
+        return int(self.class_counts.sum())
+
+
+def count_tally_values(layout: ParameterLayout, recipe: Recipe) -> int:
+    """Return how many values at the end of PackedUpdate.exact are the tally."""
+    return layout.class_count + 1 if recipe.has_tally else 0
+
+
+def compute_tally(
+    labels: IntArray, class_weights: Float32Array | None, logit_offsets: Float32Array
+) -> Tally:
+    class_counts = np.bincount(labels, minlength=len(logit_offsets))
+    offsets = logit_offsets.astype(np.float64)
+    losses = np.logaddexp.reduce(offsets) - offsets
+    if class_weights is not None:
+        losses *= class_weights
+    return Tally(class_counts, float(losses @ class_counts))
+
+
+def append_tally(update: PackedUpdate, tally: Tally) -> PackedUpdate:
+    values = np.append(tally.class_counts, round(tally.prior_loss_sum * LOSS_SCALE))
+    return replace(update, exact=np.concatenate([update.exact, values]))
+
+
+def split_tally(
+    layout: ParameterLayout, recipe: Recipe, total: PackedUpdate
+) -> tuple[PackedUpdate, Tally | None]:
+    """Return the part of total that the UpdateCodec decodes, and the tally if recipe has one."""
+    if not (count := count_tally_values(layout, recipe)):
+        return total, None
+    tally = Tally(total.exact[-count:-1], float(total.exact[-1]) / LOSS_SCALE)
+    return replace(total, exact=total.exact[:-count]), tally
