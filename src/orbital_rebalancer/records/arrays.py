@@ -50,6 +50,12 @@ HOP = np.dtype(
 )
 """Exclusive use of one direction of a link. Both ends draw radio power throughout."""
 
+LOOPBACK_CONTACT = -1
+"""The contact of the two hops between a leader in orbit and the satellite that it runs on.
+
+The leader's end has the node number satellite_count. Such a hop uses no link and takes no time.
+"""
+
 CONTROL_BYTES = 64_000
 """In format version 1, the nominal size of a plan or report that carries no model."""
 

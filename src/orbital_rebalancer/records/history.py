@@ -70,6 +70,53 @@ class Sent(HistoryEvent, frozen=True, omit_defaults=True):
     """Epochs since the plan that reserved the hop."""
 
 
+class ParcelSent(HistoryEvent, frozen=True):
+    """Fragment index of the count fragments of a bundle used a contact, outside any plan.
+
+    The repetition after a rewind records an equal event.
+    """
+
+    source: int
+    target: int
+    contact: int
+    bundle: str
+    kind: str
+    """The bundle's class name."""
+    index: int
+    count: int
+    segments: list[tuple[float, float]]
+    """(start_s, end_s) of each transmission. The hops of plans lie between them."""
+    bits: float
+    """Nominal size."""
+    byte_count: int
+    tensor_byte_count: int
+    """The real size, and the part of it that is charged as a tensor."""
+
+
+class BundleReceived(HistoryEvent, frozen=True):
+    """The destination of a bundle has all its fragments. satellite_count is the ground."""
+
+    node: int
+    bundle: str
+    time_s: float
+
+
+class LoadDebited(SatelliteEvent, frozen=True):
+    """The debit for a parcel or a standby's step is durable. Equal events are one debit."""
+
+    key: str
+    loads: list[tuple[float, float, float]]
+    """(start_s, end_s, power_w)"""
+
+
+class StepRepeated(SatelliteEvent, frozen=True):
+    """A standby took the server's step for the round of epoch."""
+
+    epoch: int
+    start_s: float
+    end_s: float
+
+
 class Trained(SatelliteEvent, frozen=True):
     """A satellite computed its update."""
 
@@ -187,6 +234,10 @@ AnyEvent = (
     Recovered
     | Debited
     | Sent
+    | ParcelSent
+    | BundleReceived
+    | LoadDebited
+    | StepRepeated
     | Trained
     | Stored
     | ReceiptIssued

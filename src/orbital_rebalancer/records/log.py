@@ -2,7 +2,11 @@
 
 The sequence is Genesis, then per epoch one Plan, any amendments (Plan with attempt > 0) and one
 Commit, and at last Finish. Only a Continuation follows a Finish, and reopens the job.
-previous_hash is the SHA-256 of the preceding entry's payload.
+previous_hash is the SHA-256 of the payload of the preceding entry of the same chain.
+
+After a Lease, satellites lead. The time service records their entries, of every fork, as they are
+written. These are provisional until a Delivery commits them: records/chain.py separates the two.
+
 format_version is the one that wrote the entry: a log that was resumed after an upgrade has several.
 """
 
@@ -86,7 +90,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
 
 
 class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
-    """The result of a round."""
+    """An evaluated model. One that was trained in orbit has no contributions of its own."""
 
     version: int
     files: TensorFiles
@@ -102,6 +106,15 @@ class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
     """Mean training loss of the round's samples."""
     is_recovery: bool = False
     """Whether the server reacted to a divergence or a stall."""
+
+
+class RoundOutcome(msgspec.Struct, frozen=True, kw_only=True):
+    """A round that a satellite led. The fields are those of ModelVersion."""
+
+    update_checksum: int
+    contributions: RecordArray
+    loss: float | None = None
+    is_recovery: bool = False
 
 
 MissedHop = tuple[int, int, int]
@@ -146,6 +159,15 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """(node, node, mission time until which the planner avoids the link)."""
     wall_s: float = 0.0
     """Wall-clock time since this leader built its previous commit. Only a statistic."""
+    leader: int | None = None
+    """The satellite that wrote this entry. Its levels are estimates, and its model is None."""
+    round: RoundOutcome | None = None
+    returns: tuple[tuple[int, int, int], ...] = ()
+    """(satellite, first, stop) of missing tiles that pass back to a former owner with a copy."""
+
+    def get_round(self) -> RoundOutcome | ModelVersion | None:
+        """Return the round that this epoch completed, wherever it was led."""
+        return self.round or self.model
 
     def get_handoff_ids(self) -> IntArray:
         """Return the transfer id of each handoff."""
@@ -156,6 +178,60 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     def get_suspects(self) -> BoolArray:
         """Return suspects, which format version 1 did not distinguish from silent."""
         return self.silent if self.suspects is None else self.suspects
+
+
+class Lease(msgspec.Struct, frozen=True, kw_only=True, tag="lease"):
+    """The ground ends any earlier lease, closes the open transfers and lets holder lead."""
+
+    format_version: int = FORMAT_VERSION
+    previous_hash: bytes
+    number: int
+    """Counts the Lease entries, from 1."""
+    holder: int | None
+    """None if the ground leads again."""
+    time_s: float
+    expiry_s: float
+    levels_wh: FloatArray
+    """The ground's estimate at time_s."""
+    reason: str
+
+
+class Succession(msgspec.Struct, frozen=True, kw_only=True, tag="succession"):
+    """A satellite starts to lead. Unless cause is "handover", the open transfers are closed."""
+
+    format_version: int = FORMAT_VERSION
+    previous_hash: bytes
+    leader: int
+    cause: Literal["lease", "handover", "takeover", "restart"]
+    time_s: float
+    levels_wh: FloatArray
+    """The leader's estimate at time_s."""
+
+
+class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
+    """A model that was downlinked after round_count rounds, and so became a version."""
+
+    model: ModelVersion
+    round_count: int
+    bundle: str
+    """The key of the bundle that carried it."""
+    data_hash: int
+    """XXH3-64 of its encoded bytes."""
+
+
+class Delivery(msgspec.Struct, frozen=True, kw_only=True, tag="delivery"):
+    """At time_s, the ground commits the provisional entries up to previous_hash, if any.
+
+    It is no link of the chain: the next entry has the same previous_hash.
+    """
+
+    format_version: int = FORMAT_VERSION
+    previous_hash: bytes
+    time_s: float
+    checkpoints: tuple[Checkpoint, ...] = ()
+    """The last one follows the last round that is committed."""
+    parts: dict[str, bytes | None] = {}
+    """What changed in the ground's timers and parcels. None deletes a part."""
 
 
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]
@@ -177,7 +253,7 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
     previous_hash: bytes
 
 
-LogRecord = Genesis | Plan | Commit | Finish | Continuation
+LogRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery
 
 
 class _VersionField(msgspec.Struct):

@@ -16,10 +16,10 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """
 
     epoch: int
-    """The epoch to plan. The first is 1."""
+    """The epoch to plan. The first is 1. A chain skips the epochs of other forks."""
     time_s: float
     round_count: int
-    """Committed model versions after the initial one."""
+    """Rounds in the leader's chain."""
     held_counts: IntArray
     """Tiles that a satellite owns and holds intact."""
     missing_counts: IntArray
@@ -44,6 +44,14 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Their tiles still count for their sources."""
     spent_wh: float = 0.0
     """Energy charged so far on top of the idle load, over all satellites."""
+    leader: int | None = None
+    """The satellite that leads this epoch, or None for the ground."""
+    standbys: tuple[int, ...] = ()
+    """Those of the previous epoch. Any other standby first needs the server's whole state."""
+    version_rounds: tuple[int, ...] | None = None
+    """The round count of each of accuracies. None means 1, 2, ..."""
+    retained_counts: IntArray | None = None
+    """Per satellite, the copies that it no longer owns but may not delete yet."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,6 +104,14 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     planner_state: bytes = b""
     move_reason: MoveReason | None = None
     """Why the transfers were requested, if the policy says."""
+    leader: int | None = None
+    """PlannerInput.leader. If set, both forests have one root hop, with LOOPBACK_CONTACT."""
+    step_s: float = 0.0
+    """A leading satellite computes the server's step for this long, until deadline_s."""
+    standbys: tuple[int, ...] = ()
+    """Satellites that repeat the step, and take over in this order if no next plan arrives."""
+    successor: int | None = None
+    """The node that leads after this epoch, if it changes. satellite_count is the ground."""
 
     def get_recipe(self) -> Recipe:
         """Return recipe, or without a round the default, which encodes to nothing."""

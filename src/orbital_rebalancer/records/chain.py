@@ -1,0 +1,60 @@
+"""Separates the committed chain of a log from the provisional entries of other forks."""
+
+import hashlib
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from orbital_rebalancer.records.log import (
+    Commit,
+    Delivery,
+    LogRecord,
+    Plan,
+    Succession,
+    decode_log_record,
+)
+
+
+class ChainEntry(NamedTuple):
+    """A decoded entry and the SHA-256 of its payload."""
+
+    record: LogRecord
+    digest: bytes
+
+
+def decode_entry(payload: bytes) -> ChainEntry:
+    return ChainEntry(decode_log_record(payload), hashlib.sha256(payload).digest())
+
+
+def get_author(record: LogRecord) -> int | None:
+    """Return the satellite that wrote record, or None for the ground."""
+    if isinstance(record, Plan):
+        return record.schedule.leader
+    return record.leader if isinstance(record, Commit | Succession) else None
+
+
+class ChainResolver:
+    """Takes the entries in the order of the log."""
+
+    def __init__(self) -> None:
+        self.provisional: dict[bytes, Plan | Commit | Succession] = {}
+        """By digest and in log order, the entries that no Delivery has committed."""
+
+    def add_entry(self, entry: ChainEntry) -> list[ChainEntry]:
+        """Return what entry commits, in chain order. A Delivery follows its entries."""
+        record = entry.record
+        if isinstance(record, Plan | Commit | Succession) and get_author(record) is not None:
+            self.provisional[entry.digest] = record
+            return []
+        entries = [entry]
+        if isinstance(record, Delivery):
+            digest = record.previous_hash
+            while (ancestor := self.provisional.pop(digest, None)) is not None:
+                entries.append(ChainEntry(ancestor, digest))
+                digest = ancestor.previous_hash
+        return entries[::-1]
+
+    def iterate_committed(self, payloads: Iterable[bytes]) -> Iterator[LogRecord]:
+        """Yield the committed chain of a whole log."""
+        for payload in payloads:
+            for entry in self.add_entry(decode_entry(payload)):
+                yield entry.record
