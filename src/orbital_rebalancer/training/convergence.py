@@ -10,6 +10,7 @@ import numpy as np
 
 TARGET_STREAK = 3
 """Consecutive model versions that must meet the target."""
+MIN_PLATEAU_ROUND_COUNT = 200
 MAX_PLATEAU_GAIN = 0.005
 """The most that a plateau gains when its number of rounds doubles."""
 MAX_PLATEAU_LOSS_DECREASE = 0.001
@@ -28,9 +29,11 @@ def find_target_round(meets_target: Iterable[bool]) -> int | None:
     return None
 
 
-def is_stationary(values: Sequence[float]) -> bool:
+def is_stationary(values: Sequence[float], min_count: int = MIN_PLATEAU_ROUND_COUNT) -> bool:
     """Whether the second half of values is demonstrably no better than the quarter before it."""
     count = len(values)
+    if count < min_count:
+        return False
     earlier, later = np.array(values[count // 4 : count // 2]), np.array(values[count // 2 :])
     variance = sum(
         np.var([block.mean() for block in np.array_split(window, BLOCK_COUNT)], ddof=1)

@@ -5,9 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
-from orbital_rebalancer.training.convergence import is_stationary, is_still_fitting
+from orbital_rebalancer.training.convergence import (
+    MIN_PLATEAU_ROUND_COUNT,
+    is_stationary,
+    is_still_fitting,
+)
 
-MIN_PLATEAU_ROUND_COUNT = 200
 MIN_PLATEAU_VERSION_COUNT = 20
 """The fewest that give every block of is_stationary a value."""
 PLATEAU_TEST_GROWTH = 1.1
@@ -80,7 +83,8 @@ class PlateauDetector:
         return self._find_plateau() if self._is_data_settled() else None
 
     def _clear_window(self) -> None:
-        self._round_count, self._next_test_count = 0, MIN_PLATEAU_ROUND_COUNT
+        self._round_count: int = 0
+        self._next_test_count: int = MIN_PLATEAU_ROUND_COUNT
         self._last_sampled_rounds = np.zeros(self._class_count, np.int64)
         self._versions: list[VersionResult] = []
         self._reached_shares: list[float] = []
@@ -105,7 +109,8 @@ class PlateauDetector:
         if (
             (is_near_target and self._round_count < NEAR_TARGET_ROUND_COUNT)
             or is_still_fitting(losses)
-            or not (is_stationary(accuracies) and is_stationary(min_recalls))
+            or not is_stationary(accuracies, MIN_PLATEAU_VERSION_COUNT)
+            or not is_stationary(min_recalls, MIN_PLATEAU_VERSION_COUNT)
         ):
             return None
         return Plateau(float(np.mean(accuracies[-half_count:])), self._round_count // 2)
