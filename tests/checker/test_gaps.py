@@ -104,3 +104,12 @@ def test_repeated_execution_is_a_violation(run):
     ]
     run.events[stop:stop] = repeated
     assert get_codes(run.check()) == {"uncharged-repeat"}
+
+
+def test_repeat_whose_rewind_event_may_be_lost_is_unverified(run):
+    index, sent = run.find_event(Sent, lambda event: event.epoch == 3)
+    run.events.insert(index, replace(sent, term=2))
+    lose_power(run, [(0, int(run.records[0].initial_counts.sum()))])
+    result = run.check()
+    assert "uncharged-repeat" not in get_codes(result)
+    assert result.unverified["uncharged-repeat"] == 1

@@ -21,7 +21,7 @@ def list_surviving_epochs(directory, rewound_epochs, fault_id):
 
 
 @pytest.mark.parametrize("fault_id", ["row-0", "row-1", "row-2"])
-def test_corruption_cuts_the_journal_at_the_same_epoch_after_rewinds(tmp_path, fault_id):
+def test_corruption_damages_the_same_epochs_after_rewinds(tmp_path, fault_id):
     expected = list_surviving_epochs(tmp_path / "uninterrupted", (), fault_id)
     assert len(expected) < 100
     assert list_surviving_epochs(tmp_path / "resumed", range(20), fault_id) == expected

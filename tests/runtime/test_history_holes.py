@@ -28,6 +28,7 @@ def test_truncation_keeps_the_prefix_before_a_hole(tmp_path):
     (intact_path := tmp_path / "host-0-5.jsonl").write_bytes(b"{}\n")
     truncate_at_holes(tmp_path)
     assert (path.read_bytes(), intact_path.read_bytes()) == (expected, b"{}\n")
+    assert b'"epoch":3' in next(tmp_path.glob("damaged-*")).read_bytes()
 
 
 def test_short_write_raises(tmp_path, monkeypatch):

@@ -1,8 +1,9 @@
 from random import Random
+from typing import get_args
 
 import pytest
 
-from orbital_rebalancer.records.store import JOURNAL_NAME, TilesRemoved
+from orbital_rebalancer.records.store import JOURNAL_NAME, JournalRecord, TilesRemoved
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.storage.journal import Journal
 
@@ -18,14 +19,17 @@ def write_journal(records):
     return disk.read_file(JOURNAL_NAME)
 
 
-def test_damage_at_any_byte_keeps_the_frames_before_it():
+def test_damage_at_any_byte_loses_only_the_damaged_frames():
     data = write_journal(RECORDS[:3])
     for position in range(len(data)):
-        head, expected = data[:position], RECORDS[: 3 * position // len(data)]
-        for damaged in (
-            head,
-            head.ljust(len(data), b"\0"),
-            head + bytes([data[position] ^ 1]) + data[position + 1 :],
+        head, index = data[:position], 3 * position // len(data)
+        for damaged, expected in (
+            (head, RECORDS[:index]),
+            (head.ljust(len(data), b"\0"), RECORDS[:index]),
+            (
+                head + bytes([data[position] ^ 1]) + data[position + 1 :],
+                RECORDS[:index] + RECORDS[index + 1 : 3],
+            ),
         ):
             disk = MemoryDisk(Random(0))
             disk.replace_files({JOURNAL_NAME: damaged})
@@ -63,3 +67,10 @@ def test_failed_append_does_not_hide_later_records(kind, restarts):
     disk.lose_power()
     records = Journal(disk).recover()
     assert (records[0], records[-1]) == (RECORDS[0], RECORDS[3])
+
+
+@pytest.mark.parametrize("record_type", get_args(JournalRecord))
+def test_every_record_type_has_the_prefix_that_find_frames_searches_for(record_type):
+    config = record_type.__struct_config__
+    assert (config.tag_field, config.array_like) == ("type", False)
+    assert len(record_type.__struct_fields__) < 15

@@ -1,7 +1,9 @@
 import contextlib
+import errno
 import shutil
 from itertools import count
 from random import Random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -217,3 +219,51 @@ def test_open_store_confirms_only_what_a_restart_finds(
     assert (50, 55) in store.held
     restarted = open_store(disk)
     assert (restarted.held, restarted.account) == (store.held, account)
+
+
+def invert_byte(path, position):
+    with path.open("r+b") as file:
+        value = file.read()[position]
+        file.seek(position)
+        file.write(bytes([value ^ 0xFF]))
+
+
+@pytest.mark.parametrize("is_scrubbed", [False, True])
+def test_damaged_frame_loses_only_its_segment_and_nothing_after_a_scrub(
+    disk, tmp_path, is_scrubbed
+):
+    store = open_store(disk)
+    store_tiles(store, 1, (20, 25))
+    invert_byte(tmp_path / JOURNAL_NAME, 12)
+    store_tiles(store, 2, (30, 35))
+    store.reconcile_ownership([(2, 10), (22, 25), (30, 35)], 2)
+    if is_scrubbed:
+        assert store.save_account(Account(1, 3, b"", 0.0, 0.0, {}))
+    store = open_store(disk)
+    assert store.held == [(2, 10), *[(22, 25)] * is_scrubbed, (30, 35)]
+    assert_readable(store)
+
+
+def test_arriving_tile_replaces_a_corrupt_copy(disk, tmp_path):
+    store = open_store(disk)
+    invert_byte(tmp_path / get_segment_name(0), 0)
+    store_tiles(store, 1, (0, 2))
+    assert open_store(disk).held == INITIAL_RANGES
+
+
+def test_transient_read_error_deletes_no_tile(disk):
+    errors, read_into = [OSError(errno.EIO, "transient")], disk.read_into
+
+    def fail_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return read_into(*arguments)
+
+    with mock.patch.object(disk, "read_into", fail_once):
+        assert open_store(disk).held == INITIAL_RANGES
+    with (
+        mock.patch.object(disk, "read_into", side_effect=OSError(errno.EMFILE, "descriptors")),
+        pytest.raises(OSError, match="descriptors"),
+    ):
+        open_store(disk)
+    assert open_store(disk).held == INITIAL_RANGES

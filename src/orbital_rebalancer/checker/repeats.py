@@ -17,9 +17,10 @@ from orbital_rebalancer.records.history import Published, Rewound
 def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
     """Report the sends and training steps that repeat others without a valid Rewound event."""
 
-    def report_repeat(epoch: int, attempt: int, phrase: str) -> None:
+    def report_repeat(epoch: int, attempt: int, phrase: str, is_in_gap: bool = False) -> None:
         if (logged := log.plans.get((epoch, attempt))) and logged.plan.format_version > 1:
-            findings.add_violation("uncharged-repeat", f"epoch {epoch} attempt {attempt}: {phrase}")
+            message = f"epoch {epoch} attempt {attempt}: {phrase}"
+            findings.add_missing_evidence("uncharged-repeat", message, is_in_gap)
 
     events, sent = history.leader_events, history.sent
     rewinds = {
@@ -28,17 +29,21 @@ def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
     for epoch, attempt, term in sorted(rewinds & history.find_continued_attempts()):
         report_repeat(epoch, attempt, f"term {term} rewinds it, but a host that began it ran on")
 
-    tags = {
+    published = {
         (event.epoch, event.attempt, event.term) for event in events if type(event) is Published
     }
     is_first = np.ones(len(sent), bool)
     is_first[1:] = np.diff(sent["epoch"]) | np.diff(sent["attempt"]) | np.diff(sent["term"])
-    tags.update(sent[is_first][["epoch", "attempt", "term"]].tolist())
-    terms = defaultdict(list)
+    tags = published.union(sent[is_first][["epoch", "attempt", "term"]].tolist())
+    terms, unrecorded_counts = defaultdict(list), Counter[int]()
     for epoch, attempt, term in sorted(tags):
         terms[epoch, attempt].append(term)
         if len(terms[epoch, attempt]) > 1 and (epoch, attempt, term) not in rewinds:
-            report_repeat(epoch, attempt, f"the terms {terms[epoch, attempt]} all executed it")
+            # Published directly follows Rewound, so a history that has it has lost neither.
+            is_in_gap = (epoch, attempt, term) not in published and history.has_gap(None, epoch)
+            unrecorded_counts[epoch] += is_in_gap and attempt == 0
+            phrase = f"the terms {terms[epoch, attempt]} all executed it"
+            report_repeat(epoch, attempt, phrase, is_in_gap)
 
     rewind_counts = Counter(epoch for epoch, attempt, _ in rewinds if attempt == 0)
     keys = history.trainings["epoch"] * log.satellite_count + history.trainings["satellite"]
@@ -46,4 +51,5 @@ def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
     for key, count in zip(keys[counts > 1].tolist(), counts[counts > 1].tolist(), strict=True):
         epoch, satellite = divmod(key, log.satellite_count)
         if count > 1 + rewind_counts[epoch]:
-            report_repeat(epoch, 0, f"satellite {satellite} trained {count} times")
+            is_in_gap = count <= 1 + rewind_counts[epoch] + unrecorded_counts[epoch]
+            report_repeat(epoch, 0, f"satellite {satellite} trained {count} times", is_in_gap)

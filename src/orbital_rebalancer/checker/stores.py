@@ -1,7 +1,6 @@
 """Reads a satellite's directory and verifies its tiles."""
 
 import os
-import zlib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Protocol
@@ -18,6 +17,7 @@ from orbital_rebalancer.records.store import (
     JournalRecord,
     SegmentAdded,
     TilesRemoved,
+    find_frames,
     get_segment_name,
 )
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
@@ -66,14 +66,9 @@ class DirectoryFiles:
 
 
 def _read_journal(files: StoreFiles) -> Iterator[JournalRecord]:
-    data, position = b"".join(files.read_blocks(JOURNAL_NAME, _BLOCK_BYTES)), 0
-    while position + FRAME_HEADER.size <= len(data):
-        length, checksum = FRAME_HEADER.unpack_from(data, position)
-        position += FRAME_HEADER.size + length
-        payload = data[position - length : position]
-        if length == 0 or position > len(data) or zlib.crc32(payload) != checksum:
-            return
-        yield _DECODER.decode(payload)
+    data = b"".join(files.read_blocks(JOURNAL_NAME, _BLOCK_BYTES))
+    for first, stop in find_frames(data):
+        yield _DECODER.decode(data[first + FRAME_HEADER.size : stop])
 
 
 def _expand_ranges(firsts: IntArray, sizes: IntArray) -> IntArray:

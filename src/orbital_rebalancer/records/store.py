@@ -2,11 +2,14 @@
 
 Segment files hold tile records (records/tiles.py) with no header. Segment 0 holds the initial
 tiles, class by class, and is in the index from the start. The journal is a sequence of frames:
-payload length (u32), CRC-32 of the payload (u32), MessagePack payload. It ends at the first
-invalid frame. Its records change the index in order.
+payload length (u32), CRC-32 of the payload (u32), MessagePack payload. A reader skips invalid
+bytes up to the next valid frame. The records change the index in order.
 """
 
+import re
 import struct
+import zlib
+from collections.abc import Iterator
 
 import msgspec
 
@@ -16,6 +19,22 @@ from orbital_rebalancer.records.log import Admission
 JOURNAL_NAME = "journal-v1"
 CLIENT_STATE_PREFIX = "client-state-"
 FRAME_HEADER = struct.Struct("<II")
+_PAYLOAD_START = re.compile(rb"[\x81-\x8f]\xa4type")
+"""Every record is a MessagePack map of at most 15 keys, and the first one is "type"."""
+
+
+def find_frames(journal: bytes) -> Iterator[tuple[int, int]]:
+    """Yield the first and the stop offset of each valid frame."""
+    first = 0
+    while match := _PAYLOAD_START.search(journal, first + FRAME_HEADER.size):
+        first = match.start() - FRAME_HEADER.size
+        length, checksum = FRAME_HEADER.unpack_from(journal, first)
+        payload = memoryview(journal)[match.start() : match.start() + length]
+        if 0 < length == len(payload) and zlib.crc32(payload) == checksum:
+            yield first, match.start() + length
+            first = match.start() + length
+        else:
+            first += 1
 
 
 def get_segment_name(segment: int) -> str:

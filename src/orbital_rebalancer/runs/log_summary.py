@@ -4,7 +4,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.checker.inventory import list_uninventoried_satellites
 from orbital_rebalancer.checker.run_files import read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -13,6 +12,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.transfers import ROW_BITS, get_spans
 from orbital_rebalancer.runs.fault_history import count_unscheduled_faults, read_injected_faults
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
+from orbital_rebalancer.runs.missing_tiles import count_missing_tiles
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.paths import encode_path, map_paths
 
@@ -205,11 +205,10 @@ class LogSummary:
         return f"{reason}. No round committed in the last {idle_s:,.0f} s: {cause}"
 
     def _count_missing_tiles(self) -> dict[str, int]:
-        """Return the tiles that were reported lost, and those of hosts that never returned."""
-        held_counts, missing_counts = self.final.ownership.counts.sum(axis=2)
-        if self._reader.finish is not None:
-            absent = list_uninventoried_satellites(self._reader.directory, len(held_counts))
-            missing_counts[absent] += (held_counts * self.final.silent)[absent]
+        has_finished = self._reader.finish is not None
+        missing_counts = count_missing_tiles(
+            self._reader.directory, self.final.ownership, has_finished
+        )
         names = self._reader.genesis.node_names
         return {names[index]: int(missing_counts[index]) for index in missing_counts.nonzero()[0]}
 

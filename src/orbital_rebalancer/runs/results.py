@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import publish_file, replace_file
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
@@ -36,23 +37,40 @@ def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
     )
 
 
+def _recover_model(store: TensorStore, name: str, copy_path: Path) -> None:
+    """Write the tensor file name from copy_path, if only that copy is intact."""
+    if copy_path.is_file() and store.read_file(name) is None:
+        content = copy_path.read_bytes()
+        if is_intact(name, content):
+            store.write_files({name: content})
+
+
 def _link_model(job: Job, store: TensorStore, files: TensorFiles, path: Path) -> None:
     """Give a version's model file the name path. `check` reports one that is lost."""
-    path.unlink(missing_ok=True)
     if files.inline_state is not None:
-        path.write_bytes(_read_model(job, store, files))
-    elif (source := store.get_path(files.model)).exists():
-        try:
-            path.hardlink_to(source)
-        except OSError:  # a file system without hard links
-            shutil.copyfile(source, path)
+        publish_file(path, [_read_model(job, store, files)])
+        return
+    source = store.get_path(files.model)
+    if path.exists():
+        if source.exists() and path.samefile(source):
+            return
+        _recover_model(store, files.model, path)
+        if store.read_file(files.model) is None:
+            return
+    if source.exists():
+        with replace_file(path, is_durable=path.exists()) as temporary_path:
+            try:
+                temporary_path.hardlink_to(source)
+            except OSError:  # a file system without hard links
+                shutil.copyfile(source, temporary_path)
 
 
 def _complete_contacts(job: Job, directory: RunDirectory, summary: LogSummary) -> None:
     """Generate the contact rows that this host missed by being absent until the job's end."""
     if directory.contacts.stat().st_size <= summary.last_contact * CONTACT.itemsize:
         job.world.contacts.get_overlapping(0.0, summary.final.time_s)
-        directory.contacts.write_bytes(job.world.contacts.rows.tobytes())
+        with replace_file(directory.contacts) as path:
+            path.write_bytes(job.world.contacts.rows.tobytes())
 
 
 @enter_stage("Writing the tables and models")
@@ -61,9 +79,13 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     reader = LogReader(directory)
     summary, store = LogSummary(reader), TensorStore(directory.tensors)
     directory.models.mkdir(exist_ok=True)
+    result_path = directory.root / "model.safetensors"
+    result_hash = hashlib.sha256(result_path.read_bytes() if result_path.is_file() else b"")
     for epoch in reader.read_epochs():
         summary.add_epoch(epoch)
         if epoch.is_in_results and (model := epoch.commit.model) is not None:
+            if result_hash.hexdigest() in model.files.model:  # result_path is replaced below
+                _recover_model(store, model.files.model, result_path)
             path = directory.models / f"version-{model.version:05d}.safetensors"
             _link_model(job, store, model.files, path)
     _complete_contacts(job, directory, summary)
@@ -72,7 +94,7 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     with write_result(directory.root / "transfers.csv") as path:
         write_table(path, TransferRow._fields, summary.transfers)
     model_file = _read_model(job, store, summary.select_model_state().files)
-    with write_result(directory.root / "model.safetensors") as path:
+    with write_result(result_path) as path:
         path.write_bytes(model_file)
     job.trainer.model.import_tensors(decode_tensors(model_file))
     parameters, test = job.trainer.model.parameters, job.dataset.test

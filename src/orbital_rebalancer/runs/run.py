@@ -7,6 +7,7 @@ import secrets
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -171,10 +172,6 @@ def _run_cluster(
         if on_progress is not None:
             on_progress(progress)
 
-    def verify_stores(satellites: range) -> None:
-        byte_count = job.dataset.spec.record_byte_count
-        write_inventory(directory, topology.host_index, satellites, job.initial_counts, byte_count)
-
     log.discard_copy()
     with contextlib.ExitStack() as stack:
         if not directory.profile.exists():
@@ -192,7 +189,7 @@ def _run_cluster(
                     topology,
                     directory,
                     report_progress,
-                    verify_stores,
+                    partial(_verify_stores, job, directory, topology.host_index),
                     is_resumed,
                 )
         except DivergenceError as error:
@@ -212,9 +209,16 @@ def _run_cluster(
     return provisioning_wall_s
 
 
+def _verify_stores(job: Job, directory: RunDirectory, host_index: int, satellites: range) -> None:
+    byte_count = job.dataset.spec.record_byte_count
+    write_inventory(directory, host_index, satellites, job.initial_counts, byte_count)
+
+
 def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
     directory = log.directory
     log.copy_from_etcd()
+    with enter_stage("Verifying the stored tiles"):
+        _verify_stores(job, directory, 0, log.satellites)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):

@@ -169,7 +169,8 @@ def _close_other_descriptors(kept: Iterable[socket.socket]) -> None:
     for descriptor in sorted(kept_socket.fileno() for kept_socket in kept):
         os.closerange(first, descriptor)
         first = descriptor + 1
-    os.closerange(first, 2**31 - 1)
+    # Python builds without close_range(2) close each number in turn, so the range must be tight.
+    os.closerange(first, max(map(int, os.listdir("/proc/self/fd"))) + 1)
 
 
 def _run_child(

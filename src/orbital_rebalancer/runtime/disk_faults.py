@@ -8,8 +8,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray
-from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, get_segment_name
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.records.store import (
+    FRAME_HEADER,
+    JOURNAL_NAME,
+    find_frames,
+    get_segment_name,
+)
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
 CORRUPT_BYTE_COUNT = 8
@@ -48,31 +53,33 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
     """Invert bytes of each file. The order in which tiles arrived does not affect which are hit."""
     for path in sorted(directory.iterdir()):
         data = np.fromfile(path, np.uint8)
-        if path.name == JOURNAL_NAME:
-            firsts, stops = _list_frames(data)
-        else:
-            records = data[: len(data) - len(data) % record_byte_count]
-            checksums = get_stored_checksums(records.reshape(-1, record_byte_count))
-            firsts = record_byte_count * checksums.argsort()
-            stops = firsts + record_byte_count
-        if len(firsts):
+        is_journal = path.name == JOURNAL_NAME
+        records = _list_frames(data) if is_journal else _list_tiles(data, record_byte_count)
+        if records:
             rng = np.random.default_rng(zlib.crc32(f"{fault_id} {path.name}".encode()))
-            indices = rng.integers(len(firsts), size=CORRUPT_BYTE_COUNT)
-            data[rng.integers(firsts[indices], stops[indices])] ^= 0xFF
+            indices = rng.integers(len(records), size=CORRUPT_BYTE_COUNT)
+            firsts, stops = np.concatenate([records[index] for index in indices]).T
+            data[rng.integers(firsts, stops)] ^= 0xFF
             path.unlink()  # never write through a hard link into the cache
             data.tofile(path)
 
 
-def _list_frames(journal: ByteArray) -> tuple[IntArray, IntArray]:
-    """Return the first and the stop offset of each frame, except the repeats after a rewind."""
-    frames: dict[object, tuple[int, int]] = {}
-    first = 0
-    while (start := first + FRAME_HEADER.size) <= len(journal):
-        stop = min(start + FRAME_HEADER.unpack_from(journal.data, first)[0], len(journal))
-        frames.setdefault(_identify_record(journal[start:stop].tobytes()), (first, stop))
-        first = stop
-    firsts, stops = np.array(list(frames.values()), np.int64).reshape(-1, 2).T
-    return firsts, stops
+def _list_tiles(segment: ByteArray, record_byte_count: int) -> list[Ranges]:
+    """Return the byte range of each tile, in the order of their checksums."""
+    records = segment[: len(segment) - len(segment) % record_byte_count]
+    checksums = get_stored_checksums(records.reshape(-1, record_byte_count))
+    firsts = record_byte_count * checksums.argsort()
+    return [[(first, first + record_byte_count)] for first in firsts.tolist()]
+
+
+def _list_frames(journal: ByteArray) -> list[Ranges]:
+    """Return the byte ranges of each record: its frame, and the repeats after a rewind."""
+    frames: dict[object, Ranges] = {}
+    data = journal.tobytes()
+    for first, stop in find_frames(data):
+        identity = _identify_record(data[first + FRAME_HEADER.size : stop])
+        frames.setdefault(identity, []).append((first, stop))
+    return list(frames.values())
 
 
 def _identify_record(payload: bytes) -> object:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEvent
 
 _ENCODER = msgspec.json.Encoder()
@@ -18,10 +18,15 @@ SYNC_INTERVAL_S = 0.25
 def truncate_at_holes(directory: Path) -> None:
     """Cut each history file where a power loss kept its size but not its data.
 
-    Host 0 then fetches the rest of its copies again.
+    Host 0 then fetches the rest of its copies again. Events after the hole are kept in a file
+    named damaged-OFFSET-NAME.txt, since they may have no other copy.
     """
     for path in directory.glob("host-*"):
-        if (position := path.read_bytes().find(b"\0")) >= 0:
+        data = path.read_bytes()
+        if (position := data.find(b"\0")) >= 0:
+            if tail := data[position:].strip(b"\0"):
+                publish_file(directory / f"damaged-{position}-{path.name}.txt", [tail])
+                sync_path(directory)
             os.truncate(path, position)
 
 

@@ -150,6 +150,7 @@ class SatelliteProcess:
             self._store.test_disk()
         elif message.action == "verify_store":
             self._store.verify_disk()
+            self._store.scrub_journal()
             self._history.flush()
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:

@@ -6,7 +6,7 @@ import zlib
 import msgspec
 
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, JournalRecord
+from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, JournalRecord, find_frames
 from orbital_rebalancer.storage.disk import Disk
 
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
@@ -20,6 +20,8 @@ class Journal:
         self._size = self._synced_size = 0
         self._has_torn_tail = False
         self._is_name_durable = False
+        self.damaged_byte_count = 0
+        """The bytes before the last frame that are known to belong to no valid frame."""
 
     @property
     def synced_byte_count(self) -> int:
@@ -29,19 +31,26 @@ class Journal:
         """Return the valid records, which are durable afterwards. Call this first."""
         if JOURNAL_NAME not in self._disk.list_files():
             return []
-        data, records = self._disk.read_file(JOURNAL_NAME), []
-        while self._size + FRAME_HEADER.size <= len(data):
-            length, checksum = FRAME_HEADER.unpack_from(data, self._size)
-            start = self._size + FRAME_HEADER.size
-            payload = data[start : start + length]
-            if not 0 < length == len(payload) or zlib.crc32(payload) != checksum:
-                break
-            records.append(_DECODER.decode(payload))
-            self._size = start + length
+        data = self._disk.read_file(JOURNAL_NAME)
+        frames = list(find_frames(data))
+        records = [
+            _DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames
+        ]
+        self._size = frames[-1][1] if frames else 0
+        self.damaged_byte_count = self._size - sum(stop - first for first, stop in frames)
         self._has_torn_tail = self._size < len(data)
         self._sync_journal()  # the previous process may have died between its write and its sync
         self._synced_size = self._size
         return records
+
+    def detect_new_damage(self) -> bool:
+        """Read the synced frames again, and return whether one has become invalid."""
+        if not self._synced_size:
+            return False
+        frames = find_frames(self._disk.read_file(JOURNAL_NAME)[: self._synced_size])
+        previous_count = self.damaged_byte_count
+        self.damaged_byte_count = self._synced_size - sum(stop - first for first, stop in frames)
+        return self.damaged_byte_count > previous_count
 
     def append(self, *records: JournalRecord, must_sync: bool) -> None:
         """Append records. After an OSError, they and earlier unsynced records may be lost."""

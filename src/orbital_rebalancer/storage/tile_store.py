@@ -1,6 +1,7 @@
 """A satellite's durable state: tile segments, their index, and the account."""
 
 import contextlib
+import errno
 from bisect import bisect_left
 from collections.abc import Callable
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from orbital_rebalancer.records.store import (
     CLIENT_STATE_PREFIX,
     JOURNAL_NAME,
     Account,
+    JournalRecord,
     SegmentAdded,
     TilesRemoved,
     TransferBuffer,
@@ -31,6 +33,11 @@ from orbital_rebalancer.storage.journal import Journal
 
 _SCRUB_BYTES = 2**18
 _TEST_FILE_NAME = "self-test"
+_JOURNAL_SCRUB_GROWTH = 1.5
+"""The journal is read again whenever it has grown by this factor, so the total cost is linear."""
+_READ_ATTEMPT_COUNT = 3
+_RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""These errors say nothing about the file, so no tile is dropped for them."""
 
 
 class Extent(NamedTuple):
@@ -67,6 +74,9 @@ class TileStore:
         self._initial_ranges: Ranges = []
         self._is_open = False
         self._extents: list[Extent] = []
+        self._segments: dict[int, SegmentAdded] = {}
+        """The records of the segments that are in use, in the order of the journal."""
+        self._scrubbed_byte_count = 0
         self._next_segment = 1
         self._staged: SegmentAdded | None = None
         self.held: Ranges = []
@@ -88,7 +98,7 @@ class TileStore:
     def _rebuild_index(self, must_verify: bool) -> None:
         self.disk.open_directory()
         self._journal = Journal(self.disk)
-        self.transfer_buffer = TransferBuffer()
+        self.transfer_buffer, self._segments = TransferBuffer(), {}
         self._add_segment(SegmentAdded(0, 0, self._initial_ranges))
         for record in self._journal.recover():
             if isinstance(record, Account):
@@ -113,7 +123,8 @@ class TileStore:
             for first, stop in self.held:
                 for start in range(first, stop, step):
                     self._remove_tiles(self._read_verified([(start, min(start + step, stop))])[1])
-        self._record_recovery(has_bad_tiles=self.held != indexed)
+        self._scrubbed_byte_count = self._journal.synced_byte_count
+        self._record_recovery(self.held != indexed or self._journal.damaged_byte_count > 0)
 
     def _record_recovery(self, has_bad_tiles: bool) -> None:
         evidence = (self._journal.synced_byte_count, has_bad_tiles) if self._reports_damage else ()
@@ -135,6 +146,21 @@ class TileStore:
                 self._record_event(DiskDamaged(self._satellite, "replaced"))
         return False
 
+    def scrub_journal(self) -> None:
+        """If a frame has been damaged since it was written, append the whole state again."""
+        if not self._is_open:
+            return
+        self._scrubbed_byte_count = self._journal.synced_byte_count
+        with contextlib.suppress(OSError):  # the next recovery reports what the frame recorded
+            if self._journal.detect_new_damage():
+                self._record_recovery(has_bad_tiles=True)
+                segments = list(self._segments.values())
+                added = [bounds for record in segments for bounds in record.ranges]
+                removed = subtract_ranges(merge_ranges(self._initial_ranges + added), self.held)
+                records: list[JournalRecord] = [*segments, TilesRemoved(removed)]
+                records += [self.account] if self.account else []
+                self._journal.append(*records, self.transfer_buffer, must_sync=True)
+
     def test_disk(self) -> None:
         """Write, sync and delete a file, so that the caller can time the disk."""
         with contextlib.suppress(OSError):
@@ -152,6 +178,9 @@ class TileStore:
                     is_synced = True
             if self.verify_disk():
                 self.account = account if is_synced else self.account
+                byte_count = self._journal.synced_byte_count
+                if byte_count > _JOURNAL_SCRUB_GROWTH * self._scrubbed_byte_count:
+                    self.scrub_journal()
                 return is_synced
         return False
 
@@ -183,6 +212,11 @@ class TileStore:
             return False
         if not verify_records(records, list_tile_ids(incoming)).all():
             return False
+        # The receipt will cover the copies that are already here, so the bad ones are replaced.
+        if present := subtract_ranges(incoming, subtract_ranges(incoming, self.held)):
+            self.read_tiles(present)
+            if not self._is_open:
+                return False
         if self._staged is None:
             self._staged = SegmentAdded(self._next_segment, epoch, [])
             self._next_segment += 1
@@ -242,6 +276,8 @@ class TileStore:
                 extents.append(Extent(first, stop, record.segment, position, record.epoch))
             position += stop - first
         self._set_extents(sorted(self._extents + extents))
+        self._segments.pop(record.segment, None)
+        self._segments[record.segment] = record
         self._next_segment = max(self._next_segment, record.segment + 1)
 
     def _set_extents(self, extents: list[Extent]) -> None:
@@ -273,6 +309,7 @@ class TileStore:
 
     def _remove_unused_files(self) -> None:
         segments = {extent.segment for extent in self._extents}
+        self._segments = {key: record for key, record in self._segments.items() if key in segments}
         if self._staged is not None:
             segments.add(self._staged.segment)
         used_names = {JOURNAL_NAME, *map(get_segment_name, segments)}
@@ -280,6 +317,16 @@ class TileStore:
             for name in sorted(set(self.disk.list_files()) - used_names):
                 if not name.startswith(CLIENT_STATE_PREFIX):
                     self.disk.remove(name)
+
+    def _read_segment(self, segment: int, position: int, buffer: memoryview) -> int:
+        """Return the number of bytes read into buffer, which is 0 after a persistent error."""
+        for _ in range(_READ_ATTEMPT_COUNT):
+            try:
+                return self.disk.read_into(get_segment_name(segment), position, buffer)
+            except OSError as error:
+                if error.errno in _RESOURCE_ERROR_NUMBERS:
+                    raise
+        return 0
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""
@@ -295,11 +342,7 @@ class TileStore:
                     start = row + low - first
                     target = buffer[start * size : (start + high - low) * size]
                     position = (extent.position + low - extent.first) * size
-                    try:
-                        name = get_segment_name(extent.segment)
-                        byte_count = self.disk.read_into(name, position, target)
-                    except OSError:
-                        byte_count = 0
+                    byte_count = self._read_segment(extent.segment, position, target)
                     is_read[start : start + byte_count // size] = True
             row += stop - first
         tile_ids = list_tile_ids(ranges)

@@ -1,0 +1,59 @@
+"""No command deletes a last copy, and the summary reports each loss that `check` finds."""
+
+import shutil
+import signal
+
+import pytest
+from cli_runner import wait_until
+from cluster_support import HOST_COUNT
+
+from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.runs.outputs import read_json
+
+
+def count_reported_tiles(directory):
+    return sum(read_json(directory / "summary.json")["missing_tile_counts"].values())
+
+
+def test_summary_reports_corrupt_tiles_that_no_satellite_has_read(start_run, reference):
+    launcher = start_run(is_gated=True)
+    launcher.advance_to_epoch(reference["epoch_count"] - 1)
+    wait_until(lambda: launcher.count_log_entries() == 2 * reference["epoch_count"] + 2)
+    for path in launcher.directory.glob("satellites/*/segment-[1-9]*.tiles"):
+        with path.open("r+b") as file:
+            file.write(b"damaged")
+    launcher.wait(exit_status=1)
+    missing_count = check_run(launcher.directory).counts["missing_tile_count"]
+    assert count_reported_tiles(launcher.directory) == missing_count > 0
+
+
+def test_host_0_that_returns_empty_after_the_end_reports_its_tiles(start_host):
+    settings = {"cluster.standby_count": 2, "cluster.restoration_timeout_s": 0}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[0].stop(signal.SIGKILL)
+    for launcher in launchers:
+        launcher.release()
+    for launcher in launchers[1:]:
+        launcher.wait()
+    shutil.rmtree(directory := launchers[0].directory)
+    summary = start_host(0, settings).wait(exit_status=4)
+    assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
+    assert summary["missing_tile_counts"].keys() >= {"sat0", "sat1", "sat2"}
+    assert count_reported_tiles(directory) == check_run(directory).counts["missing_tile_count"]
+
+
+@pytest.mark.parametrize("damage", ["deleted", "overwritten"])
+def test_resume_recovers_tensor_files_from_their_last_copies(start_run, start_launcher, damage):
+    launcher = start_run({"training.horizon_s": 200})
+    launcher.wait(exit_status=3)
+    directory = launcher.directory
+    contents = {path: path.read_bytes() for path in sorted(directory.glob("tensors/*-model-*"))[1:]}
+    for path in contents:
+        path.unlink()
+        if damage == "overwritten":
+            path.write_bytes(b"damaged")
+    max(directory.glob("models/*")).unlink()  # model.safetensors is now its last copy
+    start_launcher(directory, "resume", directory, "--set", "training.horizon_s=10000").wait()
+    assert len(contents) > 2
+    assert {path: path.read_bytes() for path in contents} == contents
