@@ -94,11 +94,17 @@ class DirectoryDisk:
         return os.listdir(self._directory)
 
     def read_file(self, name: str) -> bytes:
-        descriptor = self._open_descriptor(name, os.O_RDONLY)
-        return os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+        buffer = memoryview(bytearray(os.fstat(self._open_descriptor(name, os.O_RDONLY)).st_size))
+        return bytes(buffer[: self.read_into(name, 0, buffer)])
 
     def read_into(self, name: str, position: int, buffer: memoryview) -> int:
-        return os.preadv(self._open_descriptor(name, os.O_RDONLY), [buffer], position)
+        descriptor, buffer = self._open_descriptor(name, os.O_RDONLY), buffer.cast("B")
+        total = 0  # One system call transfers less than 2 GiB.
+        while total < len(buffer) and (
+            count := os.preadv(descriptor, [buffer[total:]], position + total)
+        ):
+            total += count
+        return total
 
     def append(self, name: str, data: bytes | memoryview) -> None:
         if self.is_full:
@@ -115,12 +121,12 @@ class DirectoryDisk:
             raise
 
     def _append_all(self, name: str, data: bytes | memoryview) -> None:
-        byte_count = os.write(self._open_for_append(name), data)
-        if byte_count:
+        descriptor, remaining = self._open_for_append(name), memoryview(data).cast("B")
+        while remaining:  # After a short write, the next one raises the cause.
+            byte_count = os.write(descriptor, remaining)
             inode, size = self._files[name]
             self._files[name] = (inode, size + byte_count)
-        if byte_count < len(data):
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), name)
+            remaining = remaining[byte_count:]
 
     def truncate(self, name: str, size: int) -> None:
         if self.is_replaced():  # setting the size would hide a copy that overwrote the file
