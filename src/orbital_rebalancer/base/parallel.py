@@ -17,7 +17,8 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 SIZE_BYTES = 8
 _PR_SET_PDEATHSIG = 1
-_PRCTL = ctypes.CDLL(None).prctl if psutil.LINUX else None
+_MFD_CLOEXEC = 1
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 class WorkerExitError(RuntimeError):
@@ -33,8 +34,8 @@ def get_core_count() -> int:
 
 def set_parent_death_signal() -> None:
     """On Linux, have the kernel kill this process when its parent's thread ends."""
-    if _PRCTL is not None:
-        _PRCTL(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if psutil.LINUX:
+        _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 @contextmanager
@@ -76,9 +77,12 @@ def call_in_worker(function: Callable[[], Result]) -> Result:
 
 def _open_unnamed_file() -> IO[bytes]:
     """In memory on Linux, so that a full disk cannot lose a worker's error."""
-    return (
-        os.fdopen(os.memfd_create("results"), "r+b") if psutil.LINUX else tempfile.TemporaryFile()
-    )
+    if not psutil.LINUX:
+        return tempfile.TemporaryFile()
+    # conda-forge builds Python against an old glibc, and so without os.memfd_create.
+    if (descriptor := _LIBC.memfd_create(b"results", _MFD_CLOEXEC)) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return os.fdopen(descriptor, "r+b")
 
 
 class _Worker:

@@ -1,11 +1,11 @@
 """Integral min-cost flows, one class at a time."""
 
 import numpy as np
-from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.routing.decomposition import decompose_flow
 from orbital_rebalancer.planning.routing.flow_plan import Route
+from orbital_rebalancer.planning.routing.min_cost_flow import Arcs, solve_min_cost_flow
 from orbital_rebalancer.planning.routing.network import FlowNetwork
 from orbital_rebalancer.planning.routing.relaxation import build_energy_matrix, estimate_flows
 from orbital_rebalancer.planning.routing.supply_demand import Segments, SupplyAndDemand
@@ -71,16 +71,15 @@ def _solve_class(
     def convert_costs(costs_s: FloatArray) -> IntArray:
         return np.asarray(np.rint(np.minimum(costs_s / step_s, 2 * MAX_COST_STEPS)), np.int64)
 
-    solver = SimpleMinCostFlow()
     arcs = np.flatnonzero(capacities > 0)
-    arc_ids = solver.add_arcs_with_capacity_and_unit_cost(
+    network_arcs = Arcs(
         network.tails[arcs],
         network.heads[arcs],
         capacities[arcs],
         np.maximum(convert_costs(network.costs_s[arcs]), 1),
     )
-    offer_ids, bypass_ids = (
-        solver.add_arcs_with_capacity_and_unit_cost(
+    offer_arcs, bypass_arcs = (
+        Arcs(
             np.full(len(segments.counts), source),
             segments.satellites + offset,
             segments.counts,
@@ -89,20 +88,17 @@ def _solve_class(
         for segments, offset, tie_break in ((offers, 0, 0), (requests, network.delivery_offset, 1))
     )
     requested_counts = _sum_by_satellite(network, requests.satellites, requests.counts)
-    solver.set_nodes_supplies(
-        network.delivery_offset + np.arange(network.satellite_count), -requested_counts
-    )
-    solver.set_node_supply(source, int(requested_counts.sum()))
-    status = solver.solve()
-    if status != solver.OPTIMAL:
-        raise RuntimeError(f"SimpleMinCostFlow.solve returned {status}")
+    supplies = np.zeros(source + 1, np.int64)
+    supplies[network.delivery_offset + np.arange(network.satellite_count)] = -requested_counts
+    supplies[source] = requested_counts.sum()
     flows = np.zeros_like(capacities)
-    flows[arcs] = solver.flows(arc_ids)
+    flows[arcs], offer_flows, bypass_flows = solve_min_cost_flow(
+        [network_arcs, offer_arcs, bypass_arcs], supplies
+    )
     return (
         flows,
-        _sum_by_satellite(network, offers.satellites, solver.flows(offer_ids)),
-        requested_counts
-        - _sum_by_satellite(network, requests.satellites, solver.flows(bypass_ids)),
+        _sum_by_satellite(network, offers.satellites, offer_flows),
+        requested_counts - _sum_by_satellite(network, requests.satellites, bypass_flows),
     )
 
 
