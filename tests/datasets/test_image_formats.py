@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import rasterio
 import tifffile
-from PIL import Image
+from PIL import Image, ImageOps
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.dataset import load_dataset
@@ -288,3 +288,16 @@ def test_npz_conventions_give_the_same_dataset(build_scenario, tmp_path, source_
         np.savez(path, **{"images": images, "labels": labels, "class_names": names} | arrays)
         fingerprints.add(load_dataset(build_scenario(source=path)).fingerprint)
     assert len(fingerprints) == 1
+
+
+@pytest.mark.parametrize("orientation", range(1, 9))
+@pytest.mark.parametrize(
+    ("suffix", "mode"),
+    [("png", "RGB"), ("jpg", "RGB"), ("webp", "RGB"), ("tif", "RGB"), ("tif", "CMYK")],
+)
+def test_orientation_tags_are_applied(tmp_path, suffix, mode, orientation):
+    path, exif = tmp_path / f"a.{suffix}", Image.Exif()
+    exif[274] = orientation
+    Image.fromarray(draw_pixels("u1", 3)).convert(mode).save(path, exif=exif)
+    expected = ImageOps.exif_transpose(Image.open(io.BytesIO(path.read_bytes()))).convert("RGB")
+    assert np.array_equal(read_image(path).pixels, expected)

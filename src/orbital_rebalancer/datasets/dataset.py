@@ -33,7 +33,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import split_images
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit

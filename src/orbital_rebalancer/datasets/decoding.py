@@ -3,18 +3,20 @@
 import io
 import os
 import re
+import struct
 import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
-from PIL import Image, UnidentifiedImageError
+from PIL import ExifTags, Image, UnidentifiedImageError
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
     SourceImage,
+    apply_orientation,
     check_byte_count,
     check_image_shape,
     find_band_axis,
@@ -44,7 +46,7 @@ def read_image(path: Path) -> SourceImage:
 
 
 def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImage:
-    """Decode an image, with the no-data value and the mask that GDAL stores beside it.
+    """Decode an image upright, with the no-data value and the mask that GDAL stores beside it.
 
     read_file returns the file whose name is the image's plus a suffix, or None if there is none.
     """
@@ -58,7 +60,7 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
         is_missing = is_missing | _match_nodata(image.pixels, nodata_texts.pop().decode())
     if mask_content := read_file(".msk"):
         is_missing = is_missing | (decode_image(mask_content).pixels == 0)
-    return image._replace(is_missing=is_missing)
+    return apply_orientation(image._replace(is_missing=is_missing))
 
 
 def decode_image(content: bytes) -> SourceImage:
@@ -80,18 +82,31 @@ def _decode_with_pillow(content: bytes) -> SourceImage:
         except UnidentifiedImageError as error:
             raise ValueError("not a recognized image format") from error
         check_image_shape((image.height, image.width, 1), 1)
-        # Pillow reduces color images to 8 bits a sample.
-        if image.format == "PNG" and content[_PNG_DEPTH_OFFSET] == 16:
-            return _decode_16_bit_png(content)
-        if (header := _NETPBM_HEADER.match(content)) and int(header[2]) > 255:
-            shape = image.height, image.width, len(image.getbands())
-            return _decode_16_bit_netpbm(content[header.end() :], header[1] in b"23", shape)
-        if image.mode.startswith(("I", "F")):
-            return SourceImage(np.atleast_3d(np.asarray(image)))
-        mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
-        if not image.has_transparency_data:
-            return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))))
-        return SourceImage(np.asarray(image.convert(mode + "A")), has_alpha=True)
+        decoded = _read_samples(image, content)
+        return decoded._replace(orientation=_read_exif_orientation(image))
+
+
+def _read_exif_orientation(image: Image.Image) -> int:
+    """Call this after loading the pixels, when Pillow has applied and removed a TIFF file's tag."""
+    try:
+        return int(image.getexif().get(ExifTags.Base.Orientation, 1))
+    except (SyntaxError, TypeError, ValueError, struct.error):  # Viewers ignore invalid EXIF data.
+        return 1
+
+
+def _read_samples(image: Image.Image, content: bytes) -> SourceImage:
+    # Pillow reduces color images to 8 bits a sample.
+    if image.format == "PNG" and content[_PNG_DEPTH_OFFSET] == 16:
+        return _decode_16_bit_png(content)
+    if (header := _NETPBM_HEADER.match(content)) and int(header[2]) > 255:
+        shape = image.height, image.width, len(image.getbands())
+        return _decode_16_bit_netpbm(content[header.end() :], header[1] in b"23", shape)
+    if image.mode.startswith(("I", "F")):
+        return SourceImage(np.atleast_3d(np.asarray(image)))
+    mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
+    if not image.has_transparency_data:
+        return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))))
+    return SourceImage(np.asarray(image.convert(mode + "A")), has_alpha=True)
 
 
 def _decode_16_bit_png(content: bytes) -> SourceImage:
@@ -167,7 +182,8 @@ def _decode_tiff(content: bytes) -> SourceImage:
             pixels = pixels * np.uint8(255)
         has_alpha = {EXTRASAMPLE.ASSOCALPHA, EXTRASAMPLE.UNASSALPHA} & set(page.extrasamples[-1:])
         scaling = _describe_scaling(page.tags.valueof("GDAL_METADATA") or "")
-        return SourceImage(pixels, bool(has_alpha), is_missing, scaling)
+        orientation = page.tags.valueof("Orientation", 1)
+        return SourceImage(pixels, bool(has_alpha), is_missing, scaling, orientation)
 
 
 def _describe_scaling(gdal_metadata: str) -> str:

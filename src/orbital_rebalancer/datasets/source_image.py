@@ -32,6 +32,26 @@ class SourceImage(NamedTuple):
     """The samples that the file declares as no-data. It broadcasts to pixels."""
     scaling: str = ""
     """The scales and offsets that GDAL declares, which are not applied."""
+    orientation: int = 1
+    """The value of the EXIF or TIFF tag Orientation. With 1, pixels is upright."""
+
+
+def apply_orientation(image: SourceImage) -> SourceImage:
+    """Return the image as a viewer displays it."""
+    orientation = image.orientation
+
+    def transform_array(array: Pixels) -> Pixels:
+        array = np.broadcast_to(array, image.pixels.shape)
+        array = array[::-1] if orientation in (3, 4, 6, 7) else array
+        array = array[:, ::-1] if orientation in (2, 3, 7, 8) else array
+        return (array.swapaxes(0, 1) if orientation >= 5 else array).copy()
+
+    if orientation not in range(2, 9):
+        return image
+    is_missing = None if image.is_missing is None else transform_array(image.is_missing)
+    return image._replace(
+        pixels=transform_array(image.pixels), is_missing=is_missing, orientation=1
+    )
 
 
 def check_image_shape(shape: Sequence[int], item_bytes: int) -> None:
