@@ -26,7 +26,7 @@ from orbital_rebalancer.scenario.table_headers import (
 )
 from orbital_rebalancer.scenario.table_headers import normalize_name as normalize_name
 from orbital_rebalancer.scenario.table_rows import Header, Rows, find_header, split_rows
-from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES, read_sheets
+from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES, describe_cell_error, read_sheets
 
 MAX_TABLE_BYTES = 256 * 2**20
 MAX_INTEGER = 2**53
@@ -129,7 +129,11 @@ class CsvTable:
                     f"{column} = '': the row ends after {cell_count} of {len(names)} cells. "
                     "An empty cell needs its delimiter.",
                 )
-        return self._columns[name]
+        cells = self._columns[name]
+        for row_index, cell in enumerate(cells if "#" in "".join(cells) else ()):
+            if cause := describe_cell_error(cell):
+                self.reject_row(row_index, f"{column} = {cause}")
+        return cells
 
     def get_numbers(
         self, column: str, minimum: float = -math.inf, allow_empty: bool = False

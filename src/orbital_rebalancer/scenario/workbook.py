@@ -2,16 +2,36 @@
 
 import csv
 import io
+import re
 import warnings
 import zipfile
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Any
+from xml.etree import ElementTree
 
 from orbital_rebalancer.base.errors import InputError
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
 MAX_UNPACKED_WORKBOOK_BYTES = 32 * 2**20
+UNCALCULATED_PREFIX = "#UNCALCULATED!"
+"""Starts the text of a formula without a valid saved value. The cell's address follows."""
+_OLE_SIGNATURE = b"\xd0\xcf\x11\xe0"
+_TRANSITIONAL_NAMESPACE = rb"http://schemas.openxmlformats.org/\1/2006/\2"
+_STRICT_NAMESPACE = re.compile(rb"http://purl\.oclc\.org/ooxml/(\w+)/(\w+)")
+_ERROR_VALUES = ("#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#SPILL!", "#VALUE!", "#N/A")
+
+
+def describe_cell_error(text: str) -> str | None:
+    """Return why the text of a cell is not a value, or None if it is one."""
+    if text.startswith(UNCALCULATED_PREFIX):
+        address, _, formula = text.removeprefix(UNCALCULATED_PREFIX).partition(" ")
+        return (
+            f"{formula!r}: the formula in cell {address} has no calculated value. Recalculate and "
+            "save the workbook in Excel or LibreOffice, or write values in place of formulas."
+        )
+    return f"{text!r}: the result of a formula that failed." if text in _ERROR_VALUES else None
 
 
 def read_sheets(path: Path) -> dict[str, str]:
@@ -19,20 +39,14 @@ def read_sheets(path: Path) -> dict[str, str]:
     import openpyxl
 
     try:
-        with zipfile.ZipFile(path) as archive:
-            byte_count = sum(member.file_size for member in archive.infolist())
-        if byte_count > MAX_UNPACKED_WORKBOOK_BYTES:
-            raise ValueError(
-                f"it unpacks to {byte_count} bytes, above the limit of "
-                f"{MAX_UNPACKED_WORKBOOK_BYTES}. Save it as CSV"
-            )
+        file, needs_calculation = _read_package(path)
         with (
             warnings.catch_warnings(action="ignore"),  # about styles and extensions
-            closing(openpyxl.load_workbook(path, read_only=True, data_only=True)) as values,
-            closing(openpyxl.load_workbook(path, read_only=True)) as formulas,
+            closing(openpyxl.load_workbook(file, read_only=True, data_only=True)) as values,
+            closing(openpyxl.load_workbook(file, read_only=True)) as formulas,
         ):
             return {
-                sheet.title: _format_sheet(sheet, formulas[sheet.title])
+                sheet.title: _format_sheet(sheet, formulas[sheet.title], needs_calculation)
                 for sheet in values.worksheets
                 if sheet.sheet_state == "visible"
             }
@@ -40,10 +54,38 @@ def read_sheets(path: Path) -> dict[str, str]:
         raise InputError(f"{path}: cannot read the workbook: {error}.") from error
 
 
-def _format_sheet(values: Any, formulas: Any) -> str:
+def _read_package(path: Path) -> tuple[io.BytesIO, bool]:
+    """Return the workbook with the namespaces that openpyxl knows, in place of Strict Open XML's.
+
+    Also return whether it sets fullCalcOnLoad, with which Excel discards the saved values.
+    """
+    with path.open("rb") as source_file:
+        if source_file.read(len(_OLE_SIGNATURE)) == _OLE_SIGNATURE:
+            raise ValueError("it has a password or the .xls format. Save it as plain .xlsx or CSV")
+    file, needs_calculation = io.BytesIO(), False
+    with zipfile.ZipFile(path) as source, zipfile.ZipFile(file, "w") as target:
+        byte_count = sum(member.file_size for member in source.infolist())
+        if byte_count > MAX_UNPACKED_WORKBOOK_BYTES:
+            raise ValueError(
+                f"it unpacks to {byte_count} bytes, above the limit of "
+                f"{MAX_UNPACKED_WORKBOOK_BYTES}. Save it as CSV"
+            )
+        for name in set(source.namelist()):
+            content = _STRICT_NAMESPACE.sub(_TRANSITIONAL_NAMESPACE, source.read(name))
+            target.writestr(name, content)
+            if name.endswith("workbook.xml"):  # openpyxl reports an absent attribute as true.
+                needs_calculation = any(
+                    element.get("fullCalcOnLoad") in ("1", "true")
+                    for element in ElementTree.fromstring(content).iterfind("{*}calcPr")
+                )
+    return file, needs_calculation
+
+
+def _format_sheet(values: Any, formulas: Any, needs_calculation: bool) -> str:
     values.reset_dimensions()  # Some writers state a range that omits cells.
     formulas.reset_dimensions()
-    rows = [list(map(_format_cell, *pair)) for pair in zip(values.rows, formulas.rows, strict=True)]
+    format_cell = partial(_format_cell, needs_calculation=needs_calculation)
+    rows = [list(map(format_cell, *pair)) for pair in zip(values.rows, formulas.rows, strict=True)]
     column_count = max(map(len, rows), default=0)
     if len(rows) * column_count > MAX_UNPACKED_WORKBOOK_BYTES:
         raise ValueError(f"sheet {values.title!r} spans {len(rows)} x {column_count} cells")
@@ -53,7 +95,13 @@ def _format_sheet(values: Any, formulas: Any) -> str:
     return text.getvalue()
 
 
-def _format_cell(cell: Any, formula_cell: Any) -> str:
-    """Return the value on one line. A formula that was never evaluated stays a formula."""
-    value = formula_cell.value if cell.value is None and cell.data_type == "n" else cell.value
+def _format_cell(cell: Any, formula_cell: Any, needs_calculation: bool) -> str:
+    """Return the value on one line, and a number with the 15 digits that Excel displays."""
+    value = cell.value
+    is_unsaved = value is None and cell.data_type == "n"
+    if formula_cell.data_type == "f" and (needs_calculation or is_unsaved):
+        formula = getattr(formula_cell.value, "text", formula_cell.value)  # of an array formula
+        value = f"{UNCALCULATED_PREFIX}{formula_cell.coordinate} {formula}"
+    elif isinstance(value, float):
+        value = float(f"{value:.15g}")
     return "" if value is None else " ".join(str(value).splitlines())

@@ -1,0 +1,55 @@
+import io
+import zipfile
+
+import openpyxl
+import pytest
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario.tables import read_table
+
+CALCULATED = {'fullCalcOnLoad="1"': ""}
+
+
+@pytest.fixture
+def read_workbook(tmp_path):
+    """Read a workbook of one row, after replacements in its XML."""
+
+    def read_edited_workbook(replacements, row=("sat0", 777)):
+        workbook, template, path = openpyxl.Workbook(), io.BytesIO(), tmp_path / "a.xlsx"
+        workbook.active.append(["satellite", "Forest", "Total"])
+        workbook.active.append([*row, "=B2"])
+        workbook.save(template)
+        with zipfile.ZipFile(template) as source, zipfile.ZipFile(path, "w") as target:
+            for name in source.namelist():
+                text = source.read(name).decode()
+                for old, new in replacements.items():
+                    text = text.replace(old, new)
+                target.writestr(name, text)
+        table = read_table(path, ["satellite"])
+        return *table.get_text("satellite"), *table.get_integers("Forest")
+
+    return read_edited_workbook
+
+
+def test_a_calculated_formula_gives_the_15_digits_that_excel_displays(read_workbook):
+    formula = {"<v>777</v>": "<f>1.1*100</f><v>110.00000000000001</v>"}
+    assert read_workbook(CALCULATED | formula) == ("sat0", 110)
+
+
+def test_a_placeholder_value_is_refused_with_its_cell(read_workbook):
+    with pytest.raises(InputError, match="cell B2 has no calculated value"):
+        read_workbook({"<v>777</v>": "<f>2*100</f><v>0</v>"})
+
+
+@pytest.mark.parametrize(("name", "message"), [('="sat"&0', "cell A2"), ("#REF!", "that failed")])
+def test_a_name_without_a_value_is_refused(read_workbook, name, message):
+    with pytest.raises(InputError, match=message):
+        read_workbook(CALCULATED, (name, 1))
+
+
+def test_strict_open_xml_is_read(read_workbook):
+    namespaces = {
+        f"schemas.openxmlformats.org/{part}/2006/{name}": f"purl.oclc.org/ooxml/{part}/{name}"
+        for part, name in (("spreadsheetml", "main"), ("officeDocument", "relationships"))
+    }
+    assert read_workbook(namespaces) == ("sat0", 777)
