@@ -39,6 +39,16 @@ def get_light_times(world):
     return {(names[row[0]], names[row[1]], row[2]): row[5] for row in world.contacts.rows.tolist()}
 
 
+def test_ion_ids_may_have_an_allocator(load_plan, write_file):
+    lines = ["a contact +0 +9 7.10 7.1 5", f"a contact +0 +9 {(7 << 32) + 1} 7.10 6"]
+    path = write_file("a.ionrc", "\n".join([*lines, "a range +0 +9 7.1 7.10 2"]))
+    world = load_plan(path, ["7.10"])
+    assert world.node_names == ("7.1", "7.10")
+    assert get_light_times(world) == {("7.10", "7.1", 0): 2, ("7.1", "7.10", 0): 2}
+    with pytest.raises(InputError, match="in quotes"):
+        load_plan(path, [7.10])
+
+
 def test_ion_absolute_times(load_plan, write_file):
     path = write_file("a.ionrc", ABSOLUTE_PLAN)
     world = load_plan(path)

@@ -2,6 +2,7 @@
 
 import io
 import json
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from sgp4 import omm
 from sgp4.api import Satrec, jday
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.elements import read_element_sets
 
 SECTIONS = {
     "metadata": {"OBJECT_NAME": "TEST [+]", "OBJECT_ID": "2026-001A", "REF_FRAME": "TEME"},
@@ -42,6 +44,17 @@ ENCODINGS = {
     "xml_namespace": XML.replace("<ndm>", '<ndm xmlns="urn:ccsds:schema:ndmxml">'),
     "kvn": KVN,
     "kvn_units": KVN.replace("15.05", "15.05 [rev/day]").replace("03-01T", "060T"),
+    "lower_case": KVN.replace("TEME", "teme") + "TIME_SYSTEM = utc\nCENTER_NAME = earth\n",
+    "theory_tle": KVN + "MEAN_ELEMENT_THEORY = TLE\n",
+    "bstar_unit": KVN.replace("-.11E-3", "-.11E-3 [1/[Earth radii]]"),
+    "keywords_in_comment": KVN.replace("a = b", "MEAN_MOTION and ECCENTRICITY are mean values"),
+    "semi_major_axis": KVN.replace(
+        "MEAN_MOTION = 15.05",
+        f"SEMI_MAJOR_AXIS = {np.cbrt(398600.8 * (86400 / 15.05 / 2 / np.pi) ** 2)} [km]",
+    ),
+    "long_epoch": KVN.replace(".250000", ".250000000000Z").replace("\n", "\r"),
+    "combined_ndm": XML.replace("<omm>", "<opm><body><segment/></body></opm><omm>"),
+    "single_omm": XML.replace("<ndm>", "").replace("</ndm>", ""),
     "json_object": json.dumps(RECORD),
     "json_array": json.dumps([RECORD], indent=1),
     "csv": f"{','.join(RECORD)}\n{','.join(RECORD.values())}\n",
@@ -61,12 +74,20 @@ def test_every_encoding_gives_the_position_of_the_reference(create_world, write_
     assert orbits.compute_tracks(np.zeros(1))[0, 0] == pytest.approx(expected_km, abs=1e-3)
 
 
+def test_tle_parameters_are_optional_and_an_epoch_may_be_a_leap_second(write_file):
+    text = KVN.partition("EPHEMERIS_TYPE")[0].replace("2026-03-01T06:30:00", "2016-366T23:59:60")
+    (elements,) = read_element_sets(write_file("elements.txt", text))
+    assert (elements.bstar, elements.epoch) == (0, datetime(2017, 1, 1, 0, 0, 0, 250000))
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
         (XML[:-9], "not well-formed XML.*line"),
         (XML.replace("<INCLINATION>", '<INCLINATION units="rad">'), "segment 1: INCLINATION is in"),
         (KVN.replace("TEME", "GCRF"), "message at line 1.*REF_FRAME"),
+        (KVN + "CENTER_NAME = MOON\n", "CENTER_NAME"),
+        (KVN.replace("MEAN_MOTION = 15.05", "SEMI_MAJOR_AXIS = 0"), "SEMI_MAJOR_AXIS"),
         (KVN.replace("15.05", "fast"), "MEAN_MOTION"),
         (KVN.replace("03-01T", "366T"), "EPOCH"),
         (KVN + "EPOCH = 2026-01-01T00:00:00\n", "line 21: expected CCSDS_OMM_VERS"),

@@ -129,10 +129,10 @@ def _select_reader(path: Path) -> Callable[[Path], list[ElementSet]]:
         return read_omm_csv
     start = read_text(path).lstrip()[: 2**16]
     for pattern, read in (
-        (r"\A<[?!a-z]", read_omm_xml),
+        (r"\A<[?!A-Za-z]", read_omm_xml),
         (r"\A(\[\s*)?{", read_omm_json),
+        (r"(?m)^[ \t]*(CCSDS_OMM_VERS|MEAN_MOTION)[ \t]*=", read_omm_kvn),
         (r"MEAN_MOTION\W.*ECCENTRICITY", read_omm_csv),
-        (r"(?m)^ *(CCSDS_OMM_VERS|MEAN_MOTION) *=", read_omm_kvn),
     ):
         if re.search(pattern, start):
             return read

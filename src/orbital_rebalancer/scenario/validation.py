@@ -60,6 +60,8 @@ def _normalize_value(key: Key, value: Any) -> Any:
     if type(value) is date:
         return datetime.combine(value, time())
     if key.name == "ground.nodes" and isinstance(value, list | tuple):
+        if any(isinstance(node, float) for node in value):  # As numbers, 7.1 and 7.10 are equal.
+            raise InputError(f'ground.nodes = {value}: put an id with a dot in quotes, as "7.10".')
         return [str(node) for node in value]  # ION and HDTN nodes are numbers
     return value
 

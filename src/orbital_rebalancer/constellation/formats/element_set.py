@@ -18,11 +18,12 @@ class ElementSet(Struct, frozen=True, rename="upper"):
     ra_of_asc_node: Angle
     arg_of_pericenter: Angle
     mean_anomaly: Angle
-    bstar: Annotated[float, Meta(ge=-1000, le=1000)]
+    bstar: Annotated[float, Meta(ge=-1000, le=1000)] = 0.0
     norad_cat_id: Annotated[int, Meta(ge=0)] | None = None
     object_name: str | None = None
     # Elements of another theory, frame or time scale would propagate to wrong positions.
     ephemeris_type: Literal[0, 2, 3] = 0
-    mean_element_theory: Literal["SGP4", "SGP/SGP4"] = "SGP4"
-    ref_frame: Literal["TEME"] = "TEME"
+    mean_element_theory: Literal["SGP4", "SGP/SGP4", "SDP4", "SGP4/SDP4", "TLE"] = "SGP4"
+    center_name: Literal["EARTH"] = "EARTH"
+    ref_frame: Literal["TEME", "TEME OF DATE"] = "TEME"
     time_system: Literal["UTC"] = "UTC"

@@ -17,28 +17,38 @@ from orbital_rebalancer.scenario.tables import read_text
 
 _ABSOLUTE_FORMAT = "%Y/%m/%d-%H:%M:%S"
 _DECIMAL = r"\d{1,18}(?:\.\d*)?"
+_NODE = r"\d{1,20}(?:\.\d{1,20})?"
+"""NODE or ALLOCATOR.NODE."""
 _CONTACT_PATTERN = re.compile(
-    rf"a contact (\S+) (\S+) (\d{{1,20}}) (\d{{1,20}}) ({_DECIMAL})(?: ({_DECIMAL}|\.\d+))?"
+    rf"a contact (\S+) (\S+) ({_NODE}) ({_NODE}) ({_DECIMAL})"
+    rf"(?: ({_DECIMAL}|\.\d+))?"
 )
-_RANGE_PATTERN = re.compile(rf"a range (\S+) (\S+) (\d{{1,20}}) (\d{{1,20}}) ({_DECIMAL})")
+_RANGE_PATTERN = re.compile(rf"a range (\S+) (\S+) ({_NODE}) ({_NODE}) ({_DECIMAL})")
 _RELATIVE_PATTERN = re.compile(rf"\+{_DECIMAL}")
 _NEUTRAL_PATTERN = re.compile(r"[1?^ehilmqsvx]( .*)?")
 """Commands that do not change which contacts exist."""
+
+
+def _parse_node_number(node_id: str) -> int:
+    """Return the fully qualified node number, whose upper 32 bits are the allocator."""
+    allocator, _, node = node_id.rpartition(".")
+    return (int(allocator or 0) << 32) + int(node)
 
 
 class _Command(NamedTuple):
     """An 'a contact' or 'a range' command."""
 
     line_number: int
-    source: int
-    target: int
+    source: str
+    target: str
     times: list[tuple[float, bool]]
     value: float
     """A contact's bits per second, or a range's light seconds."""
 
     def build_span(self, origin_s: float) -> Span:
         start_s, end_s = (seconds - origin_s * is_absolute for seconds, is_absolute in self.times)
-        return Span(self.source, self.target, start_s, end_s, self.value)
+        source, target = map(_parse_node_number, (self.source, self.target))
+        return Span(source, target, start_s, end_s, self.value)
 
 
 class _Clock:
@@ -86,10 +96,15 @@ def read_ion(path: Path, origin: datetime | None) -> ContactList:
     origin_s = origin.timestamp() if origin else 0.0
     spans = [contact.build_span(origin_s) for contact in contacts]
     light_times_s, uncovered = find_light_times(spans, [r.build_span(origin_s) for r in ranges])
+    node_ids = {
+        _parse_node_number(node_id): ".".join(str(int(part)) for part in node_id.split("."))
+        for contact in reversed(contacts)
+        for node_id in (contact.target, contact.source)
+    }
     contact_list = ContactList(
         path=path,
-        sources=[str(span.source) for span in spans],
-        targets=[str(span.target) for span in spans],
+        sources=[node_ids[span.source] for span in spans],
+        targets=[node_ids[span.target] for span in spans],
         starts_s=np.array([span.start_s for span in spans]),
         ends_s=np.array([span.end_s for span in spans]),
         rates_bps=np.array([span.value for span in spans]),
@@ -116,9 +131,9 @@ def _parse_contact(line_number: int, command: str, clock: _Clock) -> _Command:
     start, stop, source, target, rate, confidence = match.groups()
     is_registration, is_hypothetical = start == "-1", stop == "0"
     if is_registration or is_hypothetical or float(confidence or 1) == 0:
-        return _Command(line_number, int(source), int(target), [(0.0, False)] * 2, 0.0)
+        return _Command(line_number, source, target, [(0.0, False)] * 2, 0.0)
     times = [clock.parse_time(start), clock.parse_time(stop)]
-    return _Command(line_number, int(source), int(target), times, 8 * float(rate))
+    return _Command(line_number, source, target, times, 8 * float(rate))
 
 
 def _parse_range(line_number: int, command: str, clock: _Clock) -> _Command:
@@ -127,7 +142,7 @@ def _parse_range(line_number: int, command: str, clock: _Clock) -> _Command:
         raise ValueError("expected 'a range START STOP NODE NODE LIGHT_SECONDS'")
     start, stop, source, target, light_s = match.groups()
     times = [clock.parse_time(start), (math.inf, False) if stop == "0" else clock.parse_time(stop)]
-    return _Command(line_number, int(source), int(target), times, float(light_s))
+    return _Command(line_number, source, target, times, float(light_s))
 
 
 def write_ion(path: Path, contacts: list[IntegerContact], node_numbers: Mapping[str, int]) -> None:

@@ -1,26 +1,46 @@
 """Reads CCSDS orbit mean-elements messages as XML, as KVN, and as the CSV and JSON of CelesTrak."""
 
+import math
 import re
 from contextlib import suppress
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 from xml.etree import ElementTree
 
 import msgspec
+from sgp4.earth_gravity import wgs72
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
+from orbital_rebalancer.constellation.geometry import DAY_S
 from orbital_rebalancer.scenario.tables import normalize_name, read_table, read_text
 
 _FIELDS = msgspec.structs.fields(ElementSet)
-_KEYWORDS = {field.encode_name for field in _FIELDS}
-_UNITS = {"MEAN_MOTION": "rev/day", "BSTAR": "1/er"} | dict.fromkeys(
-    ("INCLINATION", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER", "MEAN_ANOMALY"), "deg"
-)
+_KEYWORDS = {field.encode_name for field in _FIELDS} | {"SEMI_MAJOR_AXIS", "GM"}
+_UNITS = {
+    "MEAN_MOTION": ("rev/day",),
+    "SEMI_MAJOR_AXIS": ("km",),
+    "GM": ("km**3/s**2",),
+    "BSTAR": ("1/er", "1/[earth radii]"),
+    **dict.fromkeys(
+        ("INCLINATION", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER", "MEAN_ANOMALY"), ("deg",)
+    ),
+}
 """The only units that CCSDS 502.0 allows, in lower case."""
 _NUMERIC_KEYWORDS = (*_UNITS, "ECCENTRICITY", "NORAD_CAT_ID", "EPHEMERIS_TYPE")
+_ENUMERATED_KEYWORDS = ("MEAN_ELEMENT_THEORY", "CENTER_NAME", "REF_FRAME", "TIME_SYSTEM")
+
+
+class _OrbitSize(msgspec.Struct, rename="upper"):
+    """What a message may state in place of MEAN_MOTION."""
+
+    semi_major_axis: Annotated[float, msgspec.Meta(ge=1, le=1e9)]
+    gm: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = wgs72.mu
+
+    def compute_mean_motion(self) -> float:
+        return math.sqrt(self.gm / self.semi_major_axis**3) * DAY_S / math.tau
 
 
 def read_omm_json(path: Path) -> list[ElementSet]:
@@ -42,7 +62,7 @@ def read_omm_csv(path: Path) -> list[ElementSet]:
     columns = {
         field.encode_name: (
             table.get_numbers(field.encode_name).tolist()
-            if field.required and field.name != "epoch"
+            if field.encode_name in (*_UNITS, "ECCENTRICITY")
             else table.get_text(field.encode_name)
         )
         for field in _FIELDS
@@ -60,8 +80,12 @@ def read_omm_xml(path: Path) -> list[ElementSet]:
         root = ElementTree.fromstring(read_text(path).lstrip())
     except ElementTree.ParseError as error:
         raise InputError(f"{path}: not well-formed XML: {error}.") from error
+    messages = root.findall(".//{*}omm") or [root]
+    omm_segments = {segment for omm in messages for segment in omm.iterfind(".//{*}segment")}
     element_sets = []
     for number, segment in enumerate(root.iterfind(".//{*}segment"), 1):
+        if segment not in omm_segments:  # An <ndm> may also hold other kinds of message.
+            continue
         location, record = f"{path}, segment {number}", {}
         for element in segment.iter():
             keyword = element.tag.rpartition("}")[2]
@@ -95,13 +119,23 @@ def read_omm_kvn(path: Path) -> list[ElementSet]:
 
 
 def _check_unit(keyword: str, unit: str, location: str) -> None:
-    if keyword in _UNITS and unit.strip().lower() not in ("", _UNITS[keyword]):
-        raise InputError(f"{location}: {keyword} is in {unit!r}; expected {_UNITS[keyword]}.")
+    if keyword in _UNITS and unit.strip().lower() not in ("", *_UNITS[keyword]):
+        raise InputError(f"{location}: {keyword} is in {unit!r}; expected {_UNITS[keyword][0]}.")
 
 
 def _convert_ordinal_date(match: re.Match[str]) -> str:
     date = datetime.strptime(match[0], "%Y-%j").date().isoformat()
     return date if date[:4] == match[0][:4] else match[0]
+
+
+def _parse_epoch(epoch: str) -> datetime:
+    """Parse a calendar date or a day of the year, with a time that may be in a leap second."""
+    try:
+        text = re.sub(r"^\d{4}-\d{3}(?=T)", _convert_ordinal_date, epoch)
+        text, leap_second_count = re.subn(r"(?<=T23:59:)60", "59", text)
+        return msgspec.convert(text, datetime) + timedelta(seconds=leap_second_count)
+    except (ValueError, OverflowError):
+        raise ValueError(f"EPOCH = {epoch!r}: expected YYYY-MM-DDThh:mm:ss") from None
 
 
 def _convert_record(record: dict[str, Any], location: str) -> ElementSet:
@@ -116,9 +150,16 @@ def _convert_record(record: dict[str, Any], location: str) -> ElementSet:
             with suppress(ValueError):  # reported with its keyword below
                 number = float(fields[keyword])
                 fields[keyword] = int(number) if number.is_integer() else number
+    # A text value may be in lower case, and an underscore or several blanks equal one blank.
+    for keyword in fields.keys() & _ENUMERATED_KEYWORDS:
+        fields[keyword] = " ".join(str(fields[keyword]).replace("_", " ").upper().split())
+    if "OBJECT_NAME" in fields:
+        fields["OBJECT_NAME"] = str(fields["OBJECT_NAME"])
     try:
         if epoch:
-            fields["EPOCH"] = re.sub(r"^\d{4}-\d{3}(?=T)", _convert_ordinal_date, epoch)
+            fields["EPOCH"] = _parse_epoch(epoch)
+        if "MEAN_MOTION" not in fields and "SEMI_MAJOR_AXIS" in fields:
+            fields["MEAN_MOTION"] = msgspec.convert(fields, _OrbitSize).compute_mean_motion()
         return msgspec.convert(fields, ElementSet, strict=False)
     except ValueError as error:
         raise InputError(f"{location}: {error}.") from error
