@@ -69,3 +69,18 @@ def test_fingerprint_follows_user_modules_transitively(tmp_path, monkeypatch, ed
         fingerprints.append(get_fingerprint({"planner.policy": "own_package.policy:Policy"}))
     assert fingerprints[0] == fingerprints[1] != fingerprints[2]
     assert "own_package" not in sys.modules
+
+
+def test_a_package_installed_beside_the_users_code_counts_by_its_version(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    for name, text in {
+        "deep_policy.py": "import target_library\nTOTAL = " + " + ".join(["1"] * 600),
+        "target_library/__init__.py": "",
+        "target_library-1.5.dist-info/METADATA": "Name: target-library\nVersion: 1.5\n",
+        "target_library-1.5.dist-info/RECORD": "target_library/__init__.py,,\n",
+    }.items():
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(text)
+    job = Fingerprinter().describe_job(load_scenario(None, {"planner.policy": "deep_policy:P"}))
+    assert list(job.module_hashes) == ["deep_policy"]
+    assert job.library_versions == {"target-library": "1.5"}

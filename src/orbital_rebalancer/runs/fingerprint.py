@@ -5,6 +5,7 @@ import codecs
 import hashlib
 import importlib.metadata
 import os
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -96,16 +97,22 @@ class Fingerprinter:
 
 
 def _describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:
-    code, module_hashes = find_user_code(scenario), {}
-    for name, path in code.module_paths.items():
-        tree = parse_module(path)  # without comments and layout
-        module_hashes[name] = hash_value(ast.unparse(tree)) if tree else hash_file(path)
+    code = find_user_code(scenario)
+    module_hashes = {name: _hash_module(path) for name, path in code.module_paths.items()}
     distributions = importlib.metadata.packages_distributions() if code.library_names else {}
     return module_hashes, {
         distribution: importlib.metadata.version(distribution)
         for name in code.library_names
         for distribution in distributions.get(name, ())
     }
+
+
+def _hash_module(path: Path) -> str:
+    """Hash the code without its comments and layout, unless it is nested too deeply for that."""
+    with suppress(RecursionError):
+        if tree := parse_module(path):
+            return hash_value(ast.unparse(tree))
+    return hash_file(path)
 
 
 def _hash_dataset(dataset: Dataset) -> str:

@@ -1,7 +1,11 @@
 """The source files behind a scenario's import paths, found without executing any of them."""
 
 import ast
+import csv
+import functools
+import importlib.metadata
 import importlib.util
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
@@ -31,7 +35,23 @@ def list_root_modules(scenario: Scenario) -> list[str]:
 
 
 def is_installed(path: Path) -> bool:
-    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+    """Return whether a package installer wrote the file, as with pip install --target."""
+    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts) or any(
+        str(path.relative_to(directory)) in _read_installed_files(directory)
+        for directory in map(os.path.abspath, sys.path)
+        if path.is_relative_to(directory)
+    )
+
+
+@functools.cache
+def _read_installed_files(directory: str) -> set[str]:
+    """Return the relative paths in the RECORD files. An editable install lists no source file."""
+    return {
+        row[0]
+        for distribution in importlib.metadata.distributions(path=[directory])
+        for row in csv.reader((distribution.read_text("RECORD") or "").splitlines())
+        if row
+    }
 
 
 def find_user_code(scenario: Scenario) -> UserCode:
@@ -70,7 +90,7 @@ def _find_module(name: str) -> ModuleSpec | None:
 
 def parse_module(path: Path) -> ast.Module | None:
     """Return None for an extension module, or for source whose import will report the error."""
-    with suppress(SyntaxError, ValueError, OSError):
+    with suppress(SyntaxError, ValueError, OSError, RecursionError):
         return ast.parse(path.read_bytes())
     return None
 
