@@ -3,7 +3,6 @@
 Command modules import their implementation inside the function, so that --help needs no NumPy.
 """
 
-import io
 import os
 import sys
 from collections.abc import Callable
@@ -29,7 +28,13 @@ from orbital_rebalancer.cli import (
     scenario_files,
 )
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
-from orbital_rebalancer.cli.output import EXIT_BAD_INPUT, EXIT_FAILURE, EXIT_NOT_REACHED, print_json
+from orbital_rebalancer.cli.output import (
+    EXIT_BAD_INPUT,
+    EXIT_FAILURE,
+    EXIT_NOT_REACHED,
+    configure_standard_streams,
+    print_json,
+)
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 
 COMMANDS: dict[str, dict[str, Callable[..., object]]] = {
@@ -92,8 +97,7 @@ def read_global_options(
 
 def main() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
-    if isinstance(sys.stdout, io.TextIOWrapper):  # A file name need not be valid text.
-        sys.stdout.reconfigure(errors="surrogateescape")
+    configure_standard_streams()
     try:
         with translate_file_errors(), HEARTBEAT.run_timer():
             app(prog_name="orbital-rebalancer")

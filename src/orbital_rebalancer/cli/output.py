@@ -1,8 +1,9 @@
 """Results go to standard output; settings, progress and errors to standard error."""
 
+import io
 import sys
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
+from typing import Any, TextIO
 
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
 
@@ -21,6 +22,20 @@ FAULT_SUMMARY_KEYS = (
     "unscheduled_fault_count", "restored_tile_count", "restoration_s", "restoration_energy_wh",
     "silent_satellites", "missing_tile_counts",
 )  # fmt: skip
+
+
+def configure_standard_streams() -> None:
+    """Make each write to standard output and standard error complete."""
+    sys.stdout, sys.stderr = _add_line_buffer(sys.stdout), _add_line_buffer(sys.stderr)
+    if isinstance(sys.stdout, io.TextIOWrapper):  # A file name need not be valid text.
+        sys.stdout.reconfigure(errors="surrogateescape")
+
+
+def _add_line_buffer(stream: TextIO) -> TextIO:
+    """Under PYTHONUNBUFFERED, a stream drops the rest of a write that a signal interrupts."""
+    if not isinstance(getattr(stream, "buffer", None), io.FileIO):
+        return stream
+    return open(stream.fileno(), "w", 1, stream.encoding, stream.errors, closefd=False)
 
 
 def print_json(value: Any) -> None:
