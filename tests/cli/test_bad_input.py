@@ -36,6 +36,12 @@ from orbital_rebalancer.cli.main import main
         ("compare --seeds 9-1", "seeds '9-1'"),
         ("compare --accuracies 75", "<= 1"),
         ("sweep", "--vary"),
+        ("run --set data.alpha=1", "data.alpha has no effect"),
+        ("compare --set data.alpha=1", "data.alpha has no effect"),
+        (
+            "sweep --set constellation.contacts=table.csv --vary ground.uplink_rate_bps=1e5,1e6",
+            "ground.uplink_rate_bps has no effect",
+        ),
         ("sweep --vary data.alpha=0.1,-1", "data.alpha = -1"),
         ("sweep --seeds 1 --shard 2/2", "0 <= I < N"),
     ],

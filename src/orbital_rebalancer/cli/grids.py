@@ -15,7 +15,7 @@ from orbital_rebalancer.cli.options import (
     SeedOption,
     SetOption,
     VariantOption,
-    resolve_scenario,
+    collect_overrides,
 )
 from orbital_rebalancer.cli.output import (
     EXIT_FAILURE,
@@ -97,14 +97,16 @@ def compare_policies(
     as_json: JsonOption = False,
 ) -> None:
     """Compare policies, variants or algorithms on paired seeds, and name the winner."""
-    scenario = resolve_scenario(scenario_path, variants, assignments, seed=seed)
     try:
         accuracy_values = [float(text) for text in accuracies.split(",") if text.strip()]
     except ValueError as error:
         raise InputError(f"--accuracies {accuracies!r}: expected numbers.") from error
 
     from orbital_rebalancer.experiments.compare import run_comparison
+    from orbital_rebalancer.scenario.loader import load_scenario
 
+    overrides = collect_overrides(assignments, None, seed)
+    scenario = load_scenario(scenario_path, overrides, variants or ())
     default_count = DEFAULT_SEED_COUNT if seed is None else 1
     comparison = run_comparison(
         scenario,
@@ -112,7 +114,7 @@ def compare_policies(
         range(scenario.seed, scenario.seed + default_count) if seeds is None else seeds,
         accuracy_values,
         not fixed_start,
-        _build_options(output, jobs, shard, keep_runs),
+        _build_options(output, jobs, shard, keep_runs, overrides),
         [name.strip() for name in algorithms.split(",") if algorithms],
     )
     if as_json:
@@ -141,14 +143,16 @@ def sweep_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Run a grid of settings into one table. Repeat the command to resume it."""
-    scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
     if not vary and seeds is None:
         raise InputError("sweep needs --vary KEY=V1,V2 or --seeds.")
 
     from orbital_rebalancer.experiments.sweep import parse_axes, run_sweep
+    from orbital_rebalancer.scenario.loader import load_scenario
 
+    overrides = collect_overrides(assignments, policy, seed)
+    scenario = load_scenario(scenario_path, overrides, variants or ())
     axes = parse_axes(vary or ())
-    options = _build_options(output, jobs, shard, keep_runs)
+    options = _build_options(output, jobs, shard, keep_runs, overrides)
     sweep = run_sweep(scenario, axes, seeds, not fixed_start, options)
     if as_json:
         print_json(sweep)
@@ -159,7 +163,11 @@ def sweep_keys(
 
 
 def _build_options(
-    output: Path | None, job_count: int | None, shard: str, keep_runs: bool
+    output: Path | None,
+    job_count: int | None,
+    shard: str,
+    keep_runs: bool,
+    overrides: dict[str, object],
 ) -> "GridOptions":
     from orbital_rebalancer.experiments.grid import GridOptions
 
@@ -172,6 +180,7 @@ def _build_options(
         shard_index=int(match[1]),
         shard_count=int(match[2]),
         keep_runs=keep_runs,
+        overridden_keys=tuple(overrides),
         on_progress=_print_progress,
     )
 

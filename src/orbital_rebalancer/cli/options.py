@@ -49,10 +49,17 @@ def resolve_scenario(
     policy: str | None = None,
     seed: int | None = None,
 ) -> "Scenario":
-    """Load the scenario, then apply --variant, --set, --policy and --seed in this order."""
+    """Load the scenario, then apply --variant, --set, --policy and --seed in this order.
+
+    Raise InputError if --set names a key that has no effect.
+    """
+    from orbital_rebalancer.runs.unused_keys import require_used_keys
     from orbital_rebalancer.scenario.loader import load_scenario
 
-    return load_scenario(path, collect_overrides(assignments, policy, seed), variants or ())
+    overrides = collect_overrides(assignments, policy, seed)
+    scenario = load_scenario(path, overrides, variants or ())
+    require_used_keys(overrides, [scenario])
+    return scenario
 
 
 def collect_overrides(

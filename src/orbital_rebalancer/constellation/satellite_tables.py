@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
@@ -10,9 +9,16 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.segments import merge_intervals
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.records.arrays import SUNLIGHT
+from orbital_rebalancer.scenario.keys import get_keys, get_values
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import read_table
 
+PARAMETER_KEYS = {
+    name.partition(".")[2]: name
+    for name in get_keys()
+    if name.startswith("energy.") or name in ("training.tiles_per_s", "data.storage_bytes")
+}
+"""The scenario key that each column of constellation.overrides replaces."""
 _POSITIVE_KEYS = ("battery_wh", "tiles_per_s", "storage_bytes")
 _ORDERED_KEYS = (
     ("reserve_wh", "battery_wh"),
@@ -40,12 +46,20 @@ def read_sunlight(path: str, names: Sequence[str], notices: list[str]) -> Record
     return merge_intervals(rows["satellite"], rows)
 
 
+def list_replaced_keys(path: str, names: Sequence[str]) -> list[str]:
+    """Return the scenario keys for which the overrides table has every satellite's value."""
+    table = read_table(path, ("satellite",))
+    return [
+        PARAMETER_KEYS[column]
+        for column in table.match_columns(["satellite", *PARAMETER_KEYS])[1:]
+        if np.isfinite(table.get_numbers(column, allow_empty=True)).sum() == len(names)
+    ]
+
+
 def load_parameters(scenario: Scenario, names: Sequence[str]) -> dict[str, FloatArray]:
     """Return every [energy] key, tiles_per_s and storage_bytes, with one value per satellite."""
-    defaults = msgspec.structs.asdict(scenario.energy) | {
-        "tiles_per_s": scenario.training.tiles_per_s,
-        "storage_bytes": scenario.data.storage_bytes,
-    }
+    settings = get_values(scenario)
+    defaults = {column: settings[key] for column, key in PARAMETER_KEYS.items()}
     parameters = {key: np.full(len(names), float(value)) for key, value in defaults.items()}
     if scenario.constellation.overrides is None:
         return parameters

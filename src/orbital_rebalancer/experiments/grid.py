@@ -47,6 +47,7 @@ from orbital_rebalancer.runs.outputs import (
     require_writable_directory,
     write_json,
 )
+from orbital_rebalancer.runs.unused_keys import require_used_keys
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_CELL_COUNT = 100_000
@@ -88,6 +89,8 @@ class GridOptions:
     shard_count: int = 1
     keep_runs: bool = False
     """Keep the stores, history and log of runs that pass check."""
+    overridden_keys: tuple[str, ...] = ()
+    """Like the keys that the grid varies, each must have an effect on at least one run."""
     on_progress: Callable[[Sequence[CellResult], int | None], None] | None = None
     """Called with all results: once at the start, then with the index of each that finishes."""
 
@@ -100,6 +103,8 @@ def run_grid(
         raise InputError(f"shard {options.shard_index}/{options.shard_count}: expected 0 <= I < N.")
     with enter_stage("Hashing the inputs"):
         run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
+    keys = [*options.overridden_keys, *cells[0].labels]
+    require_used_keys(keys, (cell.scenario for cell in cells))
     directory = options.output_directory or _get_default_directory(kind, run_ids)
     _require_own_directory(directory, kind)
     results = [

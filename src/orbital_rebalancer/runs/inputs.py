@@ -16,6 +16,7 @@ from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
 from orbital_rebalancer.prediction.scope import list_prediction_notices
 from orbital_rebalancer.runs.pilot import Pilot, load_pilot, needs_pilot
+from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
 from orbital_rebalancer.scenario.faults import Fault, read_faults
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
@@ -73,6 +74,7 @@ class Inputs:
             [self.class_names[index] for index in np.flatnonzero(~is_held)],
         )
         return (
+            *list_unused_key_notices(self.scenario, self.world),
             *self.world.notices,
             *self.dataset.notices,
             *absent_class_notices,

@@ -1,0 +1,58 @@
+import pytest
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.unused_keys import require_used_keys
+from orbital_rebalancer.scenario.loader import load_scenario
+
+CONTACT_HEADER = "source,target,start_s,end_s,rate_bps\n"
+
+
+@pytest.fixture(autouse=True)
+def write_tables(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "walker.csv").write_text(CONTACT_HEADER + "sat0,gs0,0,900,1e9\nsat1,gs0,0,9,1\n")
+    (tmp_path / "named.csv").write_text(CONTACT_HEADER + "dove,gs0,0,900,1e9\n")
+    (tmp_path / "power.csv").write_text("satellite,idle_w,compute_w\nsat0,1,9\nsat1,2,\n")
+
+
+@pytest.mark.parametrize(
+    ("assignment", "unused_settings", "used_settings"),
+    [
+        ("links.setup_s=5", "constellation.contacts=walker.csv", ""),
+        ("ground.uplink_rate_bps=5", "constellation.contacts=walker.csv", ""),
+        ("links.terminal_count=3", "links.pattern=rings", ""),
+        ("links.cross_plane_share=1", "", "links.pattern=rings"),
+        ("constellation.planes=2", "constellation.elements=a.tle", ""),
+        (
+            "constellation.altitude_km=900",
+            "constellation.contacts=named.csv",
+            "constellation.contacts=walker.csv",
+        ),
+        (
+            "energy.idle_w=3",
+            "constellation.overrides=power.csv constellation.contacts=walker.csv",
+            "constellation.overrides=power.csv",
+        ),
+        ("data.skew=iid", "data.label_counts=a.csv", ""),
+        ("data.alpha=2", "", "data.skew=dirichlet"),
+        ("training.proximal_weight=1", "", "training.algorithm=fedprox"),
+        ("training.learning_rate=1", "training.algorithm=kfac", "training.algorithm=fedavg"),
+        ("faults.random_max_duration_s=5", "", "faults.random_per_epoch=1"),
+    ],
+)
+def test_a_key_must_affect_at_least_one_scenario(assignment, unused_settings, used_settings):
+    key = assignment.partition("=")[0]
+    unused, used = (
+        load_scenario(None, [assignment, *text.split()])
+        for text in (unused_settings, used_settings)
+    )
+    require_used_keys([key], [unused, used, unused])
+    with pytest.raises(InputError, match=f"{key} has no effect"):
+        require_used_keys([key], [unused, unused])
+
+
+def test_unused_keys_of_a_file_get_a_notice():
+    assert not any("no effect" in notice for notice in load_inputs(load_scenario()).notices)
+    notices = load_inputs(load_scenario(None, ["constellation.contacts=walker.csv"])).notices
+    assert notices[0].endswith("its rate: links.max_range_km, ground.uplink_rate_bps.")
