@@ -12,6 +12,7 @@ from cluster_support import (
     assert_only_amendments_differ,
     build_options,
     list_events,
+    read_epochs,
     write_faults,
 )
 
@@ -49,6 +50,19 @@ def test_cluster_recovers_from_fault(start_run, tmp_path, kind):
         recoveries = list_events(summary, "Recovered")
         assert {event.satellite for event in recoveries if event.has_bad_tiles} == {0, 1}
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
+
+
+@pytest.mark.parametrize("kind", LOSSY_KINDS)
+def test_lost_tiles_stay_missing_without_an_archive(start_run, tmp_path, kind):
+    settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind]) | {"ground.archive": "false"}
+    summary = start_run(settings).wait(exit_status=4)
+    assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
+    missing_count = check_run(summary["directory"]).counts["missing_tile_count"]
+    assert sum(summary["missing_tile_counts"].values()) == missing_count > 0
+    epochs = read_epochs(summary["directory"])
+    assert epochs[-1].is_in_results
+    for epoch in epochs:
+        assert (epoch.plans[0].schedule.transfers["source"] < SATELLITE_COUNT).all()
 
 
 def test_cluster_survives_random_faults(start_run):

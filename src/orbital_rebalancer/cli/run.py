@@ -147,6 +147,9 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
         print_message(f"Stopped without reaching the target: {summary['reason']}")
         raise typer.Exit(EXIT_NOT_REACHED)
     if missing_count := sum(summary["missing_tile_counts"].values()):
-        print_message(f"Incomplete: {missing_count:,} tiles are missing. `resume` restores them.")
+        print_message(
+            f"Incomplete: {missing_count:,} tiles are missing. "
+            "`resume` restores them, unless ground.archive is false."
+        )
     if missing_count or result.get("verdict") == "incomplete":
         raise typer.Exit(EXIT_INCOMPLETE)

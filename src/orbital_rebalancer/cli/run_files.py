@@ -72,7 +72,10 @@ def print_verdict(report: dict[str, Any]) -> None:
     if report["unverified_count"]:
         print(f"Unverified for lack of evidence: {format_cell(report['unverified'])}")
     if missing_count := report["counts"].get("missing_tile_count"):
-        print(f"{missing_count:,} tiles are in no verified store. `resume` restores them.")
+        print(
+            f"{missing_count:,} tiles are in no verified store. "
+            "`resume` restores them, unless ground.archive is false."
+        )
     if report["verdict"] == "violated":
         print(f"FAILED: {report['violation_count']:,} violations.")
     elif report["verdict"] == "incomplete":

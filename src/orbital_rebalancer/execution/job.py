@@ -124,6 +124,7 @@ class Job:
             parameter_count=self.trainer.parameter_count,
             files=TensorFiles(),
             levels_wh=self.world.energy.initial_wh,
+            has_archive=self.scenario.ground.archive,
         )
         validation = self.dataset.validation
         return LeaderConfig(

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.log import Commit, Genesis, Plan
@@ -31,6 +31,7 @@ class CommittedState:
     spent_wh: float = 0.0
     planner_state: bytes = b""
     ledger: TransferLedger = field(default_factory=TransferLedger)
+    has_archive: bool = True
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -44,11 +45,17 @@ class CommittedState:
             suspects=np.zeros(len(genesis.levels_wh), bool),
             failed_links=(),
             files=genesis.files,
+            has_archive=genesis.has_archive,
         )
 
     @property
     def model_version(self) -> int:
         return len(self.accuracies)
+
+    @property
+    def restorable_counts(self) -> IntArray:
+        """Per satellite and class, the missing tiles that the ground can uplink."""
+        return np.asarray(self.ownership.counts[1] * self.has_archive)
 
     def apply_commit(self, plan: Plan, commit: Commit) -> "CommittedState":
         """Return the state after commit, which ends the epoch that plan began."""
@@ -87,7 +94,7 @@ class CommittedState:
             time_s=self.time_s,
             round_count=self.model_version,
             held_counts=self.ownership.counts[0],
-            missing_counts=self.ownership.counts[1],
+            missing_counts=self.restorable_counts,
             range_counts=self.ownership.ranges_by_owner[1],
             levels_wh=self.levels_wh,
             silent=self.suspects,

@@ -48,7 +48,7 @@ class StoppingRule:
             self._plateau = self._find_plateau(margins[-1], commit.model.loss or 0.0)
         elif committed.time_s <= self._settings.horizon_s:
             self.target_epoch = commit.epoch
-            if self._has_failures:
+            if self._has_failures and committed.has_archive:
                 self.poll_satellites()
 
     def poll_satellites(self) -> None:
@@ -64,8 +64,8 @@ class StoppingRule:
                 self._restoration_start_clock_s = read_clock_s()
             timeout_s = self._scenario.cluster.restoration_timeout_s
             is_polling = self._unreported.any() and committed.time_s < self._polling_end_s
-            if not (is_polling or self._count_missing_tiles()):
-                return "reached", "target reached"
+            if not (is_polling or committed.restorable_counts.any()):
+                return self.build_stop("reached", "ground.archive = false")
             if read_clock_s() - self._restoration_start_clock_s >= timeout_s:
                 return self.build_stop("reached", f"cluster.restoration_timeout_s = {timeout_s:g}")
         if committed.time_s >= self._settings.horizon_s:
@@ -113,8 +113,9 @@ class StoppingRule:
 
     def _add_round(self, plan: Plan) -> None:
         committed, schedule = self._committed, plan.schedule
+        counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))
         self._detector.add_round(
-            committed.ownership.counts, committed.silent, schedule.eligible, schedule.sample_counts
+            counts, committed.silent, schedule.eligible, schedule.sample_counts
         )
 
     def _find_plateau(self, margin: float, loss: float) -> Stop | None:

@@ -55,6 +55,8 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True, tag="genesis"):
     files: TensorFiles
     """Of model version 0."""
     levels_wh: FloatArray
+    has_archive: bool = True
+    """Whether the ground can restore lost tiles (ground.archive)."""
 
 
 class RoundSpec(msgspec.Struct, frozen=True, kw_only=True):
