@@ -6,9 +6,9 @@ import numpy as np
 
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
+from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
 from orbital_rebalancer.prediction.defaults import NUMPY_MODELS, ONE_GRADIENT_ALGORITHMS
 from orbital_rebalancer.prediction.placements import raise_to_floor
-from orbital_rebalancer.prediction.scope import EUROSAT_CLASS_NAMES
 from orbital_rebalancer.scenario.loader import load_scenario
 
 MAX_ROUND_SAMPLES = 120_000
@@ -80,5 +80,5 @@ def build_held_counts(design):
         "training.horizon_s": 1,
     }
     scenario = load_scenario(None, overrides | design.skew)
-    counts = build_label_counts(scenario, EUROSAT_CLASS_NAMES, build_world(scenario))
+    counts = build_label_counts(scenario, CLASS_NAMES, build_world(scenario))
     return raise_to_floor(counts, design.floor_count)

@@ -11,10 +11,10 @@ import numpy as np
 from designs import Design, build_held_counts
 
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
 from orbital_rebalancer.prediction import defaults, formula
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
 from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
-from orbital_rebalancer.prediction.scope import EUROSAT_CLASS_NAMES
 from orbital_rebalancer.prediction.trials import count_rounds_to_target, extrapolate_curve
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
@@ -89,7 +89,7 @@ def build_prior_table(algorithm):
 
 @cache
 def build_layout(model):
-    spec = TileSpec(EUROSAT_CLASS_NAMES, defaults.MEASURED_TILE_SIZE, 3, (0.0,) * 3, (1.0,) * 3)
+    spec = TileSpec(CLASS_NAMES, defaults.MEASURED_TILE_SIZE, 3, (0.0,) * 3, (1.0,) * 3)
     return build_trainer(Scenario(training=TrainingSettings(model=model)), spec).model.layout
 
 

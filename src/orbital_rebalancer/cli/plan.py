@@ -137,7 +137,7 @@ def _format_forecast(forecast: dict[str, Any]) -> tuple[Any, ...]:
     is_reached = forecast["reaches_target"]
     return (
         forecast["policy"],
-        _format_time(forecast["predicted_mission_time_s"], is_reached),
+        _format_time(forecast["forecast_end_s"], is_reached),
         f"{low_s:,.0f} to {high_s:,.0f}" if is_reached else None,
         forecast["predicted_round_count"],
         forecast["moved_tile_count"],

@@ -53,6 +53,9 @@ class JobProfile(msgspec.Struct, frozen=True):
     layout: ParameterLayout
     calibration: Calibration | None = None
     """From planner.calibration or from a pilot."""
+    has_fitted_images: bool = True
+    unreachable_reason: str | None = None
+    """Why no policy reaches the target, if that is known."""
 
 
 def read_profile(directory: RunDirectory) -> JobProfile:

@@ -1,7 +1,7 @@
 """Whether a job's target can be reached, and whether the predictor was fitted to such a job."""
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.defaults import (
     MIN_GAP,
@@ -11,28 +11,28 @@ from orbital_rebalancer.prediction.defaults import (
 )
 from orbital_rebalancer.scenario.schema import Scenario
 
-EUROSAT_CLASS_NAMES = (
-    "AnnualCrop", "Forest", "HerbaceousVegetation", "Highway", "Industrial", "Pasture",
-    "PermanentCrop", "Residential", "River", "SeaLake",
-)  # fmt: skip
+EUROSAT_FINGERPRINT = "446e2c44c797cd27df00262fa79559f2"
+"""Dataset.fingerprint of EuroSAT RGB with the default tile size, bands and split."""
 
 
-def list_job_differences(scenario: Scenario, spec: TileSpec) -> list[str]:
+def has_fitted_images(scenario: Scenario, dataset: Dataset) -> bool:
+    """Return whether the default constants were fitted to these very images."""
+    return scenario.data.source == "synthetic" or dataset.fingerprint == EUROSAT_FINGERPRINT
+
+
+def list_job_differences(scenario: Scenario, dataset: Dataset) -> list[str]:
     """Name the model and data settings in which the job differs from all measured ones."""
-    differences = list_unmeasured_inputs(scenario, spec.class_count)
-    is_eurosat = tuple(spec.class_names) == EUROSAT_CLASS_NAMES and spec.band_count == 3
-    if scenario.data.source != "synthetic" and not is_eurosat:
-        differences.insert(0, "images other than EuroSAT RGB or the synthetic set")
-    return differences
+    differences = list_unmeasured_inputs(scenario, dataset.spec.class_count)
+    return differences if has_fitted_images(scenario, dataset) else ["these images", *differences]
 
 
 def explain_unreachable_target(
-    scenario: Scenario, spec: TileSpec, label_counts: IntArray, calibration: Calibration | None
+    scenario: Scenario, dataset: Dataset, label_counts: IntArray, calibration: Calibration | None
 ) -> str | None:
     """Return why no policy reaches the target, or None if nothing is known against it."""
     training, is_held = scenario.training, label_counts.any(axis=0)
     target = f"training.target_accuracy = {training.target_accuracy:g} is not reachable"
-    holdings = f"the satellites hold {is_held.sum()} of the {spec.class_count} classes"
+    holdings = f"the satellites hold {is_held.sum()} of the {len(is_held)} classes"
     if training.target_accuracy > is_held.mean():
         return f"{target}: {holdings}"
     if training.target_class_recall and not is_held.all():
@@ -41,20 +41,20 @@ def explain_unreachable_target(
         return f"{target}: trials on this job level off at {calibration.max_accuracy:.2f}"
     is_custom = scenario.planner.predictor != "builtin" or calibration
     ceiling = get_profile(scenario).ceiling
-    if is_custom or list_job_differences(scenario, spec) or training.target_accuracy < ceiling:
+    if is_custom or list_job_differences(scenario, dataset) or training.target_accuracy < ceiling:
         return None
     return f"{target}: {training.model} levels off below {ceiling:g} on these images"
 
 
 def list_prediction_notices(
-    scenario: Scenario, spec: TileSpec, label_counts: IntArray, calibration: Calibration | None
+    scenario: Scenario, dataset: Dataset, label_counts: IntArray, calibration: Calibration | None
 ) -> list[str]:
     """Return what a user should know before trusting a prediction or starting the run."""
-    if reason := explain_unreachable_target(scenario, spec, label_counts, calibration):
+    if reason := explain_unreachable_target(scenario, dataset, label_counts, calibration):
         return [f"{reason}."]
     if scenario.planner.predictor != "builtin" or calibration:
         return []
-    differences = list_job_differences(scenario, spec) or list_unmeasured_settings(scenario)
+    differences = list_job_differences(scenario, dataset) or list_unmeasured_settings(scenario)
     if not differences:
         return []
     return [

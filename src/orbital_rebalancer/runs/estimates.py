@@ -12,7 +12,6 @@ import psutil
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker, get_core_count
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.prediction.scope import explain_unreachable_target
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runtime.trainer_slots import count_trainer_slots
@@ -78,8 +77,7 @@ def forecast_workload(inputs: Inputs) -> Workload:
         round_count = ROUND_COUNT_MARGIN * forecast.round_count
         if not forecast.reaches_target and inputs.scenario.training.stop_on_plateau:
             round_count = min(round_count, bound_workload(inputs).round_count)
-        spec, counts = inputs.dataset.spec, inputs.label_counts
-        if explain_unreachable_target(inputs.scenario, spec, counts, profile.calibration):
+        if profile.unreachable_reason:
             round_count = max(round_count, PLATEAU_ROUND_COUNT)
         algorithms = tuple(phase.algorithm for phase in forecast.phases)
         return Workload(round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count, algorithms)

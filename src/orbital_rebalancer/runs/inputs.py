@@ -14,7 +14,11 @@ from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
-from orbital_rebalancer.prediction.scope import list_prediction_notices
+from orbital_rebalancer.prediction.scope import (
+    explain_unreachable_target,
+    has_fitted_images,
+    list_prediction_notices,
+)
 from orbital_rebalancer.runs.pilot import Pilot, load_pilot, needs_pilot
 from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
 from orbital_rebalancer.scenario.faults import Fault, read_faults
@@ -61,7 +65,12 @@ class Inputs:
         calibration = self.pilot.calibration if self.pilot else None
         if path := self.scenario.planner.calibration:
             calibration = read_calibration(Path(path), self.scenario, len(self.class_names))
-        return JobProfile(self.trainer.model.layout, calibration)
+        return JobProfile(
+            self.trainer.model.layout,
+            calibration,
+            has_fitted_images(self.scenario, self.dataset),
+            explain_unreachable_target(self.scenario, self.dataset, self.label_counts, calibration),
+        )
 
     @property
     def notices(self) -> tuple[str, ...]:
@@ -79,7 +88,7 @@ class Inputs:
             *self.dataset.notices,
             *absent_class_notices,
             *list_prediction_notices(
-                self.scenario, self.dataset.spec, self.label_counts, self.profile.calibration
+                self.scenario, self.dataset, self.label_counts, self.profile.calibration
             ),
             *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
         )

@@ -219,6 +219,7 @@ class LogSummary:
         forecast = read_json(directory.forecast) if directory.forecast.exists() else {}
         names, satellite_count = reader.genesis.node_names, len(reader.genesis.initial_counts)
         stations = set(names[satellite_count:])
+        is_predicted = forecast.get("reaches_target")
         reserve_margins_wh = self.min_levels_wh - read_world(directory).reserve_wh
         has_faults = scenario.faults.schedule or scenario.faults.random_per_epoch
         return {
@@ -229,8 +230,9 @@ class LogSummary:
             "policy": map_paths(scenario, encode_path).planner.policy,
             "seed": scenario.seed,
             "mission_time_s": committed.time_s,
-            "predicted_mission_time_s": forecast.get("mission_time_s"),
-            "predicted_interval_s": forecast.get("interval_s"),
+            "predicted_mission_time_s": forecast["mission_time_s"] if is_predicted else None,
+            "predicted_interval_s": forecast["interval_s"] if is_predicted else None,
+            "prediction_reason": forecast.get("stop_reason"),
             "round_count": committed.model_version,
             "epoch_count": committed.epoch,
             "trained_sample_count": sum(row.sample_count for row in self.rounds),

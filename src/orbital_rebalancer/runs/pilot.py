@@ -46,9 +46,7 @@ def needs_pilot(inputs: "Inputs") -> bool:
     settings = inputs.scenario.planner
     is_enabled = settings.pilot and settings.predictor == "builtin" and not settings.calibration
     is_small = inputs.trainer.parameter_count <= MAX_PARAMETER_COUNT
-    return (
-        is_enabled and is_small and bool(list_job_differences(inputs.scenario, inputs.dataset.spec))
-    )
+    return is_enabled and is_small and bool(list_job_differences(inputs.scenario, inputs.dataset))
 
 
 def load_pilot(inputs: "Inputs") -> Pilot:

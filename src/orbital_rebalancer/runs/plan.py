@@ -7,7 +7,6 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.policies.table import write_move_table
-from orbital_rebalancer.prediction.scope import explain_unreachable_target
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import require_replaceable, write_output
 from orbital_rebalancer.scenario.validation import get_input_paths
@@ -31,9 +30,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     explanation = explain_plan(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
-    obstacle = explain_unreachable_target(
-        inputs.scenario, inputs.dataset.spec, inputs.label_counts, inputs.profile.calibration
-    )
+    obstacle = inputs.profile.unreachable_reason
     policy = inputs.scenario.planner.policy
     chosen = explanation.none if obstacle else explanation.chosen
     if moves_path is not None:
@@ -86,12 +83,15 @@ def _describe_moves(inputs: Inputs, forecast: Forecast) -> list[dict[str, Any]]:
 
 
 def _describe_forecast(policy: str, forecast: Forecast) -> dict[str, Any]:
+    times_s = (forecast.mission_time_s, *forecast.interval_s)
+    time_s, low_s, high_s = times_s if forecast.reaches_target else (None, None, None)
     return {
         "policy": policy,
         "reaches_target": forecast.reaches_target,
-        "predicted_mission_time_s": forecast.mission_time_s,
-        "predicted_mission_time_low_s": forecast.interval_s[0],
-        "predicted_mission_time_high_s": forecast.interval_s[1],
+        "predicted_mission_time_s": time_s,
+        "predicted_mission_time_low_s": low_s,
+        "predicted_mission_time_high_s": high_s,
+        "forecast_end_s": forecast.mission_time_s,
         "predicted_round_count": forecast.round_count,
         "samples_per_round": forecast.samples_per_round,
         "trainers_per_round": forecast.trainers_per_round,
