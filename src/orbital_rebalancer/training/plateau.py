@@ -53,6 +53,13 @@ class PlateauDetector:
         self._class_count = class_count
         self._clear_window()
 
+    def _clear_window(self) -> None:
+        self._round_count = 0
+        self._next_test_count = MIN_PLATEAU_ROUND_COUNT
+        self._last_sampled_rounds = np.zeros(self._class_count, np.int64)
+        self._versions: list[VersionResult] = []
+        self._reached_shares: list[float] = []
+
     def add_round(
         self, counts: IntArray, silent: BoolArray, eligible: BoolArray, sample_counts: IntArray
     ) -> None:
@@ -81,13 +88,6 @@ class PlateauDetector:
             return None
         self._next_test_count = round(PLATEAU_TEST_GROWTH * self._round_count)
         return self._find_plateau() if self._is_data_settled() else None
-
-    def _clear_window(self) -> None:
-        self._round_count: int = 0
-        self._next_test_count: int = MIN_PLATEAU_ROUND_COUNT
-        self._last_sampled_rounds = np.zeros(self._class_count, np.int64)
-        self._versions: list[VersionResult] = []
-        self._reached_shares: list[float] = []
 
     def _is_data_settled(self) -> bool:
         """Whether the second half of the window had all the data that the job can expect."""
