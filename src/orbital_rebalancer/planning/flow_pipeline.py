@@ -28,11 +28,18 @@ class FlowPipeline:
     """
 
     def __init__(
-        self, settings: PlannerSettings, world: World, redistributor: Redistributor
+        self,
+        settings: PlannerSettings,
+        world: World,
+        redistributor: Redistributor,
+        slowdown: float = 1.0,
     ) -> None:
         self._world, self._redistributor = world, redistributor
         self._is_measured = settings.planning_s == "measured"
-        self.planning_s = 0.0 if settings.planning_s == "measured" else settings.planning_s
+        self._slowdown = slowdown
+        self.planning_s = (
+            0.0 if settings.planning_s == "measured" else slowdown * settings.planning_s
+        )
         """The charge per solve, as far as it is known beforehand."""
         self.interval_s = redistributor.router.slot_s
         """Mission time that one solve covers at most, before rounding to whole rounds."""
@@ -101,7 +108,9 @@ class FlowPipeline:
             wall_start_s = time.perf_counter()
             plan = self._redistributor.solve(problem)
             planning_s = (
-                time.perf_counter() - wall_start_s if self._is_measured else self.planning_s
+                self._slowdown * (time.perf_counter() - wall_start_s)
+                if self._is_measured
+                else self.planning_s
             )
             tile_count = sum(route.tile_count for route in plan.routes)
             flows = SolvedFlows(

@@ -12,6 +12,12 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.flow_pipeline import FlowPipeline
+from orbital_rebalancer.planning.leadership import (
+    ORBIT_PLANNING_RATIO,
+    build_idle_schedule,
+    choose_leader,
+    choose_successor,
+)
 from orbital_rebalancer.planning.planner_state import PlannerState, restore_state
 from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -95,6 +101,12 @@ class Planner:
         )
         self.initial_counts = self.redistributor.initial_counts
         self.pipeline = FlowPipeline(scenario.planner, world, self.redistributor)
+        self._orbit_pipeline = FlowPipeline(
+            scenario.planner, world, self.redistributor, ORBIT_PLANNING_RATIO
+        )
+
+    def _get_pipeline(self, snapshot: PlannerInput) -> FlowPipeline:
+        return self.pipeline if snapshot.leader is None else self._orbit_pipeline
 
     def build_initial_snapshot(self) -> PlannerInput:
         """Return the state before the first epoch."""
@@ -126,7 +138,11 @@ class Planner:
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
         require_feasibility(self._world, snapshot)
-        if snapshot.round_count == 0:
+        if snapshot.leader is None and self._training.aggregator == "orbit":
+            return build_idle_schedule(
+                snapshot, self.pipeline.planning_s, choose_leader(self._world, snapshot)
+            )
+        if snapshot.round_count == 0 and snapshot.leader is None:
             model_bits = min(cost.broadcast_bits for cost in self.selector.costs)
             require_model_capacity(self._scenario, self._world, model_bits)
             server_s = min(cost.server_s for cost in self.selector.costs)
@@ -163,7 +179,9 @@ class Planner:
             state.adopted_flows = None if plan.is_empty else flows
         if len(draft.training):
             if snapshot.time_s == start_s:
-                self.pipeline.solve_beside_round(snapshot, state, draft, remaining_work, packed)
+                self._get_pipeline(snapshot).solve_beside_round(
+                    snapshot, state, draft, remaining_work, packed
+                )
         elif len(transfers) == 0 and len(probe_hops) == 0:
             if not np.isin(snapshot.open_transfers.rows["target"], draft.forest.members).any():
                 hops = [probe_hops]
@@ -175,6 +193,7 @@ class Planner:
         )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         sampler = self.selector.get_sampler(state, state.choice.option_index)
+        successor = choose_successor(self._world, snapshot, draft.forest.deadline_s)
         return Schedule(
             start_s=start_s,
             deadline_s=draft.forest.deadline_s,
@@ -192,6 +211,10 @@ class Planner:
             plan_age_s=plan_age_s,
             planner_state=state.to_bytes(),
             move_reason=flows.reason if flows and len(transfers) else None,
+            leader=snapshot.leader,
+            step_s=draft.step_s,
+            standbys=draft.standbys if successor is None else (),
+            successor=successor,
         )
 
     def _draft_epoch(
@@ -242,7 +265,9 @@ class Planner:
         preview = copy.copy(state)
         preview.record_draft(prepared.draft, snapshot.time_s)
         remaining_work = self.estimate_remaining_work(snapshot, preview)
-        flows = self.pipeline.solve_before_round(snapshot, state, prepared.draft, remaining_work)
+        flows = self._get_pipeline(snapshot).solve_before_round(
+            snapshot, state, prepared.draft, remaining_work
+        )
         if flows is None:
             return prepared
         state.adopted_flows = flows
@@ -259,7 +284,9 @@ class Planner:
         route_counts = self.redistributor.count_routes(plan, snapshot)
         duration_s = max(duration_s, MIN_WAIT_S)
         draft = draft_control_epoch(self._world, self.budget, snapshot, duration_s, route_counts)
-        commit_s = draft.forest.deadline_s + self._scenario.ground.round_overhead_s
+        commit_s = draft.forest.deadline_s
+        if snapshot.leader is None:
+            commit_s += self._scenario.ground.round_overhead_s
         forest = draft.forest._replace(deadline_s=min(commit_s, self._world.contacts.end_s))
         return PreparedEpoch(snapshot, draft._replace(forest=forest), plan)
 
@@ -274,7 +301,7 @@ class Planner:
         self, snapshot: PlannerInput, state: PlannerState
     ) -> PreparedEpoch | None:
         """Draft an epoch of a policy that moves first. Return None once nothing more can move."""
-        world, pipeline = self._world, self.pipeline
+        world, pipeline = self._world, self._get_pipeline(snapshot)
         remaining_work = self.estimate_remaining_work(snapshot, state)
         idle_s = snapshot.time_s - state.busy_until_s
         # While nothing moves, epochs grow until they reach the satellites that a round would.

@@ -8,7 +8,7 @@ from scipy.sparse import csr_array
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import get_leader_links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -56,7 +56,7 @@ def sample_reach(
     graphs, hop_counts, can_train = [], [], []
     offsets_s = span_s * np.linspace(0, 1, TUNING.slice_count) ** 2
     for time_s in (start_s + offsets_s).tolist():
-        graphs.append(_build_graph(world, time_s, time_s + round_s))
+        graphs.append(_build_graph(world, snapshot, time_s, time_s + round_s))
         hop_counts.append(_search_breadth_first(graphs[-1], is_station, count)[:count, 0])
         end_s = min(time_s + round_s, world.energy.end_s)
         has_energy = budget.compute_spare_energy(snapshot, end_s) > 0
@@ -70,8 +70,8 @@ def sample_reach(
     return Reach(np.array(can_train), hop_counts[0], mesh, float(dwell_s))
 
 
-def _build_graph(world: World, start_s: float, end_s: float) -> csr_array:
-    links, node_count = get_links(world, start_s, end_s), len(world.node_names)
+def _build_graph(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> csr_array:
+    links, node_count = get_leader_links(world, snapshot, start_s, end_s), len(world.node_names)
     open_s = np.minimum(links.end_s, end_s) - np.maximum(links.start_s, start_s)
     return csr_array(
         (open_s / (end_s - start_s), (links.target, links.source)), shape=(node_count, node_count)

@@ -111,6 +111,8 @@ class Redistributor:
     def count_free_tiles(self, snapshot: PlannerInput) -> IntArray:
         """Return the tiles that each satellite can store besides those that it owns."""
         owned_counts = (snapshot.held_counts + snapshot.missing_counts).sum(1)
+        if snapshot.retained_counts is not None:
+            owned_counts += snapshot.retained_counts
         return np.asarray(np.maximum(self._capacities.astype(np.int64) - owned_counts, 0))
 
     def build_problem(
@@ -256,13 +258,14 @@ class Redistributor:
             window_end_s=np.where(is_member, forest.deadline_s, snapshot.time_s),
             reserved_hops=draft.hops,
             held_counts=snapshot.held_counts,
-            missing_counts=snapshot.missing_counts,
+            missing_counts=snapshot.missing_counts * (snapshot.leader is None),
             free_tile_counts=self.count_free_tiles(snapshot),
             energy_budgets_wh=budgets_wh,
             energy_prices_s_per_wh=prices_s_per_wh,
             failed_links=snapshot.failed_links,
             epoch=snapshot.epoch,
             open_transfers=snapshot.open_transfers,
+            leader=snapshot.leader,
             remaining_s=remaining_work.remaining_s,
         )
 

@@ -5,6 +5,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.leadership import estimate_handover_arrivals
 from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, LOAD
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -63,7 +64,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     due_counts = transfers.count_due_fragments(schedule.hops, world.satellite_count)
     handoffs = transfers.list_unsettled()
     handoffs["tile_count"] = due_counts // FRAGMENT_COUNT - transfers.rows["settled_tile_count"]
-    return msgspec.structs.replace(
+    snapshot = msgspec.structs.replace(
         apply_transfers(snapshot, handoffs[has_reported[handoffs["target"]]]),
         open_transfers=transfers.settle(due_counts, has_reported, schedule.deadline_s),
         epoch=snapshot.epoch + 1,
@@ -73,4 +74,12 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
         spent_wh=snapshot.spent_wh + compute_schedule_energy(world, schedule),
         silent=snapshot.silent & ~has_reported,
         planner_state=schedule.planner_state,
+        standbys=schedule.standbys,
     )
+    if schedule.successor is None:
+        return snapshot
+    arrival_s = float(estimate_handover_arrivals(world, snapshot)[schedule.successor])
+    arrival_s = min(arrival_s, world.energy.end_s)
+    leader = schedule.successor if schedule.successor < world.satellite_count else None
+    snapshot = delay_snapshot(snapshot, world, max(arrival_s - snapshot.time_s, 0))
+    return msgspec.structs.replace(snapshot, leader=leader)

@@ -126,7 +126,7 @@ class Router:
 
     def _extend_windows(self, state: RoutingState, end_s: float) -> RoutingState:
         """Let the satellites that leave ground reach reserve their links until they return."""
-        if end_s <= state.end_s:
+        if end_s <= state.end_s or state.leader is not None:
             return state
         times_s = np.linspace(state.end_s, end_s, WAITING_SLOT_COUNT)
         window_end_s = np.where(

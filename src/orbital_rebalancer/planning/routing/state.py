@@ -31,3 +31,5 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
     waits_for_contacts: bool = False
     """Return an empty plan only if nothing can move within one orbital period."""
+    leader: int | None = None
+    """The leading satellite. If set, no ground link is usable."""

@@ -34,6 +34,8 @@ class TileCosts(NamedTuple):
 def find_tile_links(world: World, state: RoutingState, start_s: float, end_s: float) -> Links:
     """Return the contacts in [start_s, end_s] that lead to a satellite and have not failed."""
     links = get_links(world, start_s, end_s, state.failed_links)
+    if state.leader is not None:
+        links = links.select(links.source < world.satellite_count)
     return links.select((links.target < world.satellite_count) & (links.rate_bps > 0))
 
 

@@ -6,7 +6,9 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.leadership import choose_standbys, compute_step_duration
 from orbital_rebalancer.planning.scheduling.budget import (
     EnergyBudget,
     assign_roles,
@@ -20,7 +22,7 @@ from orbital_rebalancer.planning.scheduling.control_size import (
     reserve_sizes,
 )
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import get_leader_links
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.round_shape import DeadlineSearch, RoundShape
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -69,6 +71,9 @@ class RoundDraft(NamedTuple):
     predicted_rounds: float
     """Rounds to target if all were like this one. Infinite without a round."""
     paused_satellite_s: float
+    step_s: float = 0.0
+    """Duration of the server's step on a leading satellite."""
+    standbys: tuple[int, ...] = ()
 
 
 def draft_round(
@@ -84,9 +89,17 @@ def draft_round(
     """Return the best affordable round, or None. previous_s is the last round's duration."""
     training, cost = scenario.training, demand.cost
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
+    step_s, standbys = 0.0, choose_standbys(world, snapshot, previous_s)
+    if snapshot.leader is not None:
+        step_s = compute_step_duration(scenario, cost)
+        demand = demand._replace(ground_s=step_s)
+        levels_wh, held_counts = snapshot.levels_wh.copy(), snapshot.held_counts.copy()
+        levels_wh[snapshot.leader] -= step_s * world.energy.compute_w[snapshot.leader] / HOUR_S
+        held_counts[list(standbys)] = 0
+        snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh, held_counts=held_counts)
     waits_s = _list_waits(training, world, snapshot, previous_s)
     for wait_s in waits_s:
-        links = get_links(world, snapshot.time_s, snapshot.time_s + wait_s, snapshot.failed_links)
+        links = get_leader_links(world, snapshot, snapshot.time_s, snapshot.time_s + wait_s)
         roles = assign_roles(world, snapshot, links, (cost.broadcast_bits + cost.update_bits) / 2)
         if snapshot.missing_counts.any():
             # Relaying would use up the income that a depleted satellite needs for its restoration.
@@ -99,7 +112,8 @@ def draft_round(
                 scenario, predictor, budget, search, demand, previous_s, reservation
             )
             if draft is not None:
-                return draft
+                standbys = tuple(node for node in standbys if node in draft.forest.members)
+                return draft._replace(step_s=step_s, standbys=standbys)
     return None
 
 
@@ -145,7 +159,7 @@ def draft_control_epoch(
 ) -> RoundDraft:
     """Return an epoch without a round whose forests reach as many satellites as possible."""
     deadline_s = min(snapshot.time_s + duration_s, world.contacts.end_s)
-    links = get_links(world, snapshot.time_s, deadline_s, snapshot.failed_links)
+    links = get_leader_links(world, snapshot, snapshot.time_s, deadline_s)
     roles = assign_roles(world, snapshot, links, HEADER_BITS)
     sizes = reserve_sizes(snapshot, NO_TENSORS, transfer_counts)
     eligible = np.zeros(world.satellite_count, bool)

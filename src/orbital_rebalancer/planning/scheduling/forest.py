@@ -15,7 +15,7 @@ from orbital_rebalancer.planning.scheduling.control_size import MessageSizes
 from orbital_rebalancer.planning.scheduling.links import (
     ROUNDING_MARGIN_S,
     Links,
-    get_links,
+    get_leader_links,
     search_arrivals,
 )
 from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
@@ -172,9 +172,9 @@ class ForestSearch:
 
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
-        self.links = get_links(self.world, self.start_s, end_s, self.snapshot.failed_links)
-        self._reduce_links: tuple[FloatArray, Links, FloatArray] | None = None
-        """The last ready_s, the reversed links that it allows, and their contacts' start_s."""
+        self.links = get_leader_links(self.world, self.snapshot, self.start_s, end_s)
+        self._reduce_links: tuple[FloatArray, Links] | None = None
+        """The last ready_s, and the reversed links that it allows."""
 
     def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
         links, sizes, end_s = self.links, self.sizes, self.start_s + self.max_wait_s
@@ -195,9 +195,9 @@ class ForestSearch:
         if self._reduce_links is None or self._reduce_links[0] is not ready_s:
             is_usable = self._may_join[self.links.source] & self._may_relay[self.links.target]
             links = self.links.select(is_usable.nonzero()[0]).delay_until(ready_s).reverse_time()
-            self._reduce_links = ready_s, links, self.world.contacts.rows["start_s"][links.contact]
-        _, links, contact_starts_s = self._reduce_links
-        links = links.select((contact_starts_s < deadline_s).nonzero()[0])
+            self._reduce_links = ready_s, links
+        _, links = self._reduce_links
+        links = links.select((-links.end_s < deadline_s).nonzero()[0])
         return search_arrivals(
             np.where(self._is_station, -deadline_s, np.inf),
             links,

@@ -6,10 +6,13 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.records.arrays import CHUNK_COUNT, HOP, HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, HOP, LOOPBACK_CONTACT, HopKind
+from orbital_rebalancer.records.schedule import PlannerInput
 
 ROUNDING_MARGIN_S = 1e-7
 """Added to every hop so that end_s - start_s >= bits / rate_bps holds in floating point."""
+
+LOOPBACK_RATE_BPS = 1e20
 
 PACE_QUANTILE = 0.25
 """The search assumes that a stream runs no faster than this quantile of the relays' rates."""
@@ -85,6 +88,21 @@ def get_links(
     first, second = np.array(failed_links).T
     failed_keys = np.concatenate([first * node_count + second, second * node_count + first])
     return links.select(~np.isin(links.source * node_count + links.target, failed_keys))
+
+
+def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> Links:
+    """Return the links in [start_s, end_s] that an epoch led by snapshot.leader may use.
+
+    A leading satellite replaces the ground links with a loopback to node satellite_count.
+    """
+    links = get_links(world, start_s, end_s, snapshot.failed_links)
+    if snapshot.leader is None:
+        return links
+    ends = np.array([world.satellite_count, snapshot.leader])
+    values = start_s, end_s, LOOPBACK_RATE_BPS, 0.0
+    loopback = np.full(2, LOOPBACK_CONTACT), ends, ends[::-1], *(np.full(2, x) for x in values)
+    links = links.select(np.maximum(links.source, links.target) < world.satellite_count)
+    return Links._make(map(np.concatenate, zip(links, loopback, strict=True)))
 
 
 def search_arrivals(

@@ -1,12 +1,13 @@
 """Control-only positions in the forests, which let suspects rejoin."""
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.scheduling.forest import Forest
-from orbital_rebalancer.planning.scheduling.links import ROUNDING_MARGIN_S, Links, get_links
+from orbital_rebalancer.planning.scheduling.links import ROUNDING_MARGIN_S, Links, get_leader_links
 from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -23,7 +24,8 @@ def build_probe_hops(
         return levels[0]
     is_silent = np.zeros(len(world.node_names), bool)
     is_silent[: world.satellite_count] = snapshot.silent
-    links = get_links(world, snapshot.time_s, forest.deadline_s)
+    healed = msgspec.structs.replace(snapshot, failed_links=())
+    links = get_leader_links(world, healed, snapshot.time_s, forest.deadline_s)
     arrivals_s, departures_s = forest.arrivals_s.copy(), forest.departures_s.copy()
     forest = forest._replace(arrivals_s=arrivals_s, departures_s=departures_s)
     while len(hops := _attach_leaves(world, links, forest, is_silent, spare_wh, snapshot.epoch)):
