@@ -333,7 +333,7 @@ class Leader:
         broadcast_hops = (hop for hop in uplinks if hop.kind == HopKind.BROADCAST)
         first_piece, sends = None, []
         if len(plan.schedule.training):
-            broadcast = self.server.build_broadcast(plan.schedule)
+            broadcast = yield from self.server.publish_broadcast(plan.schedule)
             first_piece = slice_piece(header.round, broadcast, WHOLE_MODEL, 0)
             sends = send_broadcast(tag, header.round, broadcast, uplinks)
         yield from forward_plan(tag, header, parts, first_piece, broadcast_hops, 0)

@@ -8,12 +8,15 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.protocol.effects import Effects, LoadTensors, StoreTensors
+from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, StoreTensors
 from orbital_rebalancer.protocol.messages import RoundHeader
+from orbital_rebalancer.protocol.model_evidence import describe_broadcast
 from orbital_rebalancer.records.arrays import CHUNK_COUNT
+from orbital_rebalancer.records.history import StateStored, Stepped
 from orbital_rebalancer.records.log import ModelVersion, RoundSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import Schedule
+from orbital_rebalancer.records.state_digest import compute_state_digest
 from orbital_rebalancer.records.tensor_files import (
     TensorFiles,
     build_file_name,
@@ -30,6 +33,7 @@ from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_roun
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.round import (
+    RoundResult,
     apply_update,
     build_broadcast,
     count_exact_values,
@@ -93,6 +97,12 @@ class ModelServer:
             self._broadcast = schedule, build_broadcast(self._layout, self.state, recipe, counts)
         return self._broadcast[1]
 
+    def publish_broadcast(self, schedule: Schedule) -> Effects[ByteArray]:
+        """Record what the broadcast of schedule decodes to, and return it for sending."""
+        broadcast = self.build_broadcast(schedule)
+        yield Record(describe_broadcast(self._layout, self.state, schedule.get_recipe(), broadcast))
+        return broadcast
+
     def describe_round(self, schedule: Schedule, scenario: Scenario) -> RoundSpec | None:
         """Return the RoundSpec of schedule, or None if it has no training."""
         if len(schedule.training) == 0:
@@ -129,15 +139,25 @@ class ModelServer:
         self.state = initialize_state(self._config.initialize())
         return (yield from self._store_version(0, {}))
 
+    def take_step(
+        self, recipe: Recipe, update_sum: PackedUpdate, checksum: int
+    ) -> Effects[RoundResult]:
+        """Advance state, and record the step. checksum is the round's update_checksum."""
+        before = compute_state_digest(self.state)
+        result = apply_update(self._layout, self.state, recipe, update_sum)
+        self.state = result.state
+        yield Record(Stepped(checksum, before, compute_state_digest(self.state)))
+        return result
+
     def apply_round(
         self, recipe: Recipe, update_sum: PackedUpdate, contributions: RecordArray
     ) -> Effects[ModelVersion]:
         """Advance state and make it durable. The caller commits the result, or ends its term."""
         checksum, version = compute_checksum(update_sum), len(self._versions)
         verify_sum(checksum, update_sum.term_count, contributions)
-        result = apply_update(self._layout, self.state, recipe, update_sum)
+        result = yield from self.take_step(recipe, update_sum, checksum)
         recalls = self._evaluate(result.parameters)
-        self.state, data = result.state, encode_tensors(convert_update_to_tensors(update_sum))
+        data = encode_tensors(convert_update_to_tensors(update_sum))
         files = {build_file_name(version, "update", data): data}
         return ModelVersion(
             version=version,
@@ -198,5 +218,6 @@ class ModelServer:
     def _store_version(self, version: int, update_file: dict[str, bytes]) -> Effects[TensorFiles]:
         files = self._encode_version(version)
         model_name, state_name = files
+        yield Record(StateStored(state_name, compute_state_digest(self.state)))
         yield StoreTensors(files | update_file, list_retained_files(self._versions))
         return TensorFiles(model_name, state_name, next(iter(update_file), ""))

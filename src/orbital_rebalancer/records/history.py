@@ -14,6 +14,7 @@ import msgspec
 from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.state_digest import StateDigest
 
 
 class HistoryEvent(msgspec.Struct, frozen=True, tag_field="event", tag=True, gc=False):
@@ -115,6 +116,37 @@ class StepRepeated(SatelliteEvent, frozen=True):
     epoch: int
     start_s: float
     end_s: float
+
+
+class Stepped(HistoryEvent, frozen=True):
+    """A leader or a standby applied the sum that has update_checksum."""
+
+    update_checksum: int
+    before: StateDigest
+    after: StateDigest
+
+
+class StateStored(HistoryEvent, frozen=True):
+    """The ground is about to store the state file of a version."""
+
+    name: str
+    digest: StateDigest
+
+
+class ModelEncoded(HistoryEvent, frozen=True):
+    """A leader is about to send a broadcast or a checkpoint. The hashes are XXH3-64."""
+
+    data_hash: int
+    bits: float
+    source_hash: int
+    """A broadcast names a StateDigest.parameter_hash, and a checkpoint a published_hash."""
+    decoded_hash: int
+    max_magnitude: float
+    rms_magnitude: float
+    """Of the exact elements that are not frozen."""
+    max_error: float
+    rms_error: float
+    """Of the difference between those and the decoded ones."""
 
 
 class Trained(SatelliteEvent, frozen=True):
@@ -238,6 +270,9 @@ AnyEvent = (
     | BundleReceived
     | LoadDebited
     | StepRepeated
+    | Stepped
+    | StateStored
+    | ModelEncoded
     | Trained
     | Stored
     | ReceiptIssued

@@ -1,0 +1,57 @@
+"""What the server's step and the model's codecs record for the checker."""
+
+import math
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.records.history import ModelEncoded
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.round import get_components
+from orbital_rebalancer.training.server_state import ServerState
+
+
+def describe_encoding(
+    layout: ParameterLayout,
+    data: ByteArray,
+    bits: float,
+    source_hash: int,
+    exact: Float32Array,
+    decoded: Float32Array,
+) -> ModelEncoded:
+    """Compare the exact parameters with those that a receiver decodes from data."""
+    parts = layout.trainable + layout.buffers
+    element_count = max(sum(math.prod(part.shape) for part in parts), 1)
+
+    def measure_vector(vector: Float32Array) -> tuple[float, float]:
+        if element_count < layout.size:
+            vector = np.concatenate([part.read(vector).ravel("K") for part in parts])
+        square_sum = np.einsum("i,i", vector, vector, dtype=np.float64)
+        values = [max(vector.max(), -vector.min()), math.sqrt(square_sum / element_count)]
+        maximum, rms = np.nan_to_num(values, nan=np.finfo(np.float64).max).tolist()
+        return maximum, rms
+
+    return ModelEncoded(
+        xxh3_64_intdigest(data.data),
+        bits,
+        source_hash,
+        xxh3_64_intdigest(decoded.data),
+        *measure_vector(exact),
+        *measure_vector(decoded - exact),
+    )
+
+
+def describe_broadcast(
+    layout: ParameterLayout, state: ServerState, recipe: Recipe, broadcast: ByteArray
+) -> ModelEncoded:
+    """Decode broadcast as a trainer does, and compare it with the start point of state."""
+    exact = state["parameters"]
+    source_hash = xxh3_64_intdigest(exact.data)
+    if (last_step := state.get(f"{recipe.algorithm}/last_step")) is not None:
+        exact = exact + recipe.lookahead * last_step
+    received = get_components(layout, recipe).broadcast_codec.decode(broadcast)
+    return describe_encoding(
+        layout, broadcast, recipe.broadcast_bits, source_hash, exact, received.parameters
+    )
