@@ -19,6 +19,7 @@ def find_stop(
     counts = np.stack([np.full((2, 10), 100), np.zeros((2, 10), int)])
     silent = np.array([is_silent, False])
     state = SimpleNamespace(silent=silent, ownership=SimpleNamespace(counts=counts))
+    state.restorable_counts, state.has_archive = counts[1], True
     plan = SimpleNamespace(schedule=SimpleNamespace(sample_counts=counts[0], eligible=~silent))
     rule = StoppingRule(load_scenario(None, overrides), state)
     for number in range(1, len(accuracies) + 1):

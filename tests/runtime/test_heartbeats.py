@@ -3,8 +3,7 @@ from unittest import mock
 import pytest
 
 from orbital_rebalancer.runtime import heartbeats
-from orbital_rebalancer.runtime.children import ProcessState
-from orbital_rebalancer.runtime.watchdog import DISK_TIMEOUT_FACTOR
+from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR, ProcessState
 
 TIMEOUT_S = 2**-10
 INTERVAL_COUNT = 2 * DISK_TIMEOUT_FACTOR
@@ -22,6 +21,8 @@ INTERVAL_COUNT = 2 * DISK_TIMEOUT_FACTOR
 def test_heartbeats_outlast_a_blocking_operation(monkeypatch, state, is_ticking, expected_count):
     host, ticks = mock.MagicMock(**{"topology.host_count": 2, "topology.host_index": 0}), [0, 0]
     host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = ticks, TIMEOUT_S
+
+    host.read_coordinators.return_value = {}
 
     def generate_intervals():
         for _ in range(INTERVAL_COUNT):

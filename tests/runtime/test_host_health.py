@@ -9,7 +9,7 @@ TIMEOUT_S = 1.5
 
 
 def build_status(busy_s=0.0, self_test_s=None, silent_hosts=()):
-    return HostStatus(1, [], 0, False, busy_s, [], self_test_s, list(silent_hosts))
+    return HostStatus(1, {}, 0, False, busy_s, [], self_test_s, list(silent_hosts))
 
 
 def run_rounds(health, round_count, times_s, loads):

@@ -26,19 +26,19 @@ def test_coordinator_outlives_only_a_remote_launcher(lost_host, expected_action)
         def start_launcher(index):
             def send_status(connection, frame):
                 accepted[index] = connection
-                connection.send_frame(encode(HostStatus(1, [], 0, False, 0.0, [], None, [])))
+                connection.send_frame(encode(HostStatus(1, {}, 0, False, 0.0, [], None, [])))
 
             listener = socket.create_server(("127.0.0.1", 0))
             topology.launcher_routes.append(PeerRoute(listener.getsockname(), SECURITY))
             serve_connections(asyncio.get_running_loop(), Listener(listener, SECURITY), send_status)
             return listener
 
-        topology = ClusterTopology(4, 1, 2, 0)
-        servers = [start_launcher(index) for index in range(2)]
+        topology = ClusterTopology(6, 1, 3, 0)
+        servers = [start_launcher(index) for index in range(3)]
         host = mock.Mock(topology=topology, **{"job.scenario": Scenario()})
-        hosts = HostLinks(host, actions.put_nowait, mock.Mock())
-        assert await hosts.wait_until(lambda: len(hosts.get_statuses()) == 2, 60)
-        await hosts.select_members(Tag(1, 1, 0), [1.0, 1.0])
+        hosts = HostLinks(host, actions.put_nowait, mock.Mock(), mock.MagicMock())
+        assert await hosts.wait_until(lambda: len(hosts.get_statuses()) == 3, 60)
+        await hosts.select_members(Tag(1, 1, 0), [1.0] * 3)
         with mock.patch.object(signal, "raise_signal", actions.put_nowait):
             accepted[lost_host].abort()
             action = await asyncio.wait_for(actions.get(), 60)

@@ -3,12 +3,13 @@ from unittest import mock
 import pytest
 
 from orbital_rebalancer.runtime.activity import SharedCounters
-from orbital_rebalancer.runtime.children import ProcessState
+from orbital_rebalancer.runtime.process_health import ProcessState
 from orbital_rebalancer.runtime.watchdog import Watchdog
 from orbital_rebalancer.scenario.schema import ClusterSettings
 
 STATES = {
     "R": ProcessState.RUNNABLE,
+    "P": ProcessState.RUNNABLE,  # with a pending SIGSTOP
     "T": ProcessState.STOPPED,
     "D": ProcessState.IN_DISK_WAIT,
     "S": ProcessState.SLEEPING,
@@ -19,7 +20,7 @@ def run_watchdog(codes, duration_s, is_leader_stopped=False):
     """Each code is the state in which a satellite stays inside a handler, or "." if idle."""
     counters, restarted = SharedCounters(len(codes), 1), []
     host = mock.Mock(satellites=range(len(codes)), coordinators=[], counters=counters)
-    host.topology.host_index = 0
+    host.topology.host_index, host.topology.host_count = 0, 1
     host.job.scenario.cluster = ClusterSettings(failure_timeout_s=1.5, stall_timeout_s=60)
 
     def answer_probe(satellite, probe):
@@ -30,7 +31,12 @@ def run_watchdog(codes, duration_s, is_leader_stopped=False):
     supervisor.restart_child = lambda satellite, cause: restarted.append(satellite)
     for satellite, code in enumerate(codes):
         counters.transitions[satellite] = code != "."
-        supervisor.children[satellite] = mock.Mock(read_state=lambda code=code: STATES[code])
+        supervisor.children[satellite] = mock.Mock(
+            read_state=lambda code=code: STATES[code],
+            is_stopped=code == "T",
+            has_scheduled_fault=False,
+            has_pending_stop=lambda code=code: code == "P",
+        )
     if is_leader_stopped:
         host.coordinators = [len(codes)]
         supervisor.children[len(codes)] = mock.Mock(read_state=lambda: ProcessState.STOPPED)
@@ -55,6 +61,7 @@ def run_watchdog(codes, duration_s, is_leader_stopped=False):
         ("TSSSS", 2, ([0], [], False)),
         ("TRSSS", 2, ([0], [], True)),
         ("TTT..", 100, ([], [0, 1, 2], False)),
+        ("TPP..", 100, ([], [0, 1, 2], True)),
     ],
 )
 def test_only_a_satellite_that_hangs_while_its_peers_run_is_restarted(codes, duration_s, expected):

@@ -44,9 +44,9 @@ from orbital_rebalancer.runs.outputs import (
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
-from orbital_rebalancer.runtime.children import fork_child
 from orbital_rebalancer.runtime.cluster import bind_host, run_host
 from orbital_rebalancer.runtime.control import Progress
+from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
@@ -176,10 +176,12 @@ def _run_cluster(
     with contextlib.ExitStack() as stack:
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
-        forecaster = None
+        tasks, settings = list[Task](), job.scenario.cluster
         if topology.host_index == 0 and not directory.forecast.exists():
-            forecaster = fork_child(lambda _: _write_forecast(inputs, directory))
-            stack.callback(forecaster.kill)
+            timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
+            write_forecast = partial(_write_forecast, inputs, directory)
+            tasks.append(Task("the forecast", write_forecast, *timeouts_s))
+            stack.callback(tasks[0].close)
         try:
             with enter_stage("Waiting for the next commit"), start_stage:
                 start_stage.enter_context(enter_stage(start_description))
@@ -191,6 +193,7 @@ def _run_cluster(
                     report_progress,
                     partial(_verify_stores, job, directory, topology.host_index),
                     is_resumed,
+                    tasks,
                 )
         except DivergenceError as error:
             if topology.host_index > 0:
@@ -203,9 +206,9 @@ def _run_cluster(
                     log.save_snapshot()
                     write_results(job, directory)
             raise
-        if forecaster is not None:
+        for task in tasks:
             with enter_stage("Waiting for the forecast"):
-                forecaster.wait()
+                task.wait_for_outcome(settings.stall_timeout_s)
     return provisioning_wall_s
 
 

@@ -99,7 +99,7 @@ class StoppedLog:
                     log.restore_log(copy)
             if self._has_copy():
                 self._update_copy(log)
-            directory.summary.unlink()
+            directory.summary.unlink(missing_ok=True)
             sync_path(directory.root)
             if log.get_length():
                 for path in directory.history.glob("host-*.inventory.json"):
@@ -128,7 +128,7 @@ class StoppedLog:
                 action(log)
             return b"done"
 
-        call_in_child(apply_action)
+        call_in_child(apply_action, self.scenario.cluster.failure_timeout_s)
 
     def _append_entry(self, log: CommitLog, record: LogRecord) -> None:
         """Lead a term of one entry, unless the job is already finished or open as record asks."""

@@ -20,9 +20,16 @@ class SharedCounters:
         self.failures = _allocate_counters(endpoint_count)
         """Per endpoint, the unscheduled faults since it last trained or saw a new epoch."""
         self.exclusions = _allocate_counters(host_count)
-        """Per host. Odd while the leader leaves the host out."""
+        """Per host. Odd while the leader leaves the host out. A change ends older connections."""
         self.launcher_ticks = _allocate_counters(2)
         """All ticks of the launcher, and those in which one of its processes worked."""
+        self.coordinator_tokens = _allocate_counters(endpoint_count)
+        """Per coordinator, the random part of its id: 0 unless it runs, negated if impaired."""
+        self.lacks_quorum = _allocate_counters(endpoint_count)
+        self.wait_kinds = _allocate_counters(endpoint_count)
+        self.wait_byte_counts = _allocate_counters(endpoint_count)
+        self.wait_counts = _allocate_counters(endpoint_count)
+        """These four are per coordinator, whose WaitTracker writes them."""
 
 
 def set_parity(counters: memoryview, index: int, is_odd: bool) -> None:

@@ -1,5 +1,6 @@
 """Forked processes that cannot outlive their launcher."""
 
+import contextlib
 import ctypes
 import errno
 import faulthandler
@@ -15,7 +16,7 @@ import time
 import traceback
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from enum import StrEnum
+from pathlib import Path
 from typing import NoReturn
 
 import psutil
@@ -24,6 +25,7 @@ from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, Inp
 from orbital_rebalancer.base.parallel import get_core_count, set_parent_death_signal
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
+from orbital_rebalancer.runtime.process_health import ProcessState
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 Main = Callable[[socket.socket], None]
@@ -38,15 +40,6 @@ _NICENESS = 10
 _TIME_SLICE_NS = 100_000_000
 _LAUNCHER_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGCHLD}
 _EXIT_POLL_INTERVAL_S = 0.0005
-
-
-class ProcessState(StrEnum):
-    """What the kernel says that a process is doing."""
-
-    RUNNABLE = "computing alone"
-    STOPPED = "stopped"
-    IN_DISK_WAIT = "waiting for the disk"
-    SLEEPING = "blocked"
 
 
 _STATES: dict[str, ProcessState] = {
@@ -97,10 +90,11 @@ class Child:
         """Return the state of the process, which must not have been reaped."""
         return read_process_state(self.process_id)
 
-    def wait(self) -> None:
-        """Block until the process has ended."""
-        if self.exit_code is None:
-            self.exit_code = os.waitstatus_to_exitcode(os.waitpid(self.process_id, 0)[1])
+    def has_pending_stop(self) -> bool:
+        """Whether the process has received SIGSTOP, but has not had the CPU since."""
+        status = Path(f"/proc/{self.process_id}/status").read_text()
+        pending_mask = int(status.partition("ShdPnd:")[2].split()[0], 16)
+        return bool(pending_mask >> (signal.SIGSTOP - 1) & 1)
 
     def kill(self) -> None:
         """End the process and close its control socket."""
@@ -242,7 +236,8 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
             raise OSError(f"could not fork {len(entries)} processes; see `ulimit -u`")
         for launcher_end, child_end in pairs:
             child_end.close()
-            launcher_end.send(b"\0")
+            with contextlib.suppress(BrokenPipeError):  # the caller finds that the child has died
+                launcher_end.send(b"\0")
             launcher_end.setblocking(False)
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)

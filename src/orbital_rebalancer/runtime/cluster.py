@@ -4,9 +4,8 @@ import asyncio
 import contextlib
 import resource
 import shutil
-import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from orbital_rebalancer.base.errors import (
     DivergenceError,
@@ -23,12 +22,12 @@ from orbital_rebalancer.records.history import HostStarted
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
-from orbital_rebalancer.runtime.children import fork_child
-from orbital_rebalancer.runtime.control import CHILD_DECODER, CHILD_MESSAGE_BYTES, Progress, StopRun
+from orbital_rebalancer.runtime.control import Progress, StopRun
 from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
+from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import (
     ClusterTopology,
     Deployment,
@@ -40,6 +39,8 @@ from orbital_rebalancer.storage.commit_log import LogUnavailableError
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""
 DESCRIPTOR_RESERVE = 512
+LOG_CLIENT_TIMEOUT_S = 330.0
+"""For a blocked log client. It exceeds the timeout of each of its requests."""
 
 
 def raise_for_stop(stop: StopRun | None) -> None:
@@ -56,22 +57,21 @@ def raise_for_stop(stop: StopRun | None) -> None:
         raise errors[stop.status](stop.reason)
 
 
-def call_in_child(function: Callable[[], bytes]) -> bytes:
-    """Return the short, non-empty result of function without loading its libraries here."""
+def call_in_child(function: Callable[[], bytes], failure_timeout_s: float) -> bytes:
+    """Return the short result of an idempotent log operation, without loading its libraries."""
 
-    def send_result(control: socket.socket) -> None:
+    def call_function() -> bytes:
         try:
-            control.send(function())
+            return function()
         except LogUnavailableError as error:
             raise InfeasibleError(f"the commit log is unreachable: {error}") from error
 
-    child = fork_child(send_result)
-    with child.control:
-        child.wait()
-        result = child.control.recv(CHILD_MESSAGE_BYTES)
-    if child.exit_code:
-        raise_for_stop(CHILD_DECODER.decode(result) if result else StopRun("failed", "killed"))
-    return result
+    task = Task("the commit log client", call_function, failure_timeout_s, LOG_CLIENT_TIMEOUT_S)
+    outcome = task.wait_for_outcome()
+    if isinstance(outcome, StopRun):
+        raise_for_stop(outcome)
+    assert isinstance(outcome, bytes), "a task's StopRun is a failure"
+    return outcome
 
 
 def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> ClusterTopology:
@@ -103,7 +103,9 @@ def _read_log_state(host: Host) -> tuple[bool, bool]:
 
     if not (scenario.cluster.etcd_endpoints or path.exists()):
         return False, False
-    has_entries, has_finished = map(bool, call_in_child(query_log))
+    has_entries, has_finished = map(
+        bool, call_in_child(query_log, scenario.cluster.failure_timeout_s)
+    )
     return has_entries, has_finished
 
 
@@ -138,11 +140,12 @@ def run_host(
     on_progress: Callable[[Progress], None],
     write_inventory: Callable[[range], None],
     is_resumed: bool,
+    tasks: Sequence[Task] = (),
 ) -> float:
     """Run this host's processes until the job has finished, and return the provisioning time.
 
     A host other than 0 that returns after the end does nothing, unless is_resumed: then it waits
-    for host 0 to reopen the job.
+    for host 0 to reopen the job. The launcher also supervises tasks.
 
     Must be called in the main thread of a process that has no other threads.
     """
@@ -170,7 +173,7 @@ def run_host(
 
     async def run_launcher() -> StopRun | None:
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))
-        return await launcher.run(is_fresh)
+        return await launcher.run(is_fresh, tasks)
 
     raise_for_stop(asyncio.run(run_launcher()))
     shutil.rmtree(host.fault_directory, ignore_errors=True)  # a stopped run needs it to resume

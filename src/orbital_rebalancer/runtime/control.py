@@ -48,6 +48,8 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     random_faults: dict[str, Fault]
     progress: Progress
     excluded_hosts: list[int]
+    self_test_limits_s: dict[int, float] = {}
+    """Per host that is left out for being slow, the longest self-test that counts as a recovery."""
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):
@@ -66,8 +68,8 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """Launcher to coordinators, once per tick. Watchdog describes the satellites' fields."""
 
     term: int
-    coordinator_ids: list[str]
-    """Of its coordinators that are running."""
+    coordinators: dict[str, bool]
+    """By id, whether each running one is healthy: its own, and those in recent heartbeats."""
     contact_count: int
     is_busy: bool
     busy_s: float
@@ -75,6 +77,9 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     self_test_s: float | None
     silent_hosts: list[int]
     """The hosts whose heartbeats this one does not receive."""
+    blocked_s: float = 0.0
+    self_test_limit_s: float | None = None
+    """Its item of the last BeginEpoch.self_test_limits_s, which the next leader inherits."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):
@@ -83,6 +88,8 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True):
     host_index: int
     work_count: int
     """Changes while the host's satellites or its leader work."""
+    coordinators: dict[str, bool]
+    """As in HostStatus, but only the host's own."""
 
 
 class HostWarnings(msgspec.Struct, frozen=True, tag=True):

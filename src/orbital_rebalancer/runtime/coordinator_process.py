@@ -10,7 +10,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.random_faults import draw_faults
@@ -26,7 +25,7 @@ from orbital_rebalancer.protocol.messages import (
     Timeout,
 )
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.runtime.activity import TICK_S, set_parity
+from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
 from orbital_rebalancer.runtime.election import Election
@@ -34,6 +33,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
+from orbital_rebalancer.runtime.waits import Wait, WaitTracker
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.storage.commit_log import (
     FencedError,
@@ -56,13 +56,14 @@ class CoordinatorProcess:
         self._host = host
         self._slot = slot
         self._control = control
-        self._stall_timeout_s = settings.stall_timeout_s
+        endpoint = topology.satellite_count + slot
+        self._waits = WaitTracker(host.counters, endpoint, settings.stall_timeout_s)
         self._config = host.job.build_leader_config(slot)
         self._log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
-        self._hosts = HostLinks(host, self._queue_event, self._history.write)
-        self._tensors = TensorReplicator(host, lambda: list(self._hosts.get_statuses()))
+        self._hosts = HostLinks(host, self._queue_event, self._history.write, self._waits)
+        self._tensors = TensorReplicator(host, self._list_reachable_hosts, self._waits)
         loop = asyncio.get_running_loop()
         self._links = OutboundLinks(
             loop, topology.routes, self._handle_link_failure, host.get_exclusion_count
@@ -135,7 +136,7 @@ class CoordinatorProcess:
             raise
         except LogUnavailableError as error:
             self._report_log_failure(error)
-            # Standbys wait while this process runs. Its replacement has a new id.
+            # The launcher counts this failure, and standbys see that the leader is absent.
             self._history.flush()
             signal.raise_signal(signal.SIGKILL)
             raise
@@ -159,7 +160,8 @@ class CoordinatorProcess:
         match effect:
             case effects.AppendEntry():
                 self._history.flush()
-                self._executor.execute_effect(effect)
+                with self._waits.enter_wait(Wait.COMMIT_LOG, len(effect.payload)):
+                    self._executor.execute_effect(effect)
             case effects.StoreTensors():
                 await self._tensors.store_files(effect)
             case effects.LoadTensors():
@@ -217,11 +219,10 @@ class CoordinatorProcess:
         self._executor.handle_link_failure(satellite)
         self._hosts.changed.set()
 
-    def _verify_term(self) -> None:
-        if (
-            term := max((status.term for status in self._hosts.get_statuses().values()), default=0)
-        ) > self._tag.term:
-            raise ConflictError(f"a launcher has seen term {term}, but the log is at {self._tag}")
+    def _list_reachable_hosts(self) -> list[int]:
+        """Raise ConflictError if this leader is deposed, which ends its wait for the hosts."""
+        self._hosts.verify_term(self._tag.term)
+        return list(self._hosts.get_statuses())
 
     async def _begin_attempt(self, effect: effects.BeginAttempt) -> effects.AttemptConditions:
         assert self._leader is not None
@@ -249,21 +250,17 @@ class CoordinatorProcess:
             warnings=tuple(hosts.warnings),
         )
         excluded = [index for index in range(topology.host_count) if index not in hosts.members]
-        interval = (schedule.start_s, schedule.deadline_s)
+        interval, limits_s = (schedule.start_s, schedule.deadline_s), hosts.get_self_test_limits_s()
         for link in (link for link in hosts.links if link.status is not None):
             first = min(link.contact_count, len(contacts))
             message = BeginEpoch(
-                effect.tag, *interval, first, contacts[first:], faults, progress, excluded
+                effect.tag, *interval, first, contacts[first:], faults, progress, excluded, limits_s
             )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)
         own_link = hosts.links[topology.host_index]
-        while not await hosts.wait_until(
-            lambda: all(link.ready for link in (own_link, *hosts.members.values())), TICK_S
-        ):
-            self._verify_term()
-            hosts.verify_quorum()
-        self._verify_term()
+        await hosts.wait_for_launchers()
+        hosts.verify_term(effect.tag.term)
         assert own_link.ready is not None
         replies = {index: link.ready for index, link in hosts.members.items() if link.ready}
         for index in range(topology.host_count):
@@ -286,17 +283,11 @@ class CoordinatorProcess:
         return event
 
     async def _wait_for_events(self) -> None:
-        idle_tick_count = 0
-        while not await self._hosts.wait_until(self._executor.has_queued_events, TICK_S):
-            self._verify_term()
-            is_busy = any(status.is_busy for status in self._hosts.get_statuses().values())
-            has_quorum = self._hosts.verify_quorum()
-            idle_tick_count = 0 if is_busy or not has_quorum else idle_tick_count + 1
-            if idle_tick_count * TICK_S > self._stall_timeout_s:
-                raise InfeasibleError(
-                    f"epoch {self._tag.epoch} stalled: no satellite reported or worked for "
-                    f"cluster.stall_timeout_s = {self._stall_timeout_s:g}"
-                )
+        await self._hosts.wait_in_attempt(
+            Wait.REPORTS,
+            self._executor.has_queued_events,
+            lambda: f"no satellite reported or worked in epoch {self._tag.epoch}",
+        )
 
 
 def run_coordinator(

@@ -5,13 +5,15 @@ import time
 from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.log import Finish, decode_log_record
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.runtime.quorum import has_majority
+from orbital_rebalancer.runtime.takeover import LeaderState, TakeoverRule
 from orbital_rebalancer.storage.commit_log import (
     CommitLog,
-    Leadership,
     LogUnavailableError,
     LogUnwritableError,
 )
@@ -27,7 +29,7 @@ def has_job_finished(log: CommitLog) -> bool:
 
 
 class Election:
-    """A coordinator takes over when no reachable launcher runs the log's leader."""
+    """Polls the log and the launchers' statuses, and acts on TakeoverRule."""
 
     def __init__(
         self,
@@ -40,6 +42,7 @@ class Election:
         self._on_log_failure = on_log_failure
         self._topology = host.topology
         self._settings = host.job.scenario.cluster
+        self._probe_path = host.directory.lock
         self._log = log
         self._hosts = hosts
         self._coordinator_id = coordinator_id
@@ -83,46 +86,38 @@ class Election:
         """Wait after a lost term, so that two coordinators cannot depose each other at once."""
         await asyncio.sleep(self._settings.failure_timeout_s)
 
-    def _is_leader_absent(self, leadership: Leadership) -> bool:
-        if not self._hosts.has_half_of_hosts():
+    def _test_disk(self) -> bool:
+        """Return whether a synced write succeeds. A slow disk delays the polls."""
+        try:
+            self._probe_path.touch()
+            sync_path(self._probe_path)
+        except OSError:
             return False
-        statuses, host_count = self._hosts.get_statuses(), self._topology.host_count
-        leader_host = int(leadership.leader_id.partition("-")[0] or 0) % host_count
-        if leader_host not in statuses:
-            # A leader whose heartbeats reach most hosts continues without this host.
-            reachable_count = sum(
-                leader_host not in status.silent_hosts for status in statuses.values()
-            )
-            own_status = statuses.get(self._topology.host_index)
-            if own_status is not None and leader_host in own_status.silent_hosts:
-                return 2 * (reachable_count + 1) <= host_count
-        running_ids = {
-            coordinator_id
-            for status in statuses.values()
-            for coordinator_id in status.coordinator_ids
-        }
-        return leadership.leader_id not in running_ids - {self._coordinator_id}
+        return True
 
     async def acquire_term(self) -> int | None:
         """Stand by until this coordinator leads, and return its term. None if the job is over."""
-        suspected = None
+        host_count, timeout_s = self._topology.host_count, self._settings.failure_timeout_s
+        rule = TakeoverRule(host_count, self._topology.host_index, self._coordinator_id, timeout_s)
         while True:
             try:
                 # The other hosts exit when the job ends, so a late host never finds them again.
-                if not self._hosts.has_half_of_hosts() and has_job_finished(self._log):
+                is_connected = has_majority(len(self._hosts.get_statuses()), host_count)
+                if not is_connected and await asyncio.to_thread(has_job_finished, self._log):
                     return None
                 # etcd may be electing its own leader, and HostLinks must keep counting ticks.
                 leadership = await asyncio.to_thread(self._log.get_leadership)
-                is_absent = self._is_leader_absent(leadership)
-                # Require two polls, because a new leader may precede its launcher's heartbeat.
-                if self._may_acquire_immediately or (is_absent and leadership == suspected):
+                should_acquire = rule.should_acquire_term(leadership, self._hosts.get_statuses())
+                if self._may_acquire_immediately or should_acquire:
                     self._may_acquire_immediately = False
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
                         return term
-                suspected = leadership if is_absent else None
+                is_impaired = rule.leader_state == LeaderState.IMPAIRED
+                if is_impaired and not await asyncio.to_thread(self._test_disk):
+                    rule.clear_suspicion()
             except LogUnwritableError:
                 raise
             except LogUnavailableError as error:
                 self._on_log_failure(error)
-                suspected = None  # the launcher ends the run if this lasts
+                rule.clear_suspicion()  # the launcher ends the run if this lasts
             await asyncio.sleep(TICK_S)

@@ -7,10 +7,10 @@ import time
 
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
-from orbital_rebalancer.runtime.children import ProcessState, read_process_state
+from orbital_rebalancer.runtime.children import read_process_state
 from orbital_rebalancer.runtime.control import Heartbeat
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.watchdog import DISK_TIMEOUT_FACTOR
+from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR, ProcessState
 from orbital_rebalancer.transport.connection import Connection
 from orbital_rebalancer.transport.poller import EpollPoller
 
@@ -39,7 +39,7 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
         is_stopped = read_process_state(launcher_id) == ProcessState.STOPPED
         if is_stopped or blocked_s > DISK_TIMEOUT_FACTOR * timeout_s:
             continue
-        frame = encode(Heartbeat(topology.host_index, ticks[1]))
+        frame = encode(Heartbeat(topology.host_index, ticks[1], host.read_coordinators()))
         for peer, (connection, opened_s) in connections.items():
             # TCP's retransmission back-off would delay a handshake long after a partition's end.
             is_overdue = connection.is_connecting and time.monotonic() - opened_s > timeout_s
@@ -50,12 +50,14 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
 
 
 class HeartbeatMonitor:
-    """A launcher's record of the other hosts' heartbeats."""
+    """A launcher's record of the other hosts' heartbeats. It does no I/O."""
 
-    def __init__(self, host: Host) -> None:
-        topology = host.topology
-        self._timeout_s = host.job.scenario.cluster.failure_timeout_s
-        peers = [peer for peer in range(topology.host_count) if peer != topology.host_index]
+    def __init__(self, host_count: int, own_index: int, failure_timeout_s: float) -> None:
+        self._timeout_s = failure_timeout_s
+        peers = [peer for peer in range(host_count) if peer != own_index]
+        self._coordinators: dict[int, dict[str, bool]] = {}
+        self.has_peer_returned = False
+        """Set when a silent host is heard again. The launcher clears it."""
         self._silences_s = dict.fromkeys(peers, float("inf"))
         self._work_counts = dict.fromkeys(peers, 0)
 
@@ -63,6 +65,8 @@ class HeartbeatMonitor:
         """Return whether the sender's processes have worked since its previous heartbeat."""
         peer = heartbeat.host_index
         has_worked = heartbeat.work_count != self._work_counts[peer]
+        self.has_peer_returned |= self._silences_s[peer] > self._timeout_s
+        self._coordinators[peer] = heartbeat.coordinators
         self._silences_s[peer], self._work_counts[peer] = 0.0, heartbeat.work_count
         return has_worked
 
@@ -70,6 +74,15 @@ class HeartbeatMonitor:
         """Add elapsed_s, in which the launcher ran, to each host's silence."""
         for peer in self._silences_s:
             self._silences_s[peer] += elapsed_s
+
+    def get_coordinators(self) -> dict[str, bool]:
+        """Return Heartbeat.coordinators of all hosts that are not silent."""
+        return {
+            coordinator_id: is_healthy
+            for peer, coordinators in self._coordinators.items()
+            if self._silences_s[peer] <= self._timeout_s
+            for coordinator_id, is_healthy in coordinators.items()
+        }
 
     def list_silent_hosts(self) -> list[int]:
         """Return the hosts without a heartbeat in the last failure_timeout_s."""

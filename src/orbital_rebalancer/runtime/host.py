@@ -40,6 +40,18 @@ class Host:
         hosts = self.deployment.hosts
         return f"host {host_index} ({hosts[host_index]})" if hosts else "this host"
 
+    def format_coordinator_id(self, endpoint: int, token: int) -> str:
+        """Return the id under which one start of a coordinator acquires terms."""
+        return f"{endpoint - self.topology.satellite_count}-{token:016x}"
+
+    def read_coordinators(self) -> dict[str, bool]:
+        """Return, by id, whether each running coordinator of this host is healthy."""
+        return {
+            self.format_coordinator_id(endpoint, abs(token)): token > 0
+            for endpoint in self.coordinators
+            if (token := self.counters.coordinator_tokens[endpoint])
+        }
+
     def get_exclusion_count(self, endpoint: int) -> int:
         """Return a number that is odd while endpoint is left out. It grows when either end is."""
         exclusions, topology = self.counters.exclusions, self.topology

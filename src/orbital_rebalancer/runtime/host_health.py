@@ -1,14 +1,18 @@
 """Decides from the launchers' statuses which hosts the leader leaves out. It does no I/O."""
 
+import math
 import statistics
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
 
 from orbital_rebalancer.runtime.control import HostStatus
+from orbital_rebalancer.runtime.quorum import has_majority
 
 SLOWDOWN_FACTOR = 5
 """A host is slow if it works this many times as long as the others."""
+BLOCKED_SLOWDOWN_FACTOR = 1.5
+"""This suffices if it is blocked SLOWDOWN_FACTOR times as long, which CPU load cannot cause."""
 MAX_SLOW_ROUND_COUNT = 3
 WINDOW_ROUND_COUNT = 5
 """A host is left out if it was slow in MAX_SLOW_ROUND_COUNT of this many recent rounds."""
@@ -33,7 +37,7 @@ class HostHealth:
         self._min_slow_s = failure_timeout_s / 2
         """Shorter times are within the scheduling noise of a loaded machine."""
         self._loads: dict[int, float] = {}
-        self._initial_busy_s: dict[int, float] = {}
+        self._initial_statuses: Mapping[int, HostStatus] = {}
         self._windows = [deque[bool](maxlen=WINDOW_ROUND_COUNT) for _ in range(host_count)]
         """Per host, whether it was slow in each of its recent rounds."""
         self._exclusion_counts: Counter[int] = Counter()
@@ -45,9 +49,29 @@ class HostHealth:
         """The hosts that are slow in this attempt or were in the last one, but still take part."""
 
     def has_quorum(self) -> bool:
-        """Whether at least half of the hosts take part, and the local launcher has answered."""
+        """Whether a majority of the hosts takes part, and the local launcher has answered."""
         is_connected = self.problems.get(self._own_index) != HostProblem.UNREACHABLE
-        return is_connected and 2 * len(self.problems) <= self._host_count
+        return is_connected and has_majority(
+            self._host_count - len(self.problems), self._host_count
+        )
+
+    def get_self_test_limits_s(self) -> dict[int, float]:
+        """Return BeginEpoch.self_test_limits_s."""
+        return {
+            index: self._stragglers[index]
+            for index, problem in self.problems.items()
+            if problem == HostProblem.STRAGGLER
+        }
+
+    def inherit_stragglers(self, statuses: Mapping[int, HostStatus]) -> None:
+        """Keep leaving out the hosts that the previous leader found slow."""
+        for index, status in statuses.items():
+            if status.self_test_limit_s is not None:
+                self._add_straggler(index, status.self_test_limit_s)
+
+    def _add_straggler(self, index: int, self_test_limit_s: float) -> None:
+        self._exclusion_counts[index] += 1
+        self._stragglers[index], self._recovered_s[index] = self_test_limit_s, 0.0
 
     def update_problems(self, statuses: Mapping[int, HostStatus], elapsed_s: float) -> None:
         """Recompute problems and slow_hosts, elapsed_s after the previous call."""
@@ -60,7 +84,7 @@ class HostHealth:
         problems |= dict.fromkeys(self._find_partitioned(usable), HostProblem.PARTITIONED)
         self._readmit_stragglers(statuses, elapsed_s)
         for index in self._stragglers:
-            if 2 * (len(problems) + 1) <= self._host_count:
+            if has_majority(self._host_count - len(problems) - 1, self._host_count):
                 problems.setdefault(index, HostProblem.STRAGGLER)
         self.problems = problems
         slow_hosts = {index for index, window in enumerate(self._windows) if window and window[-1]}
@@ -75,12 +99,11 @@ class HostHealth:
                 window.append(index in expected_s)
             if sum(window) >= MAX_SLOW_ROUND_COUNT:
                 window.clear()
-                self._exclusion_counts[index] += 1
-                self._stragglers[index], self._recovered_s[index] = expected_s[index], 0.0
+                self._add_straggler(index, expected_s[index])
         self._loads = {}
         self.update_problems(statuses, 0.0)
         self._loads = {index: loads[index] for index in statuses if index not in self.problems}
-        self._initial_busy_s = {index: statuses[index].busy_s for index in self._loads}
+        self._initial_statuses = dict(statuses)
 
     def _find_partitioned(self, statuses: Mapping[int, HostStatus]) -> list[int]:
         """Return a greedy vertex cover of the host pairs between which heartbeats are lost."""
@@ -106,23 +129,31 @@ class HostHealth:
 
     def _find_slow(self, statuses: Mapping[int, HostStatus]) -> dict[int, float]:
         """Return the slow hosts of this attempt, each with the time that the others would take."""
-        loads = self._loads
-        busy_s = {
-            index: statuses[index].busy_s - self._initial_busy_s[index]
-            for index in loads.keys() & statuses.keys()
+        indices, initial = self._loads.keys() & statuses.keys(), self._initial_statuses
+        busy_s = {index: statuses[index].busy_s - initial[index].busy_s for index in indices}
+        blocked_s = {
+            index: statuses[index].blocked_s - initial[index].blocked_s for index in indices
         }
         slow = {}
-        for index in (index for index in busy_s if busy_s[index] > self._min_slow_s):
-            estimates_s = [
-                busy_s[peer] * (loads[index] / loads[peer] if loads[index] > loads[peer] else 1.0)
-                for peer in busy_s
-                if peer != index and (loads[peer] or not loads[index])
-            ]
-            if estimates_s and busy_s[index] > SLOWDOWN_FACTOR * statistics.median(estimates_s):
-                slow[index] = max(
-                    statistics.median(estimates_s), self._min_slow_s / SLOWDOWN_FACTOR
-                )
+        for index in (index for index in indices if busy_s[index] > self._min_slow_s):
+            expected_s = self._estimate_from_peers(index, busy_s)
+            is_blocked = blocked_s[index] > max(
+                self._min_slow_s, SLOWDOWN_FACTOR * self._estimate_from_peers(index, blocked_s)
+            )
+            factor = BLOCKED_SLOWDOWN_FACTOR if is_blocked else SLOWDOWN_FACTOR
+            if busy_s[index] > factor * expected_s:
+                slow[index] = max(expected_s, self._min_slow_s / SLOWDOWN_FACTOR)
         return slow
+
+    def _estimate_from_peers(self, index: int, times_s: Mapping[int, float]) -> float:
+        """Return the median of the other hosts' times_s at the load of host index, or infinity."""
+        loads = self._loads
+        estimates_s = [
+            times_s[peer] * (loads[index] / loads[peer] if loads[index] > loads[peer] else 1.0)
+            for peer in times_s
+            if peer != index and (loads[peer] or not loads[index])
+        ]
+        return statistics.median(estimates_s or [math.inf])
 
     def _readmit_stragglers(self, statuses: Mapping[int, HostStatus], elapsed_s: float) -> None:
         """Self-tests must pass for failure_timeout_s, and twice as long after each relapse."""

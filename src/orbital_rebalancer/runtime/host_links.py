@@ -5,7 +5,7 @@ import signal
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.protocol.leader import ConflictError
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -25,6 +25,7 @@ from orbital_rebalancer.runtime.control import (
 )
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_health import HostHealth, HostProblem
+from orbital_rebalancer.runtime.waits import Deadline, Wait, WaitTracker
 from orbital_rebalancer.transport.connection import Connection
 
 MAX_LISTED_NAME_COUNT = 10
@@ -44,7 +45,7 @@ class HostLink:
 class HostLinks:
     """Keeps a connection to every launcher, and declares a failed host's satellites down.
 
-    While most hosts have a problem, no node is declared down: the attempt waits.
+    While no majority of the hosts can take part, no node is declared down: the attempt waits.
     """
 
     def __init__(
@@ -52,19 +53,18 @@ class HostLinks:
         host: Host,
         on_event: Callable[[DeliveryFailure | Conflict | NodeDown | TickDone], None],
         record_fault: Callable[[UnscheduledFault], None],
+        waits: WaitTracker,
     ) -> None:
         self._host = host
         self._topology = topology = host.topology
         self._settings = host.job.scenario.cluster
         self._on_event = on_event
         self._record_fault = record_fault
-        self._health = HostHealth(
-            topology.host_count, topology.host_index, self._settings.failure_timeout_s
-        )
+        self._waits = waits
+        self._reset_health()
         self._tag: Tag | None = None
         """Of the present attempt. None while this coordinator does not lead."""
         self._excluded: set[int] = set()
-        self._quorum_wait_s = 0.0
         self.warnings: list[str] = []
         self.changed = asyncio.Event()
         self.members: dict[int, HostLink] = {}
@@ -75,9 +75,15 @@ class HostLinks:
         """Return the last status of each reachable host."""
         return {index: link.status for index, link in enumerate(self.links) if link.status}
 
-    def has_half_of_hosts(self) -> bool:
-        """Whether at least half of the hosts are reachable, which leading requires."""
-        return 2 * len(self.get_statuses()) >= self._topology.host_count
+    def get_self_test_limits_s(self) -> dict[int, float]:
+        """Return BeginEpoch.self_test_limits_s."""
+        return self._health.get_self_test_limits_s()
+
+    def _reset_health(self) -> None:
+        topology, timeout_s = self._topology, self._settings.failure_timeout_s
+        self._health = HostHealth(topology.host_count, topology.host_index, timeout_s)
+        self._quorum_deadline = Deadline(Wait.MAJORITY, self._settings.stall_timeout_s)
+        self._waits.publish_quorum(True)
 
     async def wait_until(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
         """Wait until condition holds, or for timeout_s. Return whether it holds."""
@@ -92,10 +98,11 @@ class HostLinks:
 
     async def select_members(self, tag: Tag, loads: Sequence[float]) -> None:
         """Wait for a quorum, and set members. loads are the attempt's samples per host."""
+        if self._tag is None:
+            self._health.inherit_stragglers(self.get_statuses())
         self._tag, self.members = tag, {}
         self._health.update_problems(self.get_statuses(), 0.0)
-        while not await self.wait_until(self._health.has_quorum, TICK_S):
-            self.verify_quorum()
+        await self.wait_in_attempt(Wait.MAJORITY, self._health.has_quorum, self._describe_problems)
         self._health.begin_attempt(self.get_statuses(), loads)
         for index, link in enumerate(self.links):
             link.ready = None
@@ -109,16 +116,46 @@ class HostLinks:
     def end_term(self) -> None:
         """Stop reporting on the hosts."""
         self._tag, self.members, self.warnings = None, {}, []
+        self._reset_health()
 
-    def verify_quorum(self) -> bool:
-        """Return whether there is a quorum. Raise InfeasibleError after stall_timeout_s without."""
-        if self._quorum_wait_s > (timeout_s := self._settings.stall_timeout_s):
-            raise InfeasibleError(
-                f"no round could commit for cluster.stall_timeout_s = {timeout_s:g}: "
-                f"{'; '.join(map(self._describe_problem, sorted(self._health.problems)))}. "
-                "The run can be resumed."
-            )
-        return self._health.has_quorum()
+    def verify_term(self, term: int) -> None:
+        """Raise ConflictError if a launcher has seen a later term."""
+        latest_term = max((status.term for status in self.get_statuses().values()), default=0)
+        if latest_term > term:
+            raise ConflictError(f"a launcher has seen term {latest_term}, but the log is at {term}")
+
+    async def wait_in_attempt(
+        self, wait: Wait, condition: Callable[[], bool], describe_cause: Callable[[], str]
+    ) -> None:
+        """Wait until condition holds. Raise ConflictError if this leader is deposed meanwhile.
+
+        Raise InfeasibleError after stall_timeout_s without a quorum, or without a busy satellite.
+        """
+        assert self._tag is not None, "select_members precedes the waits of an attempt"
+        with self._waits.enter_wait(wait) as deadline:
+            while not await self.wait_until(condition, TICK_S):
+                self.verify_term(self._tag.term)
+                if self._quorum_deadline.has_expired() and not self._health.has_quorum():
+                    raise self._quorum_deadline.build_error(self._describe_problems())
+                is_busy = any(link.status and link.status.is_busy for link in self.members.values())
+                if is_busy or not self._health.has_quorum():
+                    deadline.restart_timer()
+                elif deadline.has_expired():
+                    raise deadline.build_error(describe_cause())
+
+    async def wait_for_launchers(self) -> None:
+        """Wait for the EpochReady of this host and of each member."""
+
+        def list_awaited_names() -> list[str]:
+            own_index = self._topology.host_index
+            links = self.members | {own_index: self.links[own_index]}
+            return [self._host.get_host_name(index) for index in links if not links[index].ready]
+
+        await self.wait_in_attempt(
+            Wait.LAUNCHERS,
+            lambda: not list_awaited_names(),
+            lambda: f"no answer from {', '.join(list_awaited_names())}",
+        )
 
     async def monitor_hosts(self) -> None:
         """Close the connections to the hosts that the local launcher reports silent; reconnect."""
@@ -144,7 +181,9 @@ class HostLinks:
             return
         health = self._health
         health.update_problems(self.get_statuses(), elapsed_s)
-        self._quorum_wait_s = 0.0 if health.has_quorum() else self._quorum_wait_s + elapsed_s
+        self._waits.publish_quorum(health.has_quorum())
+        if health.has_quorum():
+            self._quorum_deadline.restart_timer()
         for index, link in list(self.members.items()):
             if health.has_quorum() and (index in health.problems or link.status is None):
                 del self.members[index]
@@ -158,6 +197,9 @@ class HostLinks:
             self._excluded.add(index)
             problem = self._health.problems.get(index, HostProblem.UNREACHABLE)
             self._record_fault(UnscheduledFault(self._host.get_host_name(index), problem.value))
+
+    def _describe_problems(self) -> str:
+        return "; ".join(map(self._describe_problem, sorted(self._health.problems)))
 
     def _describe_problem(self, index: int) -> str:
         text = f"{self._host.get_host_name(index)} {self._health.problems[index]}"

@@ -4,8 +4,8 @@ import asyncio
 import gc
 import os
 import signal
-import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -14,7 +14,7 @@ from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import EpochStarted, HostStopped, UnscheduledFault
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock, set_parity
-from orbital_rebalancer.runtime.children import describe_failure, fork_child
+from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import (
     LAUNCHER_DECODER,
     BeginEpoch,
@@ -35,7 +35,10 @@ from orbital_rebalancer.runtime.history_sync import HistoryFetcher, read_chunks
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_history_forever
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
+from orbital_rebalancer.runtime.leader_monitor import LeaderMonitor
+from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
+from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.tensor_transfer import TensorService
 from orbital_rebalancer.runtime.topology import describe_token_difference
 from orbital_rebalancer.runtime.watchdog import Watchdog
@@ -67,12 +70,17 @@ class Launcher:
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
         self._watchdog = Watchdog(host, self._supervisor)
-        self._heartbeats = HeartbeatMonitor(host)
+        self._leader = LeaderMonitor(host, self._supervisor)
+        self._heartbeats = HeartbeatMonitor(
+            host.topology.host_count, host.topology.host_index, self._settings.failure_timeout_s
+        )
+        self._services: list[Task] = []
+        self._self_test_limit_s: float | None = None
         self._injector = None
         if host.job.has_faults:
             self._injector = Injector(host, self._supervisor, self._history)
         self._subscribers: set[Connection] = set()
-        self._tensors = TensorService(host)
+        self._tensors = TensorService(host, self._supervisor)
         self._term = 0
         self._begun_plans: set[tuple[int, int]] = set()
         self._stalled_s = 0.0
@@ -85,21 +93,24 @@ class Launcher:
         self._mismatch: str | None = None
         self._is_fetched = asyncio.Event()
 
-    async def run(self, is_fresh: bool) -> StopRun | None:
-        """Return why the run ended, or None if a signal interrupted it."""
+    async def run(self, is_fresh: bool, tasks: Sequence[Task]) -> StopRun | None:
+        """Return why the run ended, or None if a signal interrupted it.
+
+        The caller's tasks are supervised until then.
+        """
         topology = self._host.topology
         self._loop.set_exception_handler(self._handle_loop_error)
         for number in (signal.SIGINT, signal.SIGTERM):
             self._loop.add_signal_handler(number, self._request_stop, None)
         other_hosts = range(1, topology.host_count if topology.host_index == 0 else 0)
         fetchers = [HistoryFetcher(self._host, index) for index in other_hosts]
-        host, launcher_id = self._host, os.getpid()
         try:
             gc.freeze()
-            self._supervisor.start_children(host.coordinators, is_fresh)
-            self._supervisor.start_service(lambda _: sync_history_forever(host.directory.history))
-            if topology.host_count > 1:
-                self._supervisor.start_service(lambda _: send_heartbeats_forever(host, launcher_id))
+            self._supervisor.start_children(self._host.coordinators, is_fresh)
+            self._leader.publish_coordinators()
+            self._start_services()
+            for task in tasks:
+                self._supervisor.watch_task(task, lambda outcome: None)
             self._supervisor.start_children(self._host.satellites, is_fresh)
             for listener in topology.listeners[None]:
                 serve_connections(self._loop, listener, self._read_frame, self._handle_close)
@@ -109,6 +120,10 @@ class Launcher:
                 await self._watchdog.verify_stores()
         finally:
             self._tensors.close()
+            for task in tasks:
+                self._supervisor.release_task(task)
+            for service in self._services:
+                self._supervisor.cancel_task(service)
             self._supervisor.kill_children()
             self._history.write(HostStopped())
             self._history.close()
@@ -127,17 +142,36 @@ class Launcher:
             connection.abort()
         return stop
 
+    def _start_services(self) -> None:
+        host, timeout_s = self._host, self._settings.failure_timeout_s
+
+        def start_service(service: Task) -> None:
+            self._services.append(service)
+            self._supervisor.watch_task(service, handle_outcome)
+
+        def handle_outcome(outcome: bytes | StopRun) -> None:
+            assert isinstance(outcome, StopRun), "a service does not return"
+            self._request_stop(outcome)
+
+        function = partial(sync_history_forever, host.directory.history)
+        start_service(
+            Task("the history sync", function, timeout_s, DISK_TIMEOUT_FACTOR * timeout_s)
+        )
+        if host.topology.host_count > 1:
+            function = partial(send_heartbeats_forever, host, os.getpid())
+            # It is replaced before the other hosts find this one silent.
+            start_service(Task("the heartbeat service", function, timeout_s / 3, timeout_s / 2))
+
     async def _hand_over_history(self) -> None:
         """Verify the local stores for `check`, and serve the history until host 0 has it."""
-
-        def verify_stores(control: socket.socket) -> None:
-            self._write_inventory()
-
-        child = fork_child(verify_stores)
-        while child.exit_code is None:
-            await asyncio.sleep(0.02)
-            child.poll()
-        child.control.close()
+        settings, has_ended, clock = self._settings, asyncio.Event(), ObserverClock()
+        timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
+        task = Task("the store verification", self._write_inventory, *timeouts_s)
+        self._supervisor.watch_task(task, lambda outcome: has_ended.set())
+        waiter = asyncio.ensure_future(has_ended.wait())
+        while not waiter.done():
+            await asyncio.wait([waiter], timeout=TICK_S)
+            self._supervisor.inspect_tasks(clock.measure_tick_s())
         self._has_stopped = True
         timeout_s = HANDOVER_TIMEOUT_FACTOR * self._settings.failure_timeout_s
         await asyncio.wait([asyncio.ensure_future(self._is_fetched.wait())], timeout=timeout_s)
@@ -173,15 +207,18 @@ class Launcher:
             connection.send_frame(frame)
 
     def _send_status(self) -> None:
+        self._leader.publish_coordinators()
         status = HostStatus(
             term=self._term,
-            coordinator_ids=self._supervisor.list_coordinator_ids(),
+            coordinators=self._heartbeats.get_coordinators() | self._host.read_coordinators(),
             contact_count=self._contact_count,
             is_busy=self._watchdog.is_busy,
             busy_s=self._watchdog.busy_s,
             suspended_satellites=self._watchdog.suspended,
             self_test_s=self._watchdog.self_test_s,
             silent_hosts=self._heartbeats.list_silent_hosts(),
+            blocked_s=self._watchdog.blocked_s,
+            self_test_limit_s=self._self_test_limit_s,
         )
         self._notify_subscribers(status)
 
@@ -189,7 +226,8 @@ class Launcher:
         """Look for failures, and end the run if no process of any host has worked for too long."""
         if self._stop.done():
             return
-        elapsed_s, cpu_time_s = clock.measure_tick_s(), self._supervisor.measure_leader_cpu_time_s()
+        self._leader.inspect_leader(elapsed_s := clock.measure_tick_s())
+        cpu_time_s = self._leader.cpu_time_s
         self._watchdog.inspect_processes(elapsed_s)
         self._heartbeats.advance_time(elapsed_s)
         self._send_status()
@@ -201,6 +239,8 @@ class Launcher:
             cause = self._log_failure or "no leader is reachable"
             if cpu_time_s is not None:
                 cause = "the leader's process is blocked"
+            if self._leader.wait is not None:
+                cause = f"the leader waits for {self._leader.wait}"
             reason = (
                 f"no progress for {self._stalled_s:.0f} s, twice cluster.stall_timeout_s: {cause}"
             )
@@ -267,6 +307,13 @@ class Launcher:
         counters = self._host.counters
         for index in range(self._host.topology.host_count):
             set_parity(counters.exclusions, index, index in begin.excluded_hosts)
+        own_index = self._host.topology.host_index
+        if self._heartbeats.has_peer_returned:
+            # An isolated host never learns that it was left out, but its connections are as stale.
+            counters.exclusions[own_index] += 2
+            self._heartbeats.has_peer_returned = False
+        self._self_test_limit_s = begin.self_test_limits_s.get(own_index)
+        self._leader.is_host_slow = self._self_test_limit_s is not None
         for endpoint in (
             self._host.coordinators if begin.progress.epoch > self._progress.epoch else ()
         ):

@@ -7,8 +7,6 @@ import signal
 from collections.abc import Callable, Sequence
 from functools import partial
 
-import psutil
-
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -20,7 +18,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
-from orbital_rebalancer.runtime.children import Child, Main, fork_child, fork_children
+from orbital_rebalancer.runtime.children import Child, Main, fork_children
 from orbital_rebalancer.runtime.control import (
     CHILD_DECODER,
     CHILD_MESSAGE_BYTES,
@@ -31,7 +29,13 @@ from orbital_rebalancer.runtime.control import (
 )
 from orbital_rebalancer.runtime.coordinator_process import run_coordinator
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.process_health import (
+    ProcessFailure,
+    describe_exit,
+    find_fatal_reason,
+)
 from orbital_rebalancer.runtime.satellite_process import run_satellite
+from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.training.rehearsal import warm_up_training
 
 ChildEvent = (
@@ -45,17 +49,9 @@ ChildEvent = (
     | UnscheduledFault
 )
 
-MAX_CRASH_COUNT = 5
-MAX_TERMINATION_COUNT = 20
-"""The run stops when a process has failed this often without training or committing in between.
-
-The second limit is for the signals with which another program ends a process.
-"""
-_TERMINATION_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
-
 
 class Supervisor:
-    """Children are keyed by endpoint. The kernel reports their deaths at once."""
+    """Satellites and coordinators are children, keyed by endpoint. Other processes are tasks."""
 
     def __init__(self, host: Host, on_event: Callable[[int, ChildEvent], None]) -> None:
         self._host = host
@@ -63,16 +59,41 @@ class Supervisor:
         self._satellite_count = host.topology.satellite_count
         self._loop = asyncio.get_running_loop()
         self.children: dict[int, Child] = {}
-        self._services: dict[Main, Child] = {}
-        self._coordinator_ids: dict[int, str] = {}
+        self._tasks: dict[Task, Callable[[bytes | StopRun], None]] = {}
+        self._coordinator_tokens: dict[int, int] = {}
         self.on_coordinator_change: Callable[[], None] = lambda: None
         self._loop.add_signal_handler(signal.SIGCHLD, self._schedule_poll)
         self._is_poll_scheduled = False
         warm_up_training(host.job.scenario, host.job.trainer, host.job.dataset, host.job.world)
 
-    def start_service(self, main: Main) -> None:
-        """Run main in a process that has no endpoint, and restart it if a signal ends it."""
-        self._services[main] = fork_child(main)
+    def watch_task(self, task: Task, on_outcome: Callable[[bytes | StopRun], None]) -> None:
+        """Supervise task until it has an outcome, or until release_task."""
+        self._tasks[task] = on_outcome
+        self._loop.add_reader(task.child.control, self._inspect_task, task, 0.0)
+
+    def release_task(self, task: Task) -> None:
+        """Stop supervising task. Its process goes on."""
+        if self._tasks.pop(task, None):
+            self._loop.remove_reader(task.child.control)
+
+    def cancel_task(self, task: Task) -> None:
+        """End the process of task, without an outcome."""
+        self.release_task(task)
+        task.close()
+
+    def inspect_tasks(self, elapsed_s: float) -> None:
+        """Restart the tasks that hang, elapsed_s after the previous call."""
+        for task in filter(self._tasks.__contains__, list(self._tasks)):
+            self._inspect_task(task, elapsed_s)
+
+    def _inspect_task(self, task: Task, elapsed_s: float) -> None:
+        on_outcome = self._tasks[task]
+        self.release_task(task)  # a restart replaces the control socket
+        task.inspect_process(elapsed_s)
+        if task.outcome is None:
+            self.watch_task(task, on_outcome)
+        else:
+            on_outcome(task.outcome)
 
     def start_children(self, endpoints: Sequence[int], is_fresh: bool = False) -> None:
         """Fork the processes of endpoints. is_fresh means that the stores were just provisioned."""
@@ -92,8 +113,9 @@ class Supervisor:
     def _build_main(self, endpoint: int, is_fresh: bool) -> Main:
         if endpoint < self._satellite_count:
             return partial(run_satellite, self._host, endpoint, is_fresh)
-        slot, is_first = endpoint - self._satellite_count, endpoint not in self._coordinator_ids
-        coordinator_id = self._coordinator_ids[endpoint] = f"{slot}-{secrets.token_hex(8)}"
+        slot, is_first = endpoint - self._satellite_count, endpoint not in self._coordinator_tokens
+        token = self._coordinator_tokens[endpoint] = 1 + secrets.randbits(62)
+        coordinator_id = self._host.format_coordinator_id(endpoint, token)
         return partial(run_coordinator, self._host, slot, coordinator_id, is_first, is_fresh)
 
     def kill_child(self, endpoint: int) -> None:
@@ -103,23 +125,20 @@ class Supervisor:
             child.kill()
 
     def kill_children(self) -> None:
-        """End every process."""
+        """End every satellite and coordinator."""
         self._loop.remove_signal_handler(signal.SIGCHLD)
-        for child in (*self._services.values(), *self.children.values()):
+        for child in self.children.values():
             child.send_signal(signal.SIGKILL)
         for endpoint in list(self.children):
             self.kill_child(endpoint)
-        while self._services:
-            self._services.popitem()[1].kill()
 
-    def restart_child(self, endpoint: int, cause: str, max_count: int = MAX_CRASH_COUNT) -> None:
-        """Replace a process after an unscheduled fault, or stop the run at max_count in a row."""
+    def restart_child(self, endpoint: int, failure: ProcessFailure) -> None:
+        """Replace a process after an unscheduled fault, or stop the run if it keeps failing."""
         name, counts = self._host.get_endpoint_name(endpoint), self._host.counters.failures
         self.kill_child(endpoint)
-        self._on_event(endpoint, UnscheduledFault(name, cause))
+        self._on_event(endpoint, UnscheduledFault(name, failure.cause))
         counts[endpoint] += 1
-        if counts[endpoint] >= max_count:
-            reason = f"the process of {name} failed {counts[endpoint]} times in a row; it {cause}"
+        if reason := find_fatal_reason(name, failure, counts[endpoint]):
             self._on_event(endpoint, StopRun("failed", reason))
         else:
             self.start_children([endpoint])
@@ -129,20 +148,9 @@ class Supervisor:
         """Whether endpoint has a process that no scheduled fault has stopped."""
         return endpoint in self.children and not self.children[endpoint].has_scheduled_fault
 
-    def list_coordinator_ids(self) -> list[str]:
-        """Return the ids of the running coordinators."""
-        return [
-            coordinator_id
-            for endpoint, coordinator_id in self._coordinator_ids.items()
-            if self.is_running(endpoint)
-        ]
-
-    def measure_leader_cpu_time_s(self) -> float | None:
-        """Return the CPU time of the leader's process, or None if this host has no leader."""
-        for endpoint in filter(self.is_running, self._coordinator_ids):
-            if self._host.counters.transitions[endpoint] % 2:
-                return sum(psutil.Process(self.children[endpoint].process_id).cpu_times()[:4])
-        return None
+    def get_coordinator_token(self, endpoint: int) -> int:
+        """Return the random part of a coordinator's id, or 0 unless it is running."""
+        return self._coordinator_tokens[endpoint] if self.is_running(endpoint) else 0
 
     def send_message(self, satellite: int, message: Timeout | Tick | Probe) -> bool:
         """Write to the control socket of a running satellite. Return whether that worked."""
@@ -187,11 +195,6 @@ class Supervisor:
     def _poll_children(self) -> None:
         """Restart the processes that have ended. Watchdog times out unscheduled stops."""
         self._is_poll_scheduled = False
-        for main, service in self._services.items():
-            service.poll()
-            if (service.exit_code or 0) < 0:
-                service.control.close()
-                self.start_service(main)
         for endpoint, child in list(self.children.items()):
             was_stopped = child.is_stopped
             child.poll()
@@ -216,7 +219,4 @@ class Supervisor:
             self.start_children([endpoint])
             self._report_down(endpoint)
         else:
-            number = -exit_code
-            max_count = MAX_TERMINATION_COUNT if number in _TERMINATION_SIGNALS else MAX_CRASH_COUNT
-            cause = f"died of signal {number} ({signal.strsignal(number)})"
-            self.restart_child(endpoint, cause, max_count)
+            self.restart_child(endpoint, describe_exit(exit_code))

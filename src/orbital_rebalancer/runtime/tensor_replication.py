@@ -16,8 +16,10 @@ from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.control import FetchTensors
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.quorum import has_majority
 from orbital_rebalancer.runtime.tensor_transfer import CONFIRMATION, LauncherClient, fetch_file
 from orbital_rebalancer.runtime.topology import Deployment
+from orbital_rebalancer.runtime.waits import Deadline, Wait, WaitTracker
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import MAX_PAYLOAD_BYTES
 from orbital_rebalancer.storage.tensor_store import TensorStore
@@ -30,15 +32,16 @@ MAX_HANDOVER_BYTES = 2**29
 
 
 class TensorReplicator:
-    """Any half of the hosts, which a leader needs, includes one of a file's majority."""
+    """Stores each file on a majority of the hosts, so every leader's quorum contains a copy."""
 
-    def __init__(self, host: Host, list_reachable_hosts: Callable[[], list[int]]) -> None:
+    def __init__(
+        self, host: Host, list_reachable_hosts: Callable[[], list[int]], waits: WaitTracker
+    ) -> None:
         self._host = host
         self._store = TensorStore(host.directory.tensors)
         self._list_reachable_hosts = list_reachable_hosts
         self._host_index, self._host_count = host.topology.host_index, host.topology.host_count
-        self._timeout_s = host.job.scenario.cluster.stall_timeout_s
-        self._max_tick_count = round(self._timeout_s / TICK_S) + 1
+        self._waits = waits
         self._requests: dict[int, asyncio.Task[bool]] = {}
 
     def verify_log_version(self, log_version: int) -> None:
@@ -51,33 +54,37 @@ class TensorReplicator:
 
     async def load_file(self, name: str) -> bytes | None:
         """Return an intact copy of name, or None once all hosts have answered or timed out."""
-        data = self._store.read_file(name)
-        for _ in range(self._max_tick_count if data is None else 0):
-            sources = [index for index in self._list_reachable_hosts() if index != self._host_index]
-            data = await fetch_file(self._host, name, sources)
-            if data is not None or len(sources) + 1 == self._host_count:
-                break
-            await asyncio.sleep(TICK_S)
-        return data
+        if (data := self._store.read_file(name)) is not None:
+            return data
+        with self._waits.enter_wait(Wait.TENSOR_COPY) as deadline:
+            while True:
+                sources = sorted(set(self._list_reachable_hosts()) - {self._host_index})
+                data = await fetch_file(self._host, name, sources)
+                has_asked_all = len(sources) + 1 == self._host_count
+                if data is not None or has_asked_all or deadline.has_expired():
+                    return data
+                await asyncio.sleep(TICK_S)
 
     async def store_files(self, effect: StoreTensors) -> None:
         """Return once effect.files are durable on a majority of the hosts."""
         try:
-            self._store.remove_obsolete_files(effect.retained)
-            self._store.write_files(effect.files)
+            with self._waits.enter_wait(Wait.DISK, sum(map(len, effect.files.values()))):
+                self._store.remove_obsolete_files(effect.retained)
+                self._store.write_files(effect.files)
         except OSError as error:
             raise InfeasibleError(f"cannot write to {self._store.directory}: {error}") from error
         if self._host_count > 1:
-            holders = await self._replicate_files(effect)
+            with self._waits.enter_wait(Wait.REPLICATION) as deadline:
+                holders = await self._replicate_files(effect, deadline)
             if effect.is_final and 0 not in holders:
                 await asyncio.to_thread(self._write_handover, effect.retained)
 
-    async def _replicate_files(self, effect: StoreTensors) -> set[int]:
+    async def _replicate_files(self, effect: StoreTensors, deadline: Deadline) -> set[int]:
         """Return the hosts that confirmed. The requests to slower hosts stay in progress."""
         for task in self._requests.values():
             task.cancel()
         holders, self._requests = {self._host_index}, {}
-        for _ in range(self._max_tick_count):
+        while not deadline.has_expired():
             reachable = self._list_reachable_hosts()
             sources = [self._host_index, *(set(reachable) - {self._host_index})]
             request = FetchTensors(list(effect.files), effect.retained, sources, effect.is_final)
@@ -87,13 +94,10 @@ class TensorReplicator:
                     self._requests[index] = asyncio.create_task(self._request_fetch(index, request))
             if await self._collect_replies(holders, reachable if effect.is_final else []):
                 return holders
-        if 2 * len(holders) > self._host_count:
+        if has_majority(len(holders), self._host_count):
             return holders
-        raise InfeasibleError(
-            f"a model version needs more than half of the {self._host_count} hosts, but hosts "
-            f"{sorted(set(range(self._host_count)) - holders)} did not store it within "
-            f"cluster.stall_timeout_s = {self._timeout_s:g}"
-        )
+        absent = sorted(set(range(self._host_count)) - holders)
+        raise deadline.build_error(f"hosts {absent} did not store it")
 
     async def _collect_replies(self, holders: set[int], awaited: list[int]) -> bool:
         """Add to holders for one tick. Return whether they are a majority and awaited replied."""
@@ -103,7 +107,7 @@ class TensorReplicator:
             await asyncio.wait([tick, *pending], return_when=asyncio.FIRST_COMPLETED)
             replied = {index for index, task in self._requests.items() if task.done()}
             holders.update(index for index in replied if self._requests[index].result())
-            if 2 * len(holders) > self._host_count and replied.issuperset(awaited):
+            if has_majority(len(holders), self._host_count) and replied.issuperset(awaited):
                 return True
         return False
 

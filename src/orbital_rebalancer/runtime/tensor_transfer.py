@@ -3,19 +3,23 @@
 import asyncio
 import contextlib
 import os
-import socket
 from collections.abc import Sequence
 from functools import partial
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.tensor_files import is_intact
-from orbital_rebalancer.runtime.children import Child, ProcessState, fork_child
-from orbital_rebalancer.runtime.control import FetchTensors, ReadTensorChunk
+from orbital_rebalancer.runtime.control import FetchTensors, ReadTensorChunk, StopRun
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR
+from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.transport.connection import Connection, PeerRoute
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.runtime.supervisor import Supervisor
 
 CHUNK_BYTES = 2**22
 CONFIRMATION = msgspec.msgpack.encode(True)
@@ -74,11 +78,10 @@ async def _copy_files(host: Host, names: Sequence[str], sources: list[int]) -> b
     return is_complete
 
 
-def _serve_fetch(host: Host, request: FetchTensors, control: socket.socket) -> None:
+def _serve_fetch(host: Host, request: FetchTensors) -> bytes:
     """A host that has missed versions catches up before it confirms the new one."""
     store = TensorStore(host.directory.tensors)
     sources = [index for index in request.sources if index != host.topology.host_index]
-    store.remove_obsolete_files(request.retained)
     required = [name for name in request.required if store.read_file(name) is None]
     is_complete = asyncio.run(_copy_files(host, required, sources))
     present = set(store.list_files())
@@ -89,37 +92,45 @@ def _serve_fetch(host: Host, request: FetchTensors, control: socket.socket) -> N
     ]
     asyncio.run(_copy_files(host, absent, sources))
     store.write_files({})  # syncs names that an interrupted writer left
-    if is_complete:
-        control.send(CONFIRMATION)
+    if not is_complete:
+        return b""
+    store.remove_obsolete_files(request.retained)
+    return CONFIRMATION
 
 
 class TensorService:
     """A launcher's side. A child process writes and syncs, so that heartbeats go on."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, supervisor: "Supervisor") -> None:
         self._host = host
         self._store = TensorStore(host.directory.tensors)
-        self._loop = asyncio.get_running_loop()
-        self._worker: Child | None = None
+        self._supervisor = supervisor
+        self._active: tuple[Connection, FetchTensors, Task] | None = None
         self._pending: tuple[Connection, FetchTensors] | None = None
 
     def handle_request(
         self, connection: Connection, request: ReadTensorChunk | FetchTensors
     ) -> None:
-        """Answer request. A FetchTensors supersedes one that has not started."""
+        """Answer request. A FetchTensors supersedes one that has not started.
+
+        It also ends a fetch for the leader on another host, which may be unreachable by now.
+        """
         if isinstance(request, ReadTensorChunk):
             connection.send_frame(self._read_chunk(request))
             return
         if self._pending is not None:
             self._pending[0].abort()
         self._pending = connection, request
+        if self._active is not None and self._active[1].sources[0] != request.sources[0]:
+            self.close()
         self._start_worker()
 
     def close(self) -> None:
-        if self._worker is not None:
-            self._loop.remove_reader(self._worker.control)
-            self._worker.kill()
-            self._worker = None
+        """End the fetch that is in progress."""
+        if self._active is not None:
+            (connection, _, task), self._active = self._active, None
+            self._supervisor.cancel_task(task)
+            connection.abort()
 
     def _read_chunk(self, request: ReadTensorChunk) -> bytes:
         try:
@@ -129,29 +140,18 @@ class TensorService:
             return b""
 
     def _start_worker(self) -> None:
-        if self._worker is None and self._pending is not None:
+        if self._active is None and self._pending is not None:
             (connection, request), self._pending = self._pending, None
-            self._worker = worker = fork_child(partial(_serve_fetch, self._host, request))
-            self._loop.add_reader(worker.control, self._send_reply, connection, worker)
-            self._watch_worker(worker, connection, request)
-
-    def _watch_worker(self, worker: Child, connection: Connection, request: FetchTensors) -> None:
-        """Replace a stopped worker, which would block all later requests. A fetch is idempotent."""
-        if self._worker is not worker:
-            return
-        if worker.read_state() != ProcessState.STOPPED:
             timeout_s = self._host.job.scenario.cluster.failure_timeout_s
-            self._loop.call_later(timeout_s, self._watch_worker, worker, connection, request)
-            return
-        self.close()
-        if self._pending is None:
-            self._pending = connection, request
-        else:
-            connection.abort()
-        self._start_worker()
+            fetch_files = partial(_serve_fetch, self._host, request)
+            task = Task(
+                "the tensor worker", fetch_files, timeout_s, DISK_TIMEOUT_FACTOR * timeout_s
+            )
+            self._active = connection, request, task
+            self._supervisor.watch_task(task, partial(self._send_reply, connection))
 
-    def _send_reply(self, connection: Connection, worker: Child) -> None:
-        with contextlib.suppress(ConnectionError):
-            connection.send_frame(worker.control.recv(len(CONFIRMATION)))
-        self.close()
+    def _send_reply(self, connection: Connection, outcome: bytes | StopRun) -> None:
+        """The leader repeats a request whose reply is not CONFIRMATION."""
+        connection.send_frame(outcome if isinstance(outcome, bytes) else b"")
+        self._active = None
         self._start_worker()

@@ -7,20 +7,27 @@ no other one could be the cause of its wait (journal/unscheduled-faults.md).
 """
 
 import asyncio
+import random
 from collections import defaultdict
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.runtime.activity import TICK_S
-from orbital_rebalancer.runtime.children import ProcessState
 from orbital_rebalancer.runtime.control import Probe
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.process_health import (
+    DISK_TIMEOUT_FACTOR,
+    SLEEP_TIMEOUT_FACTOR,
+    ProcessFailure,
+    ProcessState,
+    StallTimer,
+)
+from orbital_rebalancer.runtime.quorum import has_majority
 from orbital_rebalancer.runtime.supervisor import Supervisor
 
-SLEEP_TIMEOUT_FACTOR = 2
-DISK_TIMEOUT_FACTOR = 20
-"""Multiples of failure_timeout_s for a process that sleeps, and for one that waits for the disk."""
+BLOCKED_SAMPLE_COUNT = 4
+"""The working satellites whose states estimate blocked_s in each tick."""
 
 _ANSWER_POLL_INTERVAL_S = 0.002
 
@@ -39,20 +46,23 @@ class Watchdog:
             ProcessState.IN_DISK_WAIT: DISK_TIMEOUT_FACTOR * self._timeout_s,
             ProcessState.SLEEPING: SLEEP_TIMEOUT_FACTOR * self._timeout_s,
         }
-        """A process in one state may be waiting for a process in an earlier one."""
         transitions = np.frombuffer(host.counters.transitions, np.int64)
         self._shared_counts = transitions[satellites.start : satellites.stop]
         self._counts = self._shared_counts.copy()
         self._is_probed = np.zeros(len(satellites), bool)
-        self._stalled_s: dict[int, float] = {}
-        self._stalled_state: ProcessState | None = None
-        self._stopped_coordinators_s: dict[int, float] = defaultdict(float)
+        self._timers: dict[int, StallTimer] = defaultdict(lambda: StallTimer(self._timeouts_s))
+        """Per endpoint that has stalled recently."""
+        self._stalled: dict[int, ProcessState] = {}
+        self._is_resuming = False
+        """Whether most satellites were stalled, and some of them still are."""
         self._quiet_s = self._self_test_elapsed_s = 0.0
         self._is_self_testing = False
         self.is_busy = True
         """Whether a satellite made progress in the last tick, or waited for the CPU or disk."""
         self.busy_s = 0.0
         """The total time in which at least one satellite had work."""
+        self.blocked_s = 0.0
+        """The part of busy_s in which the satellites neither ran nor waited for the CPU."""
         self.suspended: list[int] = []
         """The hung satellites, if they are the majority. They are awaited, not restarted."""
         self.self_test_s: float | None = None
@@ -66,12 +76,15 @@ class Watchdog:
         self._is_probed &= increments == 0
         pending = self._list_running(self._is_probed | (self._counts % 2 == 1))
         self.busy_s += elapsed_s if pending else 0.0
+        if pending and self._host.topology.host_count > 1:
+            self.blocked_s += elapsed_s * self._sample_blocked_share(pending)
         self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
         self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
         self._time_out_satellites(state, stalled, elapsed_s)
         # On a loaded machine, a satellite with a pending SIGSTOP still looks runnable.
         self._time_out_coordinators(0.0 if pending else elapsed_s)
+        self._supervisor.inspect_tasks(0.0 if self._is_frozen() else elapsed_s)
         if self._host.counters.exclusions[self._host.topology.host_index] % 2:
             self._continue_self_test(elapsed_s, is_complete=not pending)
             return
@@ -99,6 +112,11 @@ class Watchdog:
             self._is_probed[satellite - self._host.satellites.start] = True
             self._supervisor.send_message(satellite, probe)
 
+    def _sample_blocked_share(self, pending: list[int]) -> float:
+        sample = random.sample(pending, min(len(pending), BLOCKED_SAMPLE_COUNT))
+        states = [self._supervisor.children[satellite].read_state() for satellite in sample]
+        return 1 - states.count(ProcessState.RUNNABLE) / len(states)
+
     def _find_stalled(self, pending: list[int]) -> tuple[ProcessState | None, list[int]]:
         """Return the first state that a pending satellite is in, and the satellites to time."""
         groups = defaultdict(list)
@@ -109,41 +127,78 @@ class Watchdog:
                 groups[state].append(satellite)
             if len(groups[ProcessState.RUNNABLE]) > 1:
                 return ProcessState.RUNNABLE, []
-        return next(((item, groups[item]) for item in self._timeouts_s if groups[item]), (None, []))
+        return next(((item, groups[item]) for item in ProcessState if groups[item]), (None, []))
+
+    def _list_stopped(self) -> list[int]:
+        """The kernel reports each SIGSTOP, so these are found while others make progress."""
+        children = self._supervisor.children
+        if not any(child.is_stopped for child in children.values()):
+            return []
+        running = list(filter(self._supervisor.is_running, self._host.satellites))
+        stopped = {
+            node
+            for node in running
+            if children[node].is_stopped and children[node].read_state() == ProcessState.STOPPED
+        }
+        # On a loaded machine, a freeze may not have reached the others yet.
+        return [
+            node
+            for node in running
+            if stopped and (node in stopped or children[node].has_pending_stop())
+        ]
 
     def _time_out_satellites(
         self, state: ProcessState | None, stalled: list[int], elapsed_s: float
     ) -> None:
-        # A group that shrinks is being continued one process after the other.
-        if state != self._stalled_state or not self._stalled_s.keys() <= set(stalled):
-            self._stalled_s = {}
-        self._stalled_state = state
-        self._stalled_s = {item: self._stalled_s.get(item, 0.0) + elapsed_s for item in stalled}
-        self.suspended = []
-        if state is None:
-            return
-        overdue = [item for item in stalled if self._stalled_s[item] >= self._timeouts_s[state]]
-        if overdue and self._is_majority_stalled():
-            self.suspended = stalled
-        elif overdue:
-            self._is_probed[np.subtract(overdue, self._host.satellites.start)] = False
-            for satellite in overdue:
-                stalled_s = self._stalled_s.pop(satellite)
-                self._supervisor.restart_child(satellite, f"was {state} for {stalled_s:.1f} s")
+        satellites = self._host.satellites
+        previous, was_majority = self._stalled, self._is_majority(len(self._stalled))
+        self._stalled = dict.fromkeys(self._list_stopped(), ProcessState.STOPPED)
+        if state is not None:
+            self._stalled |= dict.fromkeys(stalled, state)
+        # A majority that shrinks is being continued one process after the other.
+        self._is_resuming |= was_majority
+        if self._is_resuming and not previous.items() <= self._stalled.items():
+            self._timers.clear()
+        elif not previous.keys() <= self._stalled.keys() and state != ProcessState.STOPPED:
+            for satellite in stalled:  # they wait in a queue that has advanced
+                self._timers[satellite].advance_time(None, 0.0)
+        self._is_resuming &= bool(self._stalled)
+        timed = self._stalled.keys() | filter(satellites.__contains__, self._timers)
+        failures = {
+            satellite: failure
+            for satellite in sorted(timed)
+            if (failure := self._advance_timer(satellite, self._stalled.get(satellite), elapsed_s))
+        }
+        is_suspended = bool(failures) and self._is_majority(len(self._stalled))
+        self.suspended = sorted(self._stalled) if is_suspended else []
+        for satellite in () if is_suspended else failures:
+            self._is_probed[satellite - satellites.start] = False
+            del self._timers[satellite], self._stalled[satellite]
+            self._supervisor.restart_child(satellite, failures[satellite])
 
-    def _is_majority_stalled(self) -> bool:
+    def _advance_timer(
+        self, endpoint: int, state: ProcessState | None, elapsed_s: float
+    ) -> ProcessFailure | None:
+        failure = self._timers[endpoint].advance_time(state, elapsed_s)
+        if self._timers[endpoint].is_idle:
+            del self._timers[endpoint]
+        return failure
+
+    def _is_majority(self, satellite_count: int) -> bool:
         running = filter(self._supervisor.is_running, self._host.satellites)
-        return 2 * len(self._stalled_s) > sum(1 for _ in running)
+        return satellite_count > 0 and has_majority(satellite_count, sum(1 for _ in running))
+
+    def _is_frozen(self) -> bool:
+        return self._is_majority(list(self._stalled.values()).count(ProcessState.STOPPED))
 
     def _time_out_coordinators(self, elapsed_s: float) -> None:
-        supervisor, stopped_s = self._supervisor, self._stopped_coordinators_s
+        supervisor = self._supervisor
         for endpoint in filter(supervisor.is_running, self._host.coordinators):
             state = supervisor.children[endpoint].read_state()
-            is_alone = state == ProcessState.STOPPED and not self._is_majority_stalled()
-            stopped_s[endpoint] = stopped_s[endpoint] + elapsed_s if is_alone else 0.0
-            if stopped_s[endpoint] >= self._timeout_s:
-                supervisor.restart_child(endpoint, f"was {state} for {stopped_s[endpoint]:.1f} s")
-                del stopped_s[endpoint]
+            is_alone = state == ProcessState.STOPPED and not self._is_majority(len(self._stalled))
+            if failure := self._advance_timer(endpoint, state if is_alone else None, elapsed_s):
+                del self._timers[endpoint]
+                supervisor.restart_child(endpoint, failure)
 
     def _continue_self_test(self, elapsed_s: float, is_complete: bool) -> None:
         """Repeat a synced write on all satellites, with a pause of failure_timeout_s / 3."""

@@ -24,7 +24,9 @@ MAX_PENDING_HANDSHAKE_COUNT = 128
 """Beyond this, the oldest accepted connection that has not sent its token is closed."""
 
 KEEPALIVE_INTERVAL_S = 2
+MAX_RETRANSMISSION_INTERVAL_MS = 2000
 
+_TCP_RTO_MAX_MS = 44
 _LENGTH = struct.Struct("<I")
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
@@ -262,6 +264,8 @@ def _create_client_socket(link_timeout_s: float | None) -> socket.socket:
         client.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
             client.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_S)
+        with contextlib.suppress(OSError):  # before Linux 6.15, the back-off can reach 120 s
+            client.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, MAX_RETRANSMISSION_INTERVAL_MS)
     return client
 
 

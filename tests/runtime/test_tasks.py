@@ -1,0 +1,88 @@
+"""Auxiliary processes are restarted when they die, stop or block."""
+
+import asyncio
+import os
+import signal
+import time
+from unittest import mock
+
+import pytest
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.parallel import call_in_worker
+from orbital_rebalancer.runtime import children, supervisor, tensor_transfer
+from orbital_rebalancer.runtime.control import FetchTensors, StopRun
+from orbital_rebalancer.runtime.tasks import Task
+
+FAULTS = {
+    "killed": lambda: signal.raise_signal(signal.SIGKILL),
+    "stopped": lambda: signal.raise_signal(signal.SIGSTOP),
+    "blocked": lambda: time.sleep(600),
+    "worker_stopped": lambda: call_in_worker(lambda: signal.raise_signal(signal.SIGSTOP)),
+}
+
+
+def fail_once(marker_path, kind, result):
+    if not marker_path.exists():
+        marker_path.touch()
+        FAULTS[kind]()
+    return result
+
+
+@pytest.mark.parametrize("kind", FAULTS)
+def test_failed_process_is_restarted(tmp_path, kind):
+    blocked_timeout_s = 0.3 if kind == "blocked" else 600
+    task = Task(
+        "the task", lambda: fail_once(tmp_path / "marker", kind, b"done"), 0.2, blocked_timeout_s
+    )
+    assert task.wait_for_outcome(60) == b"done"
+
+
+def test_process_that_dies_before_its_start_signal_is_restarted(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "setpgid", lambda *_: fail_once(tmp_path / "marker", "killed", None))
+    assert Task("the task", lambda: b"done", 60, 60).wait_for_outcome(60) == b"done"
+
+
+def test_repeated_failures_errors_and_the_deadline_end_the_task():
+    def raise_input_error():
+        raise InputError("invalid key")
+
+    outcome = Task("the task", FAULTS["killed"], 60, 60).wait_for_outcome(60)
+    assert "the task failed 20 times in a row; it died of signal 9" in outcome.reason
+    outcome = Task("the task", raise_input_error, 60, 60).wait_for_outcome(60)
+    assert outcome == StopRun("bad_input", "invalid key")
+    outcome = Task("the task", FAULTS["blocked"], 60, 60).wait_for_outcome(0.2)
+    assert outcome == StopRun("stalled", "the task did not end within 0.2 s")
+
+
+def test_child_closes_only_the_range_of_open_descriptors(monkeypatch):
+    monkeypatch.setattr(children.os, "closerange", close_range := mock.Mock(wraps=os.closerange))
+
+    def get_last_stop():
+        return str(close_range.call_args.args[1]).encode()
+
+    max_descriptor = max(map(int, os.listdir("/proc/self/fd")))
+    assert int(Task("the task", get_last_stop, 60, 60).wait_for_outcome(60)) <= max_descriptor + 4
+
+
+@pytest.mark.parametrize("kind", ["killed", "stopped", "blocked"])
+def test_tensor_request_is_answered_after_its_worker_fails(tmp_path, monkeypatch, kind):
+    async def fetch_tensors():
+        host = mock.Mock(**{"job.scenario.cluster.failure_timeout_s": 0.05})
+        host_supervisor = supervisor.Supervisor(host, mock.Mock())
+        service = tensor_transfer.TensorService(host, host_supervisor)
+        service.handle_request(connection, FetchTensors([], [], [0], False))
+        try:
+            while not connection.send_frame.called:
+                await asyncio.sleep(0.05)
+                host_supervisor.inspect_tasks(0.05)
+        finally:
+            service.close()
+
+    connection, expected = mock.Mock(), tensor_transfer.CONFIRMATION
+    monkeypatch.setattr(supervisor, "warm_up_training", mock.Mock())
+    monkeypatch.setattr(
+        tensor_transfer, "_serve_fetch", lambda *_: fail_once(tmp_path / "marker", kind, expected)
+    )
+    asyncio.run(asyncio.wait_for(fetch_tensors(), 60))
+    connection.send_frame.assert_called_once_with(expected)
