@@ -1,37 +1,58 @@
-"""Chooses the leading satellite and its standbys."""
+"""Grants the lease, and moves it along the leader's path."""
 
+from bisect import bisect_right
+
+import msgspec
 import numpy as np
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import breadth_first_order, connected_components
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.leader_path import LeaderPath, PathModel, search_leader_path
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work
+from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.links import get_links, search_arrivals
+from orbital_rebalancer.planning.scheduling.standbys import (
+    compute_role_energy,
+    compute_step_duration,
+)
+from orbital_rebalancer.planning.timeline import build_timeline
+from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.cost import RoundCost
 
 ORBIT_PLANNING_RATIO = 4.0
 """A solve on a satellite takes this multiple of planner.planning_s."""
 
-LEASE_BITS = 8 * 20e3
+STATE_MODEL_COUNT = 4.5
+"""The server's state is assumed to be as large as this many float32 models."""
+
+MIN_SLOT_S = 10.0
+MIN_SLOT_COUNT = 8
+MAX_SLOT_COUNT = 250
+MAX_CELL_COUNT = 1_500_000
+"""Bound on slots x satellites x classes, which the time of a path search is proportional to."""
+
+SPAN_RATIO = 1.5
+MAX_ORBIT_COUNT = 1.5
+"""A search covers SPAN_RATIO times the expected remaining time, but at most this many orbits."""
+
+EXPIRY_SHARE = 0.25
+"""Share of a path's duration after which it is planned again."""
+
+MIN_REMAINING_PROGRESS = 0.2
+"""A job that outlasts its prediction is assumed to need this much more."""
+
+SCARCE_DRAW_COUNT = 10
+"""A class counts as half present if the job would draw each of its tiles this often."""
+
+MAX_HANDOVER_HOP_COUNT = 3
 MIN_EPOCH_S = 1e-3
-STANDBY_COUNT = 2
-STABLE_S = 20.0
-MIN_COHORT_COUNT = 40
-"""A smaller cohort has no standbys, because they do not train."""
 
 
-def compute_step_duration(scenario: Scenario, cost: RoundCost) -> float:
-    """Return the seconds that the server's step takes on a satellite."""
-    return cost.server_s * scenario.ground.flops / scenario.get_satellite_flops()
-
-
-def build_idle_schedule(
-    snapshot: PlannerInput, duration_s: float, successor: int | None
-) -> Schedule:
-    """Return an epoch without hops, after which successor leads."""
+def build_lease_schedule(snapshot: PlannerInput, path: LeaderPath, planning_s: float) -> Schedule:
+    """Return the epoch that grants the lease, or that waits if no satellite is reachable."""
+    duration_s = planning_s if path.leaders else path.expiry_s - snapshot.time_s
     return Schedule(
         start_s=snapshot.time_s,
         deadline_s=snapshot.time_s + max(duration_s, MIN_EPOCH_S),
@@ -42,51 +63,125 @@ def build_idle_schedule(
         transfers=np.zeros(0, TRANSFER),
         planner_state=snapshot.planner_state,
         leader=snapshot.leader,
-        successor=successor,
+        successor=path.leaders[0] if path.leaders else None,
     )
 
 
-def estimate_handover_arrivals(world: World, snapshot: PlannerInput) -> FloatArray:
-    """Return when a lease that leaves snapshot.leader now reaches each node, within one orbit."""
-    nodes, start_s = np.arange(len(world.node_names)), snapshot.time_s
-    is_root = (
-        nodes >= world.satellite_count if snapshot.leader is None else nodes == snapshot.leader
-    )
-    links = get_links(world, start_s, start_s + float(world.energy.period_s.max()))
-    return search_arrivals(np.where(is_root, start_s, np.inf), links, 0.0, LEASE_BITS)[0]
+def estimate_handover_arrival(
+    world: World, snapshot: PlannerInput, successor: int, bits: float, max_wait_s: float
+) -> float:
+    """Return when bits that leave snapshot.leader now reach successor, or infinity."""
+    nodes = np.minimum(np.arange(len(world.node_names)), world.satellite_count)
+    leader = world.satellite_count if snapshot.leader is None else snapshot.leader
+    links = get_links(world, snapshot.time_s, snapshot.time_s + max_wait_s)
+    is_silent = np.append(snapshot.silent, False)[nodes]
+    root_times_s = np.where(nodes == leader, snapshot.time_s, np.inf)
+    arrivals_s, _ = search_arrivals(root_times_s, links.select(~is_silent[links.target]), 0.0, bits)
+    return float(arrivals_s[nodes == successor].min())
 
 
-def choose_leader(world: World, snapshot: PlannerInput) -> int:
-    """Return the responsive satellite that a lease reaches first."""
-    arrivals_s = estimate_handover_arrivals(world, snapshot)[: world.satellite_count]
-    return int(np.where(snapshot.silent, np.inf, arrivals_s).argmin())
+class LeaderPlanner:
+    """Plans the leader's path, and decides when to follow it."""
 
+    def __init__(self, scenario: Scenario, world: World, budget: EnergyBudget) -> None:
+        self._scenario, self._world, self._budget = scenario, world, budget
+        self._state_bits = STATE_MODEL_COUNT * 8 * scenario.training.model_bytes
 
-def choose_successor(world: World, snapshot: PlannerInput, time_s: float) -> int | None:
-    """Return a connected satellite with far more spare energy than the leader, or None."""
-    if snapshot.leader is None:
-        return None
-    labels = connected_components(_build_mesh(world, snapshot, time_s, time_s + STABLE_S))[1]
-    spare_wh = snapshot.levels_wh - world.energy.get_floors(snapshot.time_s)
-    best = int(np.where(labels == labels[snapshot.leader], spare_wh, -np.inf).argmax())
-    is_drained = spare_wh[snapshot.leader] < min(spare_wh[best] / 4, 1.0)
-    return best if is_drained and best != snapshot.leader else None
+    def update_path(
+        self,
+        snapshot: PlannerInput,
+        path: LeaderPath,
+        predictor: Predictor,
+        demand: RoundDemand,
+        remaining_progress: float,
+    ) -> LeaderPath:
+        """Return path, or a new one if it has expired or the leader has left it."""
+        start_s, world = snapshot.time_s, self._world
+        recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-1, 3))
+        if start_s < path.expiry_s and snapshot.leader in recent_leaders:
+            return path
+        period_s = float(world.energy.period_s.max())
+        max_span_s = min(MAX_ORBIT_COUNT * period_s, world.contacts.end_s - start_s)
+        curve = self._tabulate_rounds(snapshot, predictor, demand)
+        span_s = remaining_progress / curve[1].max()
+        if path.leaders:
+            span_s = max(span_s, path.finish_s - start_s)
+        span_s = min(max(SPAN_RATIO * span_s, MIN_SLOT_COUNT * MIN_SLOT_S), max_span_s)
+        max_slot_count = min(MAX_CELL_COUNT // snapshot.held_counts.size, MAX_SLOT_COUNT)
+        while True:
+            slot_count = max(min(int(span_s / MIN_SLOT_S), max_slot_count), MIN_SLOT_COUNT)
+            model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
+            timeline = build_timeline(world, snapshot, span_s, slot_count)
+            path = search_leader_path(timeline, model, snapshot.leader)
+            if path.finish_s < start_s + span_s or span_s >= max_span_s:
+                break
+            span_s = min(4 * span_s, max_span_s)
+        expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
+        planning_s = self._scenario.planner.planning_s
+        if snapshot.leader is not None and planning_s != "measured":
+            ready_s = start_s + ORBIT_PLANNING_RATIO * planning_s
+            path = msgspec.structs.replace(path, ready_s=ready_s)
+        return msgspec.structs.replace(path, expiry_s=max(expiry_s, path.ready_s + path.slot_s))
 
+    def choose_successor(
+        self, snapshot: PlannerInput, path: LeaderPath, deadline_s: float, round_s: float
+    ) -> int | None:
+        """Return the next leader of path, if it is due by deadline_s and connected then."""
+        if snapshot.leader is None or deadline_s < path.ready_s:
+            return None
+        index = bisect_right(path.starts_s, deadline_s + min(round_s, 2 * path.slot_s) / 2) - 1
+        if index < 0 or (successor := path.leaders[index]) == snapshot.leader:
+            return None
+        later = msgspec.structs.replace(snapshot, time_s=deadline_s)
+        limit_s = MAX_HANDOVER_HOP_COUNT * STATE_MODEL_COUNT * self._budget.hop_s + path.slot_s / 2
+        arrival_s = estimate_handover_arrival(
+            self._world, later, successor, self._state_bits, limit_s
+        )
+        return successor if arrival_s <= deadline_s + limit_s else None
 
-def choose_standbys(world: World, snapshot: PlannerInput, round_s: float) -> tuple[int, ...]:
-    """Return peers that stay connected to the leader: previous standbys, then the nearest."""
-    if snapshot.leader is None:
-        return ()
-    mesh = _build_mesh(world, snapshot, snapshot.time_s, snapshot.time_s + round_s + STABLE_S)
-    peers = breadth_first_order(mesh, snapshot.leader, return_predecessors=False)[1:].tolist()
-    peers.sort(key=lambda peer: peer not in snapshot.standbys)
-    is_large = len(peers) >= min(MIN_COHORT_COUNT, max(world.satellite_count // 2, 10))
-    return tuple(peers[:STANDBY_COUNT]) if is_large else ()
+    def _tabulate_rounds(
+        self, snapshot: PlannerInput, predictor: Predictor, demand: RoundDemand
+    ) -> FloatArray:
+        """Return the size, progress rate, rounds and samples of the best balanced cohorts."""
+        count, class_count = snapshot.held_counts.shape
+        training, cost = self._scenario.training, demand.cost
+        overhead_s = compute_step_duration(self._scenario, cost) + self._budget.hop_s
+        totals = [training.samples_per_round]
+        if training.samples_per_round == "auto":
+            totals = (demand.min_sample_count * 3 ** np.arange(7)).tolist()
+        tiles_per_s, columns = float(np.median(self._world.tiles_per_s)), []
+        for size in np.unique(np.geomspace(1, count, 6).round().astype(int)).tolist():
+            options = []
+            for total in map(float, totals):
+                rounds = predictor.predict_rounds(np.full((size, class_count), total / class_count))
+                round_s = overhead_s + float(compute_work(cost, total)) / tiles_per_s
+                options.append((size, 1 / (rounds * round_s), rounds, rounds * size * total))
+            columns.append(max(options))
+        return np.array(columns).T
 
-
-def _build_mesh(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> csr_array:
-    count, links = world.satellite_count, get_links(world, start_s, end_s, snapshot.failed_links)
-    links = links.select(np.maximum(links.source, links.target) < count)
-    is_usable = ~snapshot.silent[links.source] & ~snapshot.silent[links.target]
-    links = links.select(is_usable & (links.start_s <= start_s) & (links.end_s >= end_s))
-    return csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
+    def _build_model(
+        self,
+        snapshot: PlannerInput,
+        demand: RoundDemand,
+        curve: FloatArray,
+        remaining_progress: float,
+        span_s: float,
+    ) -> PathModel:
+        world, scenario = self._world, self._scenario
+        sizes, rates, round_counts, sample_counts = curve
+        end_s = min(snapshot.time_s + span_s, world.energy.end_s)
+        spare_wh_per_s = self._budget.compute_spare_energy(snapshot, end_s).clip(0) / span_s
+        speeds = np.minimum(world.tiles_per_s, spare_wh_per_s / (self._budget.sample_wh + 1e-18))
+        role_wh = compute_role_energy(scenario, world, self._budget, demand.cost)
+        may_move = scenario.planner.policy == "planned"
+        return PathModel(
+            remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
+            speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
+            cohort_speeds=np.append(0, sizes),
+            progress_rates=np.append(0, rates),
+            max_progress_rates=spare_wh_per_s / (role_wh * round_counts[-1] + 1e-18),
+            held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
+            scarce_tile_count=sample_counts[0] / snapshot.held_counts.shape[1] / SCARCE_DRAW_COUNT,
+            tile_bits=8 * scenario.data.tile_bytes if may_move else np.inf,
+            state_bits=self._state_bits,
+        )

@@ -14,9 +14,8 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.flow_pipeline import FlowPipeline
 from orbital_rebalancer.planning.leadership import (
     ORBIT_PLANNING_RATIO,
-    build_idle_schedule,
-    choose_leader,
-    choose_successor,
+    LeaderPlanner,
+    build_lease_schedule,
 )
 from orbital_rebalancer.planning.planner_state import PlannerState, restore_state
 from orbital_rebalancer.planning.redistribution import Redistributor
@@ -49,6 +48,7 @@ from orbital_rebalancer.planning.spending import (
 from orbital_rebalancer.planning.strategy import StrategySelector
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.progress import estimate_remaining_progress
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.sampler import compute_sample_counts
@@ -99,6 +99,7 @@ class Planner:
         self.redistributor = Redistributor(
             scenario, world, self.selector, self.budget, label_counts, class_names
         )
+        self._leaders = LeaderPlanner(scenario, world, self.budget)
         self.initial_counts = self.redistributor.initial_counts
         self.pipeline = FlowPipeline(scenario.planner, world, self.redistributor)
         self._orbit_pipeline = FlowPipeline(
@@ -138,11 +139,8 @@ class Planner:
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
         require_feasibility(self._world, snapshot)
-        if snapshot.leader is None and self._training.aggregator == "orbit":
-            return build_idle_schedule(
-                snapshot, self.pipeline.planning_s, choose_leader(self._world, snapshot)
-            )
-        if snapshot.round_count == 0 and snapshot.leader is None:
+        is_in_orbit = snapshot.leader is not None or self._training.aggregator == "orbit"
+        if snapshot.round_count == 0 and not is_in_orbit:
             model_bits = min(cost.broadcast_bits for cost in self.selector.costs)
             require_model_capacity(self._scenario, self._world, model_bits)
             server_s = min(cost.server_s for cost in self.selector.costs)
@@ -153,6 +151,18 @@ class Planner:
                 )
         start_s = snapshot.time_s
         state = restore_state(snapshot, self._training.target_accuracy)
+        if is_in_orbit:
+            index = state.choice.option_index
+            state.path = self._leaders.update_path(
+                snapshot,
+                state.path,
+                self.selector.predictors[index],
+                self.selector.demands[index],
+                estimate_remaining_progress(self.predictor, state.progress).median,
+            )
+            if snapshot.leader is None:
+                snapshot = msgspec.structs.replace(snapshot, planner_state=state.to_bytes())
+                return build_lease_schedule(snapshot, state.path, self.pipeline.planning_s)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         state.is_training |= not self.redistributor.moves_before_training
@@ -193,7 +203,9 @@ class Planner:
         )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         sampler = self.selector.get_sampler(state, state.choice.option_index)
-        successor = choose_successor(self._world, snapshot, draft.forest.deadline_s)
+        successor = self._leaders.choose_successor(
+            snapshot, state.path, draft.forest.deadline_s, state.round_s
+        )
         return Schedule(
             start_s=start_s,
             deadline_s=draft.forest.deadline_s,

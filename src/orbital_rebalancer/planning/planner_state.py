@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
@@ -61,6 +62,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
     busy_until_s: float = 0.0
     """Deadline of the last round, or of the last transfer before training."""
     silent_count: int = 0
+    path: LeaderPath = LeaderPath()
     is_training: bool = False
     """False while a policy that moves first is still moving."""
     adopted_flows: SolvedFlows | None = None

@@ -5,11 +5,14 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.leadership import estimate_handover_arrivals
+from orbital_rebalancer.planning.leadership import estimate_handover_arrival
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, LOAD
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import count_transferred
+
+LEASE_BITS = 8 * 20e3
 
 
 def build_initial_snapshot(world: World, held_counts: IntArray) -> PlannerInput:
@@ -78,7 +81,11 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     )
     if schedule.successor is None:
         return snapshot
-    arrival_s = float(estimate_handover_arrivals(world, snapshot)[schedule.successor])
+    bits = LEASE_BITS if snapshot.leader is None else decode_state(snapshot).path.state_bits
+    for max_wait_s in 60.0, float(world.energy.period_s.max()):
+        arrival_s = estimate_handover_arrival(world, snapshot, schedule.successor, bits, max_wait_s)
+        if arrival_s < np.inf:
+            break
     arrival_s = min(arrival_s, world.energy.end_s)
     leader = schedule.successor if schedule.successor < world.satellite_count else None
     snapshot = delay_snapshot(snapshot, world, max(arrival_s - snapshot.time_s, 0))

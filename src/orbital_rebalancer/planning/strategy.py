@@ -50,7 +50,7 @@ class StrategySelector:
             compute_round_cost(recipe, profile.layout, scenario) for recipe in self.recipes
         ]
         self.predictors = [build_predictor(scenario, profile, recipe) for recipe in self.recipes]
-        self._demands = [
+        self.demands = [
             RoundDemand(
                 cost,
                 get_min_sample_count(recipe),
@@ -102,7 +102,7 @@ class StrategySelector:
                     self.get_sampler(state, index) == "pooled",
                 )
                 for index, (recipe, predictor, demand, overhead) in enumerate(
-                    zip(self.recipes, self.predictors, self._demands, overheads, strict=True)
+                    zip(self.recipes, self.predictors, self.demands, overheads, strict=True)
                 )
             ],
             current_index=state.trained_index,
@@ -235,7 +235,7 @@ class StrategySelector:
                 predictor,
                 self._budget,
                 msgspec.structs.replace(snapshot, held_counts=held_counts),
-                self._demands[choice.option_index],
+                self.demands[choice.option_index],
                 state.round_s if choice.option_index == state.trained_index else 0.0,
                 reservation,
             )

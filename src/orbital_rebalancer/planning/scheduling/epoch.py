@@ -8,7 +8,6 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.leadership import choose_standbys, compute_step_duration
 from orbital_rebalancer.planning.scheduling.budget import (
     EnergyBudget,
     assign_roles,
@@ -25,6 +24,11 @@ from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.links import get_leader_links
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.round_shape import DeadlineSearch, RoundShape
+from orbital_rebalancer.planning.scheduling.standbys import (
+    choose_standbys,
+    compute_role_energy,
+    compute_step_duration,
+)
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -89,10 +93,15 @@ def draft_round(
     """Return the best affordable round, or None. previous_s is the last round's duration."""
     training, cost = scenario.training, demand.cost
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
-    step_s, standbys = 0.0, choose_standbys(world, snapshot, previous_s)
+    step_s = 0.0
+    standbys: tuple[int, ...] = ()
     if snapshot.leader is not None:
         step_s = compute_step_duration(scenario, cost)
         demand = demand._replace(ground_s=step_s)
+        deadline_s = snapshot.time_s + previous_s
+        spare_wh = budget.compute_spare_energy(snapshot, min(deadline_s, world.energy.end_s))
+        can_afford = spare_wh >= compute_role_energy(scenario, world, budget, cost)
+        standbys = choose_standbys(world, snapshot, deadline_s, can_afford)
         levels_wh, held_counts = snapshot.levels_wh.copy(), snapshot.held_counts.copy()
         levels_wh[snapshot.leader] -= step_s * world.energy.compute_w[snapshot.leader] / HOUR_S
         held_counts[list(standbys)] = 0

@@ -1,0 +1,61 @@
+"""What the server's step costs a satellite, and the standbys that repeat it."""
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
+from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.cost import RoundCost
+
+STANDBY_COUNT = 2
+
+REPLICATION_S = 10.0
+"""A standby stays connected to the leader for this long after the round."""
+
+MIN_COHORT_COUNT = 40
+MIN_SMALL_COHORT_COUNT = 10
+"""Standbys do not train, so they need that many peers, or half of the fleet and this many."""
+
+INCUMBENT_HOP_COUNT = 3
+"""A standby keeps its role unless another satellite is over this many hops nearer."""
+
+
+def compute_step_duration(scenario: Scenario, cost: RoundCost) -> float:
+    """Return the seconds that the server's step takes on a satellite."""
+    return cost.server_s * scenario.ground.flops / scenario.get_satellite_flops()
+
+
+def compute_role_energy(
+    scenario: Scenario, world: World, budget: EnergyBudget, cost: RoundCost
+) -> FloatArray:
+    """Return the watt-hours that a round would cost each satellite as the leader or a standby."""
+    step_wh = compute_step_duration(scenario, cost) * world.energy.compute_w / HOUR_S
+    return np.asarray(step_wh + budget.leaf_wh)
+
+
+def choose_standbys(
+    world: World, snapshot: PlannerInput, deadline_s: float, can_afford: BoolArray
+) -> tuple[int, ...]:
+    """Return the nearest satellites of can_afford[N] whose classes other peers hold too."""
+    count, end_s = world.satellite_count, deadline_s + REPLICATION_S
+    links = get_links(world, deadline_s, end_s, snapshot.failed_links)
+    links = links.select(np.maximum(links.source, links.target) < count)
+    is_open = (links.start_s <= deadline_s) & (links.end_s >= end_s)
+    links = links.select(is_open & ~snapshot.silent[links.target])
+    mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
+    hop_counts = dijkstra(mesh, indices=snapshot.leader, unweighted=True)
+    is_peer = np.isfinite(hop_counts)
+    if is_peer.sum() < min(MIN_COHORT_COUNT, max(count // 2, MIN_SMALL_COHORT_COUNT)):
+        return ()
+    is_redundant = (4 * snapshot.held_counts <= snapshot.held_counts[is_peer].sum(0)).all(1)
+    is_candidate = is_peer & (hop_counts > 0) & can_afford & is_redundant
+    is_candidate[list(snapshot.unconfirmed)] = False
+    hop_counts[list(snapshot.standbys)] -= INCUMBENT_HOP_COUNT + 0.5
+    order = hop_counts.argsort(kind="stable")
+    return tuple(order[is_candidate[order]][:STANDBY_COUNT].tolist())
