@@ -15,7 +15,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarn
 
 @pytest.fixture
 def history_path(faulty_directory, tmp_path):
-    (path,) = (shutil.copytree(faulty_directory, tmp_path / "run") / "history").iterdir()
+    (path,) = (shutil.copytree(faulty_directory, tmp_path / "run") / "history").glob("*.jsonl")
     return path
 
 

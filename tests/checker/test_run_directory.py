@@ -25,7 +25,7 @@ def directory(recorded_directory, tmp_path):
 
 
 def get_history_path(directory):
-    (path,) = directory.history.iterdir()
+    (path,) = directory.history.glob("*.jsonl")
     return path
 
 

@@ -275,6 +275,19 @@ def change_parameter(run):
     edit_newest_tensor(run, "state", "parameters")
 
 
+@expect_code("storage-exceeded")
+def shrink_storage(run):
+    _, stored = run.find_event(Stored)
+    tile_count = run.records[0].initial_counts[stored.satellite].sum()
+    run.world.storage_bytes[stored.satellite] = tile_count * run.scenario.data.tile_bytes
+
+
+@expect_code("budget-exceeded")
+def lower_budget(run):
+    spent_wh = sum(getattr(record, "energy_wh", 0) for record in run.records)
+    run.edit_scenario("training", energy_budget_wh=0.99 * spent_wh)
+
+
 @expect_code("target-not-met")
 def claim_target(run):
     run.edit_record(run.records[-1], status="reached")
@@ -573,6 +586,11 @@ def test_losses_need_a_disk_fault_or_evidence_of_one(faulty_run):
         if violation.code == "tile-lost"
     ]
     assert any("satellite 2 " in message for message in messages)
+
+
+def test_restoration_needs_an_archive(faulty_run):
+    faulty_run.edit_record(faulty_run.records[0], has_archive=False)
+    assert get_codes(faulty_run.check()) == {"restored-without-archive"}
 
 
 def test_disk_fault_explains_only_the_next_recovery(run):

@@ -3,7 +3,8 @@
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.traffic import Traffic, report_rows
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, CONTROL_BYTES, HopKind
@@ -14,11 +15,16 @@ MAX_PIECE_HEADER_BYTES = 80
 RELATIVE_TOLERANCE = 1e-9
 
 
+def compute_nominal_ratio(scenario: Scenario, log: LogReplay) -> float:
+    """Return the nominal model's size over that of the real float32 model."""
+    return scenario.training.model_bytes / (4 * log.genesis.parameter_count)
+
+
 def check_charges(
     scenario: Scenario, log: LogReplay, traffic: Traffic, contacts: RecordArray, findings: Findings
 ) -> None:
     """Check the bits of every planned Sent event, and the deadline of every plan."""
-    nominal_ratio = scenario.training.model_bytes / (4 * log.genesis.parameter_count)
+    nominal_ratio = compute_nominal_ratio(scenario, log)
     _check_stream_sizes(scenario.training.model_bytes, nominal_ratio, log, traffic, findings)
     _check_ground_times(scenario, nominal_ratio, log, contacts, findings)
 
@@ -82,7 +88,11 @@ def _check_ground_times(
         arrivals_s = sums["end_s"] + light_s.take(sums["contact"], mode="clip")
         available_s = plan.schedule.deadline_s - arrivals_s.max(initial=-np.inf)
         required_s = ground.round_overhead_s + nominal_ratio * spec.server_flops / ground.flops
-        if available_s < required_s - TIME_TOLERANCE_S:
+        if plan.schedule.leader is not None:
+            if available_s < plan.schedule.step_s - TIME_TOLERANCE_S:
+                message = f"epoch {plan.epoch}: the leader's step starts before the sum has arrived"
+                findings.add_violation("uncharged-step-time", message)
+        elif available_s < required_s - TIME_TOLERANCE_S:
             findings.add_violation(
                 "uncharged-ground-time",
                 f"epoch {plan.epoch} attempt {plan.attempt} ends {available_s} s after a sum "

@@ -72,8 +72,8 @@ def check_history(
         )
         for satellite, files in stores.items()
     }
-    replay = Replay(scenario, world, log, ownership, history, findings)
-    replay.check_all(terms, contacts, verified, max_worker_count=1)
+    replay = Replay(scenario, world, contacts, log, ownership, history, findings)
+    replay.check_all(terms, verified, max_worker_count=1)
     return findings.build_result(history.event_count)
 
 
@@ -111,13 +111,13 @@ def check_run(run_directory: Path | str, observed_path: Path | None = None) -> C
     with start_verification(
         directory, satellites, genesis.initial_counts, genesis.record_byte_count, ownership.owned
     ) as await_stores:
-        replay = Replay(scenario, world, log, ownership, history, findings)
+        replay = Replay(scenario, world, contacts, log, ownership, history, findings)
         stores = read_inventories(directory) | await_stores()
-    replay.check_all(terms, contacts, stores, history.event_count // EVENTS_PER_WORKER)
+    replay.check_all(terms, stores, history.event_count // EVENTS_PER_WORKER)
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        check_summary(summary, log, scenario.data.tile_bytes, world.reserve_wh, findings)
+        check_summary(summary, log, scenario, world.reserve_wh, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
     return findings.build_result(history.event_count)

@@ -1,31 +1,43 @@
-"""Replays the commit log: its order, hash chain, terms and models (P2)."""
+"""Replays the commit log: its order, hash chains, terms and versions (P2)."""
 
+import dataclasses
 import hashlib
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.checker.chain import (
+    TIME_TOLERANCE_S,
+    ChainState,
+    Durability,
+    Epoch,
+    Version,
+)
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.models import FileReader, ModelCheck
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.chain import get_author
 from orbital_rebalancer.records.log import (
     Commit,
     Continuation,
+    Delivery,
     Finish,
     Genesis,
+    Lease,
     LogRecord,
-    ModelVersion,
     Plan,
+    RoundOutcome,
     RoundSpec,
+    Succession,
     decode_log_record,
     upgrade_plan,
 )
+from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import TrainingSettings
 
@@ -35,34 +47,6 @@ Term = tuple[int, str, int]
 """(term, leader_id, length of the log when the term was acquired)"""
 
 TARGET_VERSION_COUNT = 3
-TIME_TOLERANCE_S = 1e-6
-
-
-class Round(NamedTuple):
-    """A model version without its vectors."""
-
-    contributions: RecordArray
-    accuracy: float
-    min_recall: float
-
-
-@dataclass
-class Epoch:
-    """An epoch's entries. commit.model is dropped in favour of round."""
-
-    number: int
-    base_version: int
-    spec: RoundSpec | None
-    plans: list[Plan] = field(default_factory=list)
-    commit: Commit | None = None
-    round: Round | None = None
-
-    def count_update_bytes(self) -> int:
-        """Return the real size of one satellite's update."""
-        if self.spec is None:
-            return 0
-        width = self.plans[0].schedule.get_recipe().update_bits
-        return 8 * self.spec.exact_count + self.spec.value_count * width // 8
 
 
 class LoggedPlan(NamedTuple):
@@ -74,7 +58,7 @@ class LoggedPlan(NamedTuple):
 
 
 class LogReplay:
-    """The entries of a log, up to the first that is malformed or out of order."""
+    """The entries of all forks, up to the first that is malformed or out of order."""
 
     def __init__(
         self,
@@ -86,41 +70,83 @@ class LogReplay:
         self.genesis = genesis
         self.satellite_count = len(genesis.initial_counts)
         self.class_offsets: list[int] = [0, *genesis.initial_counts.sum(axis=0).cumsum().tolist()]
+        self.is_warm_start = bool(settings.initial_model)
+        self.states: dict[bytes, ChainState] = {}
+        """By the SHA-256 of the entry, in log order."""
+        self.head = ChainState()
+        """The end of the ground's chain."""
         self.epochs: list[Epoch] = []
         self.plans: dict[tuple[int, int], LoggedPlan] = {}
         """By (epoch, attempt), in log order."""
-        self.commits: list[Commit] = []
-        self.rounds: list[Round] = []
+        self.ground_epoch_count = 0
+        """The epochs before the first Lease."""
+        self.durabilities = {0: Durability(0, 0, 0.0)}
+        """By epoch, for the commits of the ground's chain."""
+        self.deliveries: list[tuple[float, list[ChainState]]] = []
+        """The time and the entries of each Delivery that commits any."""
+        self.versions: list[Version] = []
+        self.target_version: Version | None = None
+        """The first version within the horizon that completes TARGET_VERSION_COUNT."""
         self.finish: Finish | None = None
-        self.target_epoch: int | None = None
-        """The first epoch within the horizon whose version completes TARGET_VERSION_COUNT."""
         self.entry_terms: list[int] = []
         self.entry_epochs: list[int] = []
         self.time_s = 0.0
-        """The last commit's time, or the deadline of the last plan after it."""
+        """The latest time or deadline of any entry."""
+        self.models = ModelCheck(genesis.files, read_tensor_file, findings)
+        self._ground_time_s = 0.0
+        self._round_states: dict[int, ChainState] = {}
+        """By round count, the commits of the ground's chain that have a round."""
         self._settings = settings
         self._findings = findings
         self._files = genesis.files
-        self.models = ModelCheck(genesis.files, read_tensor_file, findings)
 
-    def is_next(self, record: LogRecord) -> bool:
-        """Whether record may follow the entries so far."""
+    def find_epoch(self, time_s: float) -> int:
+        """Return the last epoch that had started at time_s."""
+        return bisect_right(self.epochs, time_s, key=lambda epoch: epoch.plans[0].schedule.start_s)
+
+    def list_commits(self) -> list[Commit]:
+        """Return the commits of all forks, in log order."""
+        return [state.record for state in self.states.values() if isinstance(state.record, Commit)]
+
+    def find_parent(self, record: LogRecord) -> ChainState:
+        """Return the state that record extends. The ground extends only its head."""
+        if isinstance(record, Genesis):
+            return self.head
+        parent = self.states.get(record.previous_hash)
+        if parent is not None and isinstance(record, Delivery):
+            is_valid = (
+                parent is self.head or parent.list_ancestors(self.head)[0].parent is self.head
+            )
+        else:
+            is_valid = parent is self.head or get_author(record) is not None
+        if parent is not None and is_valid:
+            return parent
+        self._findings.add_violation(
+            "broken-hash-chain",
+            f"log entry {len(self.entry_terms)} ({type(record).__name__}): previous_hash names "
+            + ("no entry" if parent is None else "an entry that does not extend the ground's head"),
+        )
+        return self.head
+
+    def is_next(self, record: LogRecord, parent: ChainState) -> bool:
+        """Whether record may follow parent."""
         if isinstance(record, Continuation):
             return self.finish is not None
         if isinstance(record, Genesis) or self.finish is not None:
             return not self.entry_terms
-        if isinstance(record, Finish):
-            return True
-        epoch = len(self.commits) + 1
-        attempt_count = len(self.epochs[-1].plans) if len(self.epochs) == epoch else 0
+        if isinstance(record, Plan) and parent.open_epoch:
+            is_amendment = record.epoch == parent.open_epoch == self.ground_epoch_count
+            return is_amendment and record.attempt == len(self.epochs[-1].plans)
         if isinstance(record, Plan):
-            return (record.epoch, record.attempt) == (epoch, attempt_count)
-        return record.epoch == epoch and attempt_count > 0
+            return (record.epoch, record.attempt) == (len(self.epochs) + 1, 0)
+        return not isinstance(record, Commit) or 0 < record.epoch == parent.open_epoch
 
     def has_valid_indices(self, record: LogRecord) -> bool:
         """Whether the nodes and transfers that record refers to exist."""
         satellite_count, node_count = self.satellite_count, len(self.genesis.node_names)
         columns = []
+        if not 0 <= (get_author(record) or 0) < satellite_count:
+            return False
         if isinstance(record, Plan):
             hops, transfers = record.schedule.hops, record.schedule.transfers
             if record.schedule.spans is not None and len(record.schedule.spans) != len(transfers):
@@ -143,102 +169,187 @@ class LogReplay:
                 logged = self.plans.get((epoch, 0))
                 transfer_count = len(logged.plan.schedule.transfers) if logged else 0
                 columns.append((handoffs["transfer"][epochs == epoch], transfer_count))
-            if record.model is not None:
-                columns.append((record.model.contributions["satellite"], satellite_count))
+            if outcome := record.get_round():
+                columns.append((outcome.contributions["satellite"], satellite_count))
+            columns.append((np.array([row[0] for row in record.returns]), satellite_count))
         return all(((column >= 0) & (column < stop)).all() for column, stop in columns)
 
-    def add_entry(self, record: LogRecord, term: int) -> None:
+    def add_entry(self, record: LogRecord, parent: ChainState, digest: bytes, term: int) -> None:
         """Check and apply the next entry."""
-        self.entry_epochs.append(len(self.commits) + 1)
+        self.entry_epochs.append(parent.open_epoch or len(self.epochs) + 1)
+        if isinstance(record, Delivery):
+            self._add_delivery(record, parent)
+        else:
+            self.states[digest] = state = self._extend_chain(record, parent)
+            self.time_s = max(self.time_s, state.time_s)
+            if get_author(record) is None:
+                self._advance_head(state, state.time_s if state.record else self._ground_time_s)
+            if isinstance(record, Commit) and record.model and state is self.head:
+                self._add_version(Version(record.model, record.time_s, state, None))
+        versioned_count = self.versions[-1].state.round_count if self.versions else 0
+        if get_author(record) is None and self.head.round_count != versioned_count:
+            self._report_entry(
+                "round-without-version",
+                f"{self.head.round_count} rounds are committed, but the last version has "
+                f"{versioned_count}",
+            )
+        self.entry_terms.append(term)
+
+    def _report_entry(self, code: str, phrase: str) -> None:
+        self._findings.add_violation(code, f"log entry {len(self.entry_terms)}: {phrase}")
+
+    def _extend_chain(self, record: LogRecord, parent: ChainState) -> ChainState:
+        state = dataclasses.replace(parent, parent=parent, record=None)
         if isinstance(record, Plan):
-            self._add_plan(record)
+            state = self._add_plan(record, parent, state)
         elif isinstance(record, Commit):
-            self._add_commit(record)
+            state = self._add_commit(record, state)
+        elif isinstance(record, Lease | Succession):
+            state = dataclasses.replace(
+                state,
+                record=record,
+                time_s=record.time_s,
+                leader=get_author(record),
+                has_new_leader=True,
+            )
+            if isinstance(record, Lease):
+                state = dataclasses.replace(
+                    state, lease=None if record.holder is None else record, open_epoch=0
+                )
         elif isinstance(record, Finish):
             self._add_finish(record)
         elif isinstance(record, Continuation):
             self.finish = None
-        self.entry_terms.append(term)
+        if not state.time_s >= parent.time_s - TIME_TOLERANCE_S:
+            phrase = f"it is at {state.time_s} s, but its chain was at {parent.time_s} s"
+            self._report_entry("time-not-increasing", phrase)
+        return state
 
-    def _add_plan(self, plan: Plan) -> None:
+    def _add_plan(self, plan: Plan, parent: ChainState, state: ChainState) -> ChainState:
         schedule = upgrade_plan(plan, self._settings).schedule
-        if not self.time_s - TIME_TOLERANCE_S <= schedule.start_s < schedule.deadline_s:
+        previous_s = self.epochs[-1].plans[-1].schedule.deadline_s if plan.attempt else 0.0
+        if not previous_s - TIME_TOLERANCE_S <= schedule.start_s < schedule.deadline_s:
             self._findings.add_violation(
                 "time-not-increasing",
                 f"epoch {plan.epoch} attempt {plan.attempt} spans {schedule.start_s} to "
-                f"{schedule.deadline_s} s, but the log was at {self.time_s} s",
+                f"{schedule.deadline_s} s, which is empty or starts before {previous_s} s",
             )
-        self.time_s = schedule.deadline_s
+        self.time_s = max(self.time_s, schedule.deadline_s)
         if plan.attempt == 0:
-            spec = plan.round if plan.format_version > 1 else self._describe_version_1_round()
-            self.epochs.append(Epoch(plan.epoch, len(self.rounds), spec))
-        schedule = msgspec.structs.replace(schedule, planner_state=b"")
-        plan = msgspec.structs.replace(plan, schedule=schedule)
+            spec = plan.round if plan.format_version > 1 else _describe_version_1_round(self._files)
+            self.epochs.append(Epoch(plan.epoch, parent, spec, self.head.base_epoch))
+            if self.ground_epoch_count == plan.epoch - 1 and not parent.has_new_leader:
+                self.ground_epoch_count += 1
+        plan = replace(plan, schedule=replace(schedule, planner_state=b""))
         self.epochs[-1].plans.append(plan)
         logged = LoggedPlan(plan, len(self.plans), len(self.entry_terms))
         self.plans[plan.epoch, plan.attempt] = logged
-
-    def _describe_version_1_round(self) -> RoundSpec | None:
-        if self._files.inline_state is None:
-            return None
-        parameters = self._files.inline_state["parameters"]
-        return RoundSpec(
-            broadcast_hash=xxh3_64_intdigest(parameters.data),
-            broadcast_byte_count=parameters.nbytes,
-            exact_count=len(parameters),
-            value_count=0,
+        return dataclasses.replace(
+            state, record=plan, time_s=schedule.start_s, open_epoch=plan.epoch
         )
 
-    def _add_commit(self, commit: Commit) -> None:
-        if not (commit.outage_s >= 0 and commit.time_s == self.time_s + commit.outage_s):
+    def _add_commit(self, commit: Commit, state: ChainState) -> ChainState:
+        epoch, outcome = self.epochs[commit.epoch - 1], commit.get_round()
+        schedule, commit = epoch.plans[-1].schedule, replace(commit, model=None)
+        if not (commit.outage_s >= 0 and commit.time_s == schedule.deadline_s + commit.outage_s):
             self._findings.add_violation(
                 "time-not-increasing",
                 f"epoch {commit.epoch} commits at {commit.time_s} s, not at its deadline of "
-                f"{self.time_s} s plus outage_s = {commit.outage_s}",
+                f"{schedule.deadline_s} s plus outage_s = {commit.outage_s}",
             )
-        self.time_s, epoch, model = commit.time_s, self.epochs[-1], commit.model
-        epoch.commit = msgspec.structs.replace(commit, model=None)
-        self.commits.append(epoch.commit)
-        if model is not None:
-            self._check_model(commit.epoch, model)
-            self._files = model.files
-            epoch.round = Round(model.contributions, model.accuracy, float(model.recalls.min()))
-            self.rounds.append(epoch.round)
-            if self._has_met_target() and commit.time_s <= self._settings.horizon_s:
-                self.target_epoch = self.target_epoch or commit.epoch
+        state = dataclasses.replace(
+            state, record=commit, commit=commit, time_s=commit.time_s, open_epoch=0
+        )
+        if commit.leader != schedule.leader or epoch.commit is not None:
+            changes = len(commit.handoffs), len(commit.lost), commit.returns, commit.reported.any()
+            if outcome or any(changes):
+                phrase = f"it closes epoch {commit.epoch} with reports that went to another leader"
+                self._report_entry("unreported-knowledge", phrase)
+            return state
+        epoch.commit, state = commit, dataclasses.replace(state, base_epoch=commit.epoch)
+        if outcome is None:
+            return state
+        rows = outcome.contributions
+        epoch.round = RoundOutcome(update_checksum=outcome.update_checksum, contributions=rows)
+        if outcome.update_checksum != int(rows["checksum"].sum()):
+            self._findings.add_violation(
+                "update-sum-mismatch",
+                f"epoch {commit.epoch}: the update is not the sum of its {len(rows)} contributions",
+            )
+        return dataclasses.replace(
+            state, round_epoch=commit.epoch, round_count=state.round_count + 1
+        )
 
-    def _check_model(self, epoch: int, model: ModelVersion) -> None:
-        if model.version != len(self.rounds) + 1:
+    def _advance_head(self, head: ChainState, time_s: float) -> list[ChainState]:
+        """Commit the entries up to head at time_s, and return them."""
+        if not time_s >= (previous_s := max(self._ground_time_s, head.time_s)) - TIME_TOLERANCE_S:
+            phrase = f"the ground appends it at {time_s} s, after an entry of {previous_s} s"
+            self._report_entry("time-not-increasing", phrase)
+        states = head.list_ancestors(self.head)
+        for state in states:
+            if isinstance(state.record, Commit):
+                durability = Durability(state.base_epoch, len(self.epochs), time_s)
+                self.durabilities[state.record.epoch] = durability
+                if state.round_epoch == state.record.epoch:
+                    self._round_states[state.round_count] = state
+        self.head, self._ground_time_s, self.time_s = head, time_s, max(self.time_s, time_s)
+        return states
+
+    def _add_delivery(self, delivery: Delivery, head: ChainState) -> None:
+        if states := self._advance_head(head, delivery.time_s):
+            self.deliveries.append((delivery.time_s, states))
+        for checkpoint in delivery.checkpoints:
+            state = self._round_states.get(checkpoint.round_count)
+            previous_count = self.versions[-1].state.round_count if self.versions else 0
+            if state is None or checkpoint.round_count <= previous_count:
+                self._report_entry(
+                    "version-not-consecutive",
+                    f"version {checkpoint.model.version} has {checkpoint.round_count} rounds, but "
+                    f"the one before has {previous_count}, and {head.round_count} are committed",
+                )
+            else:
+                self._add_version(Version(checkpoint.model, delivery.time_s, state, checkpoint))
+
+    def _add_version(self, version: Version) -> None:
+        model, epoch = version.model, self.epochs[version.state.round_epoch - 1]
+        if model.version != len(self.versions) + 1:
             self._findings.add_violation(
                 "version-not-consecutive",
-                f"epoch {epoch} commits version {model.version} after {len(self.rounds)}",
+                f"epoch {epoch.number} commits version {model.version} after {len(self.versions)}",
             )
-        self.models.add_version(epoch, model, self.epochs[-1].plans[0].schedule.get_recipe())
+        self.models.add_version(epoch.number, model, epoch.plans[0].schedule.get_recipe())
+        self._files, names = model.files, TensorFiles(model.files.model, model.files.state)
+        self.versions.append(version._replace(model=replace(model, files=names)))
+        if self._has_met_target() and version.time_s <= self._settings.horizon_s:
+            self.target_version = self.target_version or self.versions[-1]
 
     def _has_met_target(self) -> bool:
-        return len(self.rounds) >= TARGET_VERSION_COUNT and all(
-            version.accuracy >= self._settings.target_accuracy
-            and version.min_recall >= (self._settings.target_class_recall or 0)
-            for version in self.rounds[-TARGET_VERSION_COUNT:]
+        return len(self.versions) >= TARGET_VERSION_COUNT and all(
+            version.model.accuracy >= self._settings.target_accuracy
+            and version.model.recalls.min() >= (self._settings.target_class_recall or 0)
+            for version in self.versions[-TARGET_VERSION_COUNT:]
         )
 
     def _add_finish(self, finish: Finish) -> None:
         self.finish = finish
-        if finish.status == "reached" and self.target_epoch is None:
+        if finish.status == "reached" and self.target_version is None:
             self._findings.add_violation(
                 "target-not-met",
-                f"the log ends with status 'reached' after epoch {len(self.commits)}, but no "
+                f"the log ends with status 'reached' after epoch {len(self.epochs)}, but no "
                 f"{TARGET_VERSION_COUNT} consecutive versions meet the target within the horizon",
             )
 
-    def list_result_epochs(self) -> list[Epoch]:
-        """Return the epochs up to the target or the horizon. Format version 1 reported all."""
-        is_version_1 = self.finish is not None and self.finish.format_version == 1
-        return [
-            epoch
-            for epoch in self.epochs[: self.target_epoch]
-            if epoch.commit and (is_version_1 or epoch.commit.time_s <= self._settings.horizon_s)
-        ]
+
+def _describe_version_1_round(files: TensorFiles) -> RoundSpec | None:
+    if files.inline_state is None:
+        return None
+    parameters = files.inline_state["parameters"]
+    return RoundSpec(
+        broadcast_hash=xxh3_64_intdigest(parameters.data),
+        broadcast_byte_count=parameters.nbytes,
+        exact_count=len(parameters),
+        value_count=0,
+    )
 
 
 def replay_log(
@@ -249,7 +360,7 @@ def replay_log(
     findings: Findings,
 ) -> LogReplay | None:
     """Stream entries. Return None if they do not start with a Genesis."""
-    log, head_hash = None, b""
+    log = None
     acquisitions = sorted((first_index, term) for term, _, first_index in terms)
     first_indices = [first_index for first_index, _ in acquisitions]
     if [term for _, term in acquisitions] != list(range(1, len(terms) + 1)):
@@ -263,7 +374,11 @@ def replay_log(
         if log is None and isinstance(record, Genesis):
             require_known_version(record.format_version, "commit log")
             log = LogReplay(record, settings, read_tensor_file, findings)
-        if log is None or index != expected_index or not log.is_next(record):
+        if (
+            log is None
+            or index != expected_index
+            or not log.is_next(record, parent := log.find_parent(record))
+        ):
             findings.add_violation(
                 "entry-out-of-order",
                 f"log entry {index} ({type(record).__name__}) cannot follow the {expected_index} "
@@ -273,15 +388,12 @@ def replay_log(
         if not log.has_valid_indices(record):
             findings.add_violation("log-malformed", f"log entry {index}: an index is out of range")
             break
-        if not isinstance(record, Genesis) and record.previous_hash != head_hash:
-            findings.add_violation("broken-hash-chain", f"log entry {index}: wrong previous_hash")
+        log.add_entry(record, parent, hashlib.sha256(payload).digest(), term)
         if term != (current_term := bisect_right(first_indices, index)):
             findings.add_violation(
                 "stale-term-entry",
-                f"log entry {index} (epoch {len(log.commits) + 1}) was written by term {term} "
+                f"log entry {index} (epoch {log.entry_epochs[-1]}) was written by term {term} "
                 f"while term {current_term} was current",
             )
-        head_hash = hashlib.sha256(payload).digest()
-        log.add_entry(record, term)
         findings.counts["log_entry_count"] += 1
     return log

@@ -6,9 +6,12 @@ from itertools import chain, pairwise
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, Epoch, LogReplay, Round
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S, Epoch
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.log import RoundOutcome
 
 Samples = dict[tuple[int, int, int], int]
 """The index of the Trained event behind each (satellite, sample_count, checksum)."""
@@ -43,7 +46,7 @@ def check_contributions(
             samples = dict(zip(keys, rows["index"].tolist(), strict=True))
             _check_participation(epoch, epoch.round, min_participation, findings)
             _check_samples(log, epoch, epoch.round, samples, history, findings)
-    findings.counts["round_count"] = len(log.rounds)
+    findings.counts["round_count"] = log.head.round_count
 
 
 def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Findings) -> None:
@@ -51,10 +54,11 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
     hashes = np.array(
         [epoch.spec.broadcast_hash if epoch.spec else 0 for epoch in log.epochs], np.uint64
     )
-    versions = np.array([epoch.base_version for epoch in log.epochs], np.int64)
-    # A plan of format version 1 that a later release executed did not name that broadcast.
+    versions = np.array([epoch.base.round_count for epoch in log.epochs], np.int64)
+    # A plan of an earlier format that a later release executed did not name that broadcast.
     has_hash = [
-        epoch.plans[0].format_version > 1 or (epoch.commit and epoch.commit.format_version) == 1
+        epoch.plans[0].format_version
+        == (epoch.commit.format_version if epoch.commit else FORMAT_VERSION)
         for epoch in log.epochs
     ]
     is_wrong = trainings["model_hash"] != hashes[epoch_indices]
@@ -65,7 +69,7 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
             "wrong-base-model",
             f"epoch {epoch.number}: satellite {row['satellite']} trained from version "
             f"{row['model_version']} with hash {row['model_hash']}, not from the committed version "
-            f"{epoch.base_version} with hash {hashes[epoch.number - 1]}",
+            f"{epoch.base.round_count} with hash {hashes[epoch.number - 1]}",
         )
 
 
@@ -89,7 +93,7 @@ def _check_speeds(
 
 
 def _check_participation(
-    epoch: Epoch, round_record: Round, min_participation: float, findings: Findings
+    epoch: Epoch, round_record: RoundOutcome, min_participation: float, findings: Findings
 ) -> None:
     eligible = epoch.plans[0].schedule.eligible
     term_counts = np.bincount(round_record.contributions["satellite"], minlength=len(eligible))
@@ -110,7 +114,7 @@ def _check_participation(
 def _check_samples(
     log: LogReplay,
     epoch: Epoch,
-    round_record: Round,
+    round_record: RoundOutcome,
     samples: Samples,
     history: History,
     findings: Findings,

@@ -1,16 +1,21 @@
 """Replays one satellite's store against what it owns (P1, and the tiles of P3)."""
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.checker.chain import Durability
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import LAST_EPOCH, History
-from orbital_rebalancer.checker.ownership import OwnedTiles, Ownership
+from orbital_rebalancer.checker.leases import LeaseCheck
+from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
 from orbital_rebalancer.records.history import (
     Debited,
     Deleted,
     DiskDamaged,
+    LoadDebited,
     ReceiptIssued,
     Recovered,
     SatelliteEvent,
@@ -19,27 +24,31 @@ from orbital_rebalancer.records.history import (
 )
 
 
-class Custody:
-    """A satellite must hold what it owns, and what it has receipted for a committed handoff.
+class CustodyContext(NamedTuple):
+    """What the replays of all satellites share."""
 
-    has_faults: the scenario injects faults, so a gap in the history may hide a DiskDamaged.
-    """
+    log: LogReplay
+    ownership: Ownership
+    history: History
+    leases: LeaseCheck
+    has_faults: bool
+    """The scenario injects faults, so a gap in the history may hide a DiskDamaged."""
+
+
+class Custody:
+    """A satellite must hold what it owns, and what it has receipted for a committed handoff."""
 
     def __init__(
-        self,
-        satellite: int,
-        ownership: Ownership,
-        history: History,
-        has_faults: bool,
-        findings: Findings,
+        self, satellite: int, max_tile_count: float, context: CustodyContext, findings: Findings
     ) -> None:
-        self._satellite = satellite
-        self._ownership = ownership
-        self._history = history
-        self._has_faults = has_faults
-        self._findings = findings
-        self._changes = ownership.changes[satellite]
-        self._owned = OwnedTiles(ownership.initial_ranges[satellite], self._changes)
+        self._satellite, self._max_tile_count, self._findings = satellite, max_tile_count, findings
+        self._log, ownership, self._history, self._leases, self._has_faults = context
+        self._ownership, self._owned = ownership, ownership.tiles[satellite]
+        self._committed_changes = [
+            (epoch, change)
+            for epoch, change in self._owned.changes
+            if ownership.tree.is_ancestor(epoch, self._log.head.base_epoch)
+        ]
         self._held = TileSet(ownership.initial_ranges[satellite])
         self._receipts: dict[int, TileSet] = defaultdict(TileSet)
         self._epoch = 1
@@ -54,9 +63,9 @@ class Custody:
         self._follows_gap = False
         self._journal_byte_count = 0
 
-    def replay_events(self) -> list[Debited]:
+    def replay_events(self) -> list[Debited | LoadDebited]:
         """Apply the satellite's events. Return its debits, to save decoding them again."""
-        debits = []
+        debits: list[Debited | LoadDebited] = []
         for restart, events in self._history.read_timeline(self._satellite):
             self._epoch = max(self._epoch, restart.epoch)
             self._follows_gap |= restart.follows_gap
@@ -66,13 +75,15 @@ class Custody:
                 if type(event) is Debited:
                     self._epoch = max(self._epoch, event.epoch)
                     debits.append(event)
+                elif type(event) is LoadDebited:
+                    debits.append(event)
                 else:
                     self._apply_event(event)
         return debits
 
     def check_commits(self) -> None:
         """Check the commits that rest on the replayed events."""
-        for epoch, change in self._changes.items():
+        for epoch, change in self._owned.changes:
             for code, ranges, evidence, phrase in (
                 ("missing-receipt", change.received, self._receipts[epoch], "has no receipt for"),
                 ("unexplained-loss-report", change.lost, self._ever_missing, "reports a loss of"),
@@ -111,7 +122,9 @@ class Custody:
         require_empty = self._require_empty
         if type(event) is Trained:
             epoch, ranges = event.epoch, event.ranges
-            owned = self._owned.seek_commit(epoch - 1)
+            if not 0 < epoch <= len(self._log.epochs):
+                return  # reported as unlogged-plan
+            owned = self._owned.seek_commit(self._ownership.tree.parents[epoch])
             unowned = owned.find_absent(ranges)
             require_empty(unowned, "trained-unowned-tile", epoch, "trained on another owner's")
             absent = unowned if self._held == owned else self._held.find_absent(ranges)
@@ -124,6 +137,12 @@ class Custody:
             self._held.add(event.ranges)
             self._missing.remove(event.ranges)
             self._rolled_back.remove(event.ranges)
+            if (tile_count := count_tiles(self._held.list_ranges())) > self._max_tile_count:
+                self._findings.add_violation(
+                    "storage-exceeded",
+                    f"epoch {event.epoch}: satellite {self._satellite} holds {tile_count} tiles, "
+                    f"but its storage_bytes fit {int(self._max_tile_count)}",
+                )
         elif type(event) is ReceiptIssued:
             absent = self._held.find_absent(event.ranges)
             require_empty(absent, "receipt-before-sync", event.epoch, "receipted unsynced")
@@ -135,29 +154,68 @@ class Custody:
         elif type(event) is DiskDamaged:
             self._is_damaged = True
 
-    def _list_receipted(self) -> Ranges:
-        """Return the tiles receipted so far that the current epoch's commit hands over."""
-        change = self._changes.get(self._epoch)
-        return self._receipts[self._epoch].find_present(change.received) if change else []
+    def _collect_required(self) -> TileSet:
+        """Return the tiles owned on the ground's chain, or receipted for a commit that joins it."""
+        log = self._log
+        is_logged = self._epoch <= len(log.epochs)
+        base_epoch = log.epochs[self._epoch - 1].durable_epoch if is_logged else log.head.base_epoch
+        required = TileSet(self._owned.seek_commit(base_epoch).list_ranges())
+        for epoch, change in self._committed_changes:
+            if base_epoch < epoch <= self._epoch:
+                required.add(self._receipts[epoch].find_present(change.received))
+        return required
 
     def _apply_deletion(self, event: Deleted) -> None:
         epoch, ranges = self._epoch, event.ranges
         self._held.remove(ranges)
-        if event.base_epoch >= epoch:
+        durability = self._log.durabilities.get(event.base_epoch)
+        if durability is None or not self._can_know_commit(event.base_epoch, durability):
             phrase = f"assumed the commit of epoch {event.base_epoch} and deleted"
             self._require_empty(ranges, "delete-before-commit", epoch, phrase)
-        required = self._owned.seek_commit(event.base_epoch).find_present(ranges)
-        later = self._owned.seek_commit(epoch - 1).find_present(ranges)
-        later += TileSet(self._list_receipted()).find_present(ranges)
+        required = []
+        if durability is not None:
+            required = self._owned.seek_commit(durability.base_epoch).find_present(ranges)
+        later = self._collect_required().find_present(ranges)
         unexplained = TileSet(required + self._rolled_back.find_absent(later)).list_ranges()
         self._require_empty(unexplained, "deleted-owned-tile", epoch, "deleted its own")
         self._missing.add(required + later)
         self._ever_missing.add(required + later)
+        if epoch > self._log.ground_epoch_count:
+            self._ever_missing.add(ranges)
+            self._check_release(ranges)
+
+    def _can_know_commit(self, commit_epoch: int, durability: Durability) -> bool:
+        """A leader in orbit learns of a commit only from a bundle that the ground sent after it."""
+        if durability.last_epoch >= self._epoch:
+            return False
+        if commit_epoch <= self._log.ground_epoch_count or self._epoch > len(self._log.epochs):
+            return True
+        schedule = self._log.epochs[self._epoch - 1].plans[0].schedule
+        return (
+            schedule.leader is None
+            or self._leases.has_uplink(durability.time_s, schedule.start_s)
+            or self._history.has_gap_between(durability.last_epoch, self._epoch)
+        )
+
+    def _check_release(self, ranges: Ranges) -> None:
+        """After a handoff in orbit is committed, a later owner must still verify its copy."""
+        pending, stop_epoch = TileSet(ranges), min(self._epoch, len(self._log.epochs) + 1)
+        for epoch, change in reversed(self._committed_changes):
+            if epoch >= stop_epoch or self._log.epochs[epoch - 1].base.lease is None:
+                continue
+            epochs = range(self._log.durabilities[epoch].last_epoch + 1, stop_epoch)
+            for sent, target in zip(change.sent, change.targets, strict=True):
+                if deleted := pending.find_present([sent]):
+                    pending.remove(deleted)
+                    unreleased = self._ownership.find_unreleased(deleted, target, epoch, epochs)
+                    phrase = f"did not wait for satellite {target} to verify its copy, and deleted"
+                    self._require_empty(unreleased, "delete-before-release", self._epoch, phrase)
 
     def _apply_recovery(self, event: Recovered) -> None:
-        self._held = TileSet(event.ranges)
-        required = self._owned.seek_commit(self._epoch - 1).list_ranges() + self._list_receipted()
-        absent = self._held.find_absent(required)
+        previous, self._held = self._held.list_ranges(), TileSet(event.ranges)
+        absent = self._held.find_absent(self._collect_required().list_ranges())
+        if self._epoch > self._log.ground_epoch_count:  # another fork may own any copy
+            self._ever_missing.add(self._held.find_absent(previous))
         has_evidence = False
         if event.journal_byte_count is not None:
             is_older_copy = event.journal_byte_count < self._journal_byte_count

@@ -7,13 +7,15 @@ from itertools import chain
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.checker.bundles import BundleCheck
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Handoff
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.history import Debited
+from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 
@@ -60,16 +62,19 @@ class EnergyCheck:
         log: LogReplay,
         history: History,
         traffic: Traffic,
+        bundles: BundleCheck,
         findings: Findings,
     ) -> None:
         self._world = world
         self._log = log
         self._history = history
         self._traffic = traffic
-        self._logged_times_s = np.array([0.0, *(commit.time_s for commit in log.commits)])
-        self._logged_wh = np.array([log.genesis.levels_wh, *(c.levels_wh for c in log.commits)])
+        # After the first Lease, the levels in the log are only estimates.
+        commits = [epoch.commit for epoch in log.epochs[: log.ground_epoch_count] if epoch.commit]
+        self._logged_times_s = np.array([0.0, *(commit.time_s for commit in commits)])
+        self._logged_wh = np.array([log.genesis.levels_wh, *(c.levels_wh for c in commits)])
         self._logged_min_wh = np.reshape(
-            [commit.min_levels_wh for commit in log.commits], (-1, log.satellite_count)
+            [commit.min_levels_wh for commit in commits], (-1, log.satellite_count)
         )
         debits = history.debits
         plans = traffic.find_plans(debits["epoch"], debits["attempt"])
@@ -86,6 +91,16 @@ class EnergyCheck:
         ends_s = np.minimum(sunlight["end_s"], end_s)
         sunlit_rows = np.column_stack((sunlight["start_s"], ends_s, -gains_w))
         self._sunlit = _group_rows(sunlight["satellite"], sunlit_rows, log.satellite_count)
+        radios = [(parcel, parcel.source, world.transmit_w) for parcel in bundles.parcels]
+        radios += [(item, item.target, world.receive_w) for item in bundles.used_parcels.values()]
+        loads = [
+            (node, *segment, powers_w[node])
+            for parcel, node, powers_w in radios
+            if node < log.satellite_count
+            for segment in parcel.segments
+        ]
+        rows = np.reshape(loads, (-1, 4))
+        self._parcel_loads = _group_rows(rows[:, 0].astype(int), rows[:, 1:], log.satellite_count)
 
     def list_actions(self, satellites: range, trainings: RecordArray) -> list[FloatArray]:
         """Return, for each of satellites, (start_s, end_s, power_w) rows of what it did."""
@@ -95,7 +110,8 @@ class EnergyCheck:
             return np.flatnonzero((nodes >= satellites.start) & (nodes < satellites.stop))
 
         sent, received = select_rows(hops["source"]), select_rows(hops["target"])
-        sent, received = sent[traffic.is_used[sent]], received[traffic.is_used[received]]
+        uses_radio = traffic.is_used & ~traffic.is_loopback
+        sent, received = sent[uses_radio[sent]], received[uses_radio[received]]
         trainings = trainings.take(select_rows(trainings["satellite"]))
         # A receiver that is down or refused the hop has its radio off.
         admissions = self.admissions[traffic.hop_plans[received], hops["target"][received]]
@@ -145,9 +161,11 @@ class EnergyCheck:
             rows = rows[self.admissions[plan_index, rows["satellite"]] < Admission.RELAY_ONLY]
             durations_s = rows["end_s"] - rows["start_s"]
             totals_j[plan.epoch, 0] += durations_s @ world.compute_w[rows["satellite"]]
-        for commit, (other_wh, tiles_wh) in zip(
-            self._log.commits, totals_j[1:] / 3600, strict=False
-        ):
+            leader = plan.schedule.leader
+            if leader is not None and self._log.epochs[plan.epoch - 1].round:
+                totals_j[plan.epoch, 0] += plan.schedule.step_s * world.compute_w[leader]
+        for commit in self._log.list_commits():
+            other_wh, tiles_wh = totals_j[commit.epoch] / 3600
             for name, debited_wh in (
                 ("energy_wh", other_wh + tiles_wh),
                 ("transfer_energy_wh", tiles_wh),
@@ -160,33 +178,45 @@ class EnergyCheck:
                     )
 
     def check_battery(
-        self, satellite: int, events: Iterable[Debited], actions: FloatArray, findings: Findings
-    ) -> None:
-        """Check the satellite's account from mission time 0 to the end of the log."""
+        self,
+        satellite: int,
+        events: list[Debited | LoadDebited],
+        actions: FloatArray,
+        findings: Findings,
+    ) -> FloatArray:
+        """Check the satellite's account from mission time 0 on. Return its debited loads."""
         debits, claims = self._collect_debits(events)
+        actions = np.concatenate((actions, self._parcel_loads[satellite]))
         logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
         loads = np.concatenate((debits, self._sunlit[satellite]))
         for code, time_s, phrase in chain(
             _check_coverage(debits, actions),
             self._check_levels(satellite, loads, np.concatenate((logged, claims))),
         ):
-            epoch = self._logged_times_s[1:].searchsorted(time_s) + 1
+            epoch = max(self._log.find_epoch(time_s - TIME_TOLERANCE_S), 1)
             message = f"epoch {epoch}: at {time_s} s, satellite {satellite} {phrase}"
             findings.add_violation(code, message)
         findings.counts["load_count"] += len(debits)
+        return debits
 
-    def _collect_debits(self, events: Iterable[Debited]) -> tuple[FloatArray, FloatArray]:
+    def _collect_debits(
+        self, events: Iterable[Debited | LoadDebited]
+    ) -> tuple[FloatArray, FloatArray]:
         """Return the debited loads, and (time_s, level_wh) of each debit."""
-        loads: dict[int, list[tuple[float, float, float]]] = {}
+        loads: dict[int | str, list[tuple[float, float, float]]] = {}
         claims: list[float] = []
         plans = self._log.plans
         for debit in events:
-            if logged := plans.get((debit.epoch, debit.attempt)):
-                previous = loads.setdefault(logged.plan_index, debit.loads)
-                if previous is not debit.loads and previous != debit.loads:
-                    union = Counter(previous) | Counter(debit.loads)
-                    loads[logged.plan_index] = list(union.elements())
+            if isinstance(debit, LoadDebited):
+                key: int | str = debit.key
+            elif logged := plans.get((debit.epoch, debit.attempt)):
+                key = logged.plan_index
                 claims += (logged.plan.schedule.start_s, debit.level_wh)
+            else:
+                continue
+            previous = loads.setdefault(key, debit.loads)
+            if previous is not debit.loads and previous != debit.loads:
+                loads[key] = list((Counter(previous) | Counter(debit.loads)).elements())
         values = chain.from_iterable(chain.from_iterable(loads.values()))
         return np.fromiter(values, np.float64).reshape(-1, 3), np.array(claims).reshape(-1, 2)
 

@@ -9,7 +9,14 @@ from msgspec.structs import astuple
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.checker.tile_set import count_tiles
-from orbital_rebalancer.records.history import Debited, HistoryEvent, SatelliteEvent, Sent, Trained
+from orbital_rebalancer.records.history import (
+    Debited,
+    HistoryEvent,
+    SatelliteEvent,
+    Sent,
+    StepRepeated,
+    Trained,
+)
 
 
 def _list_fields(names: str, element_type: str) -> list[tuple[str, str]]:
@@ -41,7 +48,7 @@ class EventBlock(NamedTuple):
     tables: list[RecordArray]
     """SENT, DEBITED, TRAINED and STORE_EVENT rows."""
     host_events: list[tuple[int, HistoryEvent]]
-    """The events of launchers and leaders, with their indices."""
+    """The events of launchers, leaders, standbys and bundles, with their indices."""
     overflow_indices: list[int]
     """Events that have no row, because a value does not fit its column."""
 
@@ -63,7 +70,8 @@ def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
     buffers = [bytearray() for _ in ROW_TYPES]
     sent, debits, trainings, store_events = buffers
     pack_sent, pack_debit, pack_training, pack_store_event = map(_build_packer, ROW_TYPES)
-    host_events, overflow_indices, index = [], [], -1
+    host_events: list[tuple[int, HistoryEvent]] = []
+    overflow_indices, index = [], -1
     for index, event in enumerate(events):
         try:
             if type(event) is Sent:
@@ -79,6 +87,8 @@ def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
                 )
             elif isinstance(event, SatelliteEvent):
                 store_events += pack_store_event(index, event.satellite)
+                if type(event) is StepRepeated:
+                    host_events.append((index, event))
             else:
                 host_events.append((index, event))
         except struct.error:

@@ -8,7 +8,7 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.log import MissedHop, Plan
+from orbital_rebalancer.records.log import Commit, MissedHop, Plan
 
 LINK_AVOIDANCE_S = 120.0
 
@@ -39,6 +39,10 @@ def _list_links(is_child: BoolArray, parents: IntArray) -> list[tuple[int, ...]]
     return [tuple(sorted((child, int(parents[child])))) for child in is_child.nonzero()[0].tolist()]
 
 
+def _index_expiries(commit: Commit) -> dict[tuple[int, ...], float]:
+    return {link[:2]: link[2] for link in commit.failed_links}
+
+
 class FailureCheck:
     """Recomputes silent, suspects and failed_links from the plans and Commit.missed_hops."""
 
@@ -50,28 +54,31 @@ class FailureCheck:
         self._expiries_s: dict[tuple[int, ...], float] = {}
 
     def check_commits(self) -> None:
-        count = self._log.satellite_count
-        for epoch, commit in zip(self._log.epochs, self._log.commits, strict=False):
-            logged_expiries_s = {tuple(link[:2]): link[2] for link in commit.failed_links}
-            if commit.format_version > 1:
-                has_responded = np.zeros(count, bool)
-                for plan, missed_hops in zip(epoch.plans, commit.missed_hops, strict=False):
-                    if missed_hops is not None:
-                        has_responded |= self._add_attempt(plan, missed_hops)[:count]
-                expiries_s = {
-                    link: end_s for link, end_s in self._expiries_s.items() if end_s > commit.time_s
-                }
-                for field, is_implied in (
-                    ("reported", not (commit.reported & ~has_responded).any()),
-                    ("silent", np.array_equal(commit.silent, self._silent[:count])),
-                    ("suspects", np.array_equal(commit.get_suspects(), self._suspects[:count])),
-                    ("failed_links", logged_expiries_s == expiries_s),
-                ):
-                    if not is_implied:
-                        message = f"epoch {commit.epoch}: {field} does not follow from the reports"
-                        self._findings.add_violation("unreported-knowledge", message)
-            self._silent[:count], self._suspects[:count] = commit.silent, commit.get_suspects()
-            self._expiries_s = logged_expiries_s
+        for state in self._log.states.values():
+            if isinstance(state.record, Commit) and state.record.format_version > 1:
+                self._check_commit(state.record, state.parent.commit if state.parent else None)
+
+    def _check_commit(self, commit: Commit, previous: Commit | None) -> None:
+        count, plans = self._log.satellite_count, self._log.epochs[commit.epoch - 1].plans
+        self._silent[:count] = previous.silent if previous else False
+        self._suspects[:count] = previous.get_suspects() if previous else False
+        self._expiries_s = _index_expiries(previous) if previous else {}
+        has_responded = np.zeros(count, bool)
+        for plan, missed_hops in zip(plans, commit.missed_hops, strict=False):
+            if missed_hops is not None:
+                has_responded |= self._add_attempt(plan, missed_hops)[:count]
+        expiries_s = {
+            link: end_s for link, end_s in self._expiries_s.items() if end_s > commit.time_s
+        }
+        for field, is_implied in (
+            ("reported", not (commit.reported & ~has_responded).any()),
+            ("silent", np.array_equal(commit.silent, self._silent[:count])),
+            ("suspects", np.array_equal(commit.get_suspects(), self._suspects[:count])),
+            ("failed_links", _index_expiries(commit) == expiries_s),
+        ):
+            if not is_implied:
+                message = f"epoch {commit.epoch}: {field} does not follow from the reports"
+                self._findings.add_violation("unreported-knowledge", message)
 
     def _add_attempt(self, plan: Plan, missed_hops: tuple[MissedHop, ...]) -> BoolArray:
         """Apply what one attempt revealed, and return the nodes whose reports were delivered."""
@@ -110,7 +117,7 @@ class FailureCheck:
                 self._findings.add_violation(
                     "unreported-knowledge",
                     f"epoch {plan.epoch}: the commit knows that satellite {target} missed a hop "
-                    f"from node {source}, but no report of that satellite reached the ground",
+                    f"from node {source}, but no report of that satellite reached the leader",
                 )
         plan_index = self._log.plans[plan.epoch, plan.attempt].plan_index
         indices = self._routes.reduce_hops[plan_index, has_responded]

@@ -10,17 +10,21 @@ MAX_VIOLATIONS_PER_CODE = 50
 _CODES = {
     "P1": "unplanned-handoff handoff-not-owned broken-route handoff-not-sent missing-receipt "
     "receipt-before-sync stored-twice delete-before-commit deleted-owned-tile tile-lost "
-    "unexplained-loss-report final-store-incomplete checksum-sum-mismatch",
+    "unexplained-loss-report final-store-incomplete checksum-sum-mismatch "
+    "delete-before-release storage-exceeded restored-without-archive",
     "P2": "log-malformed broken-hash-chain entry-out-of-order stale-term-entry election-mismatch "
     "appended-entry-lost version-not-consecutive time-not-increasing published-before-durable "
-    "wrong-base-model wrong-server-step tensor-file-lost target-not-met",
+    "wrong-base-model wrong-server-step tensor-file-lost target-not-met wrong-broadcast "
+    "wrong-checkpoint round-without-version leader-without-lease leader-without-state "
+    "commit-before-arrival",
     "P3": "duplicate-contributor contribution-not-trained update-sum-mismatch tile-trained-twice "
     "trained-unowned-tile trained-absent-tile training-too-fast no-quorum class-not-covered "
     "contribution-not-sent",
-    "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat",
+    "P4": "below-reserve energy-refunded action-before-debit uncharged-energy uncharged-repeat "
+    "budget-exceeded",
     "links": "unplanned-traffic closed-link rate-exceeded link-overlap wrong-nominal-size "
     "implausible-byte-count uncharged-ground-time causality traffic-across-fault "
-    "unreported-knowledge",
+    "unreported-knowledge uncharged-step-time uncharged-planning-time processor-overlap",
     "records": "history-malformed history-incomplete unlogged-plan summary-mismatch",
 }
 PROMISES = {code: promise for promise, codes in _CODES.items() for code in codes.split()}

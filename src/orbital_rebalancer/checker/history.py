@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,16 +14,23 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.checker.event_tables import ROW_TYPES, EventFile
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.history import (
+    Appended,
+    Elected,
     EpochStarted,
     FaultInjected,
     HistoryEvent,
     HostStarted,
     HostStopped,
+    Published,
+    Rewound,
     SatelliteEvent,
+    StepRepeated,
 )
 from orbital_rebalancer.records.upgrade import require_known_version
 
 LAST_EPOCH = sys.maxsize
+
+_Event = TypeVar("_Event", bound=HistoryEvent)
 
 
 class HostFile(NamedTuple):
@@ -63,6 +70,7 @@ class History:
         self.event_count = 0
         self.hosts: dict[int, list[HostFile]] = defaultdict(list)
         self.leader_events: list[HistoryEvent] = []
+        self._events_by_type: dict[type, list[Any]] = defaultdict(list)
         self.link_faults: list[LinkFault] = []
         self._satellite_count = satellite_count
         self._findings = findings
@@ -89,6 +97,18 @@ class History:
         self.is_single_host = not self.hosts.get(0) or not any(self.host_indices)
         self._gaps = {index: self._find_gaps(index) for index in set(self.host_indices)}
         self._restarts = [self._build_restart(file) for file in self._files]
+        self.repeated_steps = sorted(
+            {
+                step
+                for step in self.list_events(StepRepeated)
+                if 0 <= step.satellite < satellite_count
+            },
+            key=lambda step: (step.start_s, step.epoch, step.satellite, step.end_s),
+        )
+
+    def list_events(self, event_type: type[_Event]) -> list[_Event]:
+        """Return the events of a type that is in no table and not among leader_events."""
+        return self._events_by_type[event_type]
 
     def _add_file(self, file: EventFile, parts: list[list[RecordArray]]) -> None:
         """Append the file's rows to parts, and apply the events of its launcher."""
@@ -134,8 +154,10 @@ class History:
                 elif stations := [node for node in event.targets if node >= self._satellite_count]:
                     outage = replace(event, targets=tuple(stations), includes_coordinator=False)
                     self.link_faults.append(LinkFault(outage, index, self.event_count))
-            else:
+            elif isinstance(event, Elected | Appended | Published | Rewound):
                 self.leader_events.append(event)
+            else:
+                self._events_by_type[type(event)].append(event)
         first_epoch = next((mark for _, mark in sorted(epoch_marks) if mark), None)
         is_stopped = host_events[-1] == (self.event_count - 1, HostStopped())
         self._files.append(
@@ -256,6 +278,14 @@ class History:
         is_satellite = node is not None and node < len(self.host_indices)
         hosts = [self.host_indices[node or 0]] if is_satellite else self._gaps
         return any(first <= epoch <= last for host in hosts for first, last in self._gaps[host])
+
+    def has_gap_between(self, first_epoch: int, last_epoch: int) -> bool:
+        """Whether events of any host may be lost in one of the epochs of a closed interval."""
+        return any(
+            max(first, first_epoch) <= min(last, last_epoch)
+            for gaps in self._gaps.values()
+            for first, last in gaps
+        )
 
 
 def _concatenate_tables(tables: list[RecordArray]) -> RecordArray:

@@ -37,7 +37,7 @@ def check_leadership(
             logged = log.plans.get((event.epoch, event.attempt))
             if logged is None or logged.entry_index >= durable_counts.get(event.term, 0):
                 report("published-before-durable", f"{event} precedes the append of its plan")
-            elif event.model_version != (version := log.epochs[event.epoch - 1].base_version):
+            elif event.model_version != (version := log.epochs[event.epoch - 1].base.round_count):
                 report("published-before-durable", f"{event}, but version {version} was durable")
 
     for term, epoch in dict(
@@ -50,9 +50,8 @@ def check_leadership(
             )
     for epoch, attempt in sorted(log.plans.keys() - published):
         # A leader may fail before it publishes a plan, which its successor then only charges.
-        if epoch <= len(log.commits) and log.commits[epoch - 1].missed_hops[attempt:][:1] != (
-            None,
-        ):
+        commit = log.epochs[epoch - 1].commit
+        if commit and commit.missed_hops[attempt:][:1] != (None,):
             message = f"epoch {epoch} is committed, but attempt {attempt} has no Published event"
             findings.add_missing_evidence(
                 "history-incomplete", message, history.has_gap(None, epoch)

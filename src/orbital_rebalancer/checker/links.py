@@ -2,24 +2,28 @@
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.checker.bundles import describe_parcel
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.traffic import Traffic, report_rows
 from orbital_rebalancer.records.arrays import CONTACT
+from orbital_rebalancer.records.history import ParcelSent
 
 
 def check_links(
     log: LogReplay,
     history: History,
     traffic: Traffic,
+    parcels: list[ParcelSent],
     contacts: RecordArray,
     findings: Findings,
 ) -> None:
     """Check every planned Sent event."""
     _check_contacts(history, traffic, contacts, findings)
-    _check_overlaps(traffic, findings)
+    _check_overlaps(log, traffic, parcels, findings)
     _check_faults(log, history, traffic, findings)
     findings.counts["message_count"] = len(history.sent)
 
@@ -51,18 +55,41 @@ def _check_contacts(
     report_rows(findings, "rate-exceeded", sent, is_too_fast, "exceeds its contact's rate")
 
 
-def _check_overlaps(traffic: Traffic, findings: Findings) -> None:
-    sent, executions = traffic.sent, traffic.executions
-    links = sent["source"] * traffic.node_count + sent["target"]
-    order = np.lexsort((sent["start_s"], executions, links))
+def find_overlaps(starts_s: FloatArray, ends_s: FloatArray, *keys: IntArray) -> BoolArray:
+    """Return which intervals overlap the preceding one that has the same keys."""
+    order = np.lexsort((starts_s + ends_s, *keys))
     earlier, later = order[:-1], order[1:]
-    is_overlapping = np.zeros(len(sent), bool)
-    is_overlapping[later] = (
-        (links[earlier] == links[later])
-        & (executions[earlier] == executions[later])
-        & (sent["start_s"][later] < sent["end_s"][earlier] - TIME_TOLERANCE_S)
+    is_early = starts_s[later] < ends_s[earlier] - TIME_TOLERANCE_S
+    for key in keys:
+        is_early &= key[earlier] == key[later]
+    is_overlapping = np.zeros(len(order), bool)
+    is_overlapping[later] = is_early
+    return is_overlapping
+
+
+def _check_overlaps(
+    log: LogReplay, traffic: Traffic, parcels: list[ParcelSent], findings: Findings
+) -> None:
+    """After the first Lease, all forks and parcels share the links. Rewound terms are void."""
+    sent = traffic.sent
+    epochs, last_terms = sent["epoch"].clip(0, len(log.epochs)), np.zeros(len(log.epochs) + 1, int)
+    np.maximum.at(last_terms, epochs, sent["term"])
+    is_shared = (epochs > log.ground_epoch_count) & (sent["term"] == last_terms[epochs])
+    segments = [(parcel, segment) for parcel in parcels for segment in parcel.segments]
+    rows = np.reshape(
+        [(parcel.source, parcel.target, *segment) for parcel, segment in segments], (-1, 4)
     )
-    report_rows(findings, "link-overlap", sent, is_overlapping, "overlaps the one before it")
+    sources, targets, starts_s, ends_s = (
+        np.append(sent[name], column)
+        for name, column in zip(("source", "target", "start_s", "end_s"), rows.T, strict=True)
+    )
+    executions = np.pad(np.where(is_shared, 0, traffic.executions), (0, len(rows)))
+    links = (sources * traffic.node_count + targets).astype(np.int64)
+    is_overlapping = find_overlaps(starts_s, ends_s, executions, links)
+    phrase = "overlaps the message before it"
+    report_rows(findings, "link-overlap", sent, is_overlapping[: len(sent)], phrase)
+    for index in np.flatnonzero(is_overlapping[len(sent) :]).tolist():
+        findings.add_violation("link-overlap", f"{describe_parcel(segments[index][0])} {phrase}")
 
 
 def _check_faults(log: LogReplay, history: History, traffic: Traffic, findings: Findings) -> None:

@@ -58,20 +58,19 @@ class ModelCheck:
         previous, files, rows = self._versions[-1], model.files, model.contributions
         self._versions[-1] = TensorFiles(previous.model, previous.state)
         self._versions.append(files)
-        checksums, vector = {model.update_checksum}, None
-        if tensors := files.inline_update or self._load_tensors(files.update):
-            vector = _unpack_vector(convert_tensors_to_update(tensors))
-            keys = compute_splitmix64(np.arange(len(vector), dtype=np.uint64)) | np.uint64(1)
-            checksums.add(int(vector.view(np.uint64) @ keys))
-        if checksums != {int(rows["checksum"].sum())}:
+        if not (tensors := files.inline_update or self.load_tensors(files.update)):
+            return
+        vector = _unpack_vector(convert_tensors_to_update(tensors))
+        keys = compute_splitmix64(np.arange(len(vector), dtype=np.uint64)) | np.uint64(1)
+        if int(vector.view(np.uint64) @ keys) != int(rows["checksum"].sum()):
             self._findings.add_violation(
                 "update-sum-mismatch",
-                f"epoch {epoch}: the update is not the sum of its {len(rows)} contributions",
+                f"epoch {epoch}: the stored update is not the sum of its {len(rows)} contributions",
             )
-        if vector is None or not _is_plain_momentum(recipe):
+        if not _is_plain_momentum(recipe):
             return
         before, after = (
-            version.inline_state or self._load_tensors(version.state)
+            version.inline_state or self.load_tensors(version.state)
             for version in (previous, files)
         )
         mean = vector / (FIXED_POINT_SCALE * max(int(rows["sample_count"].sum()), 1))
@@ -86,7 +85,8 @@ class ModelCheck:
         names = list_retained_files(self._versions)
         return [name for name in names if not is_intact(name, self._read_file(name) or b"")]
 
-    def _load_tensors(self, name: str) -> NamedTensors:
+    def load_tensors(self, name: str) -> NamedTensors:
+        """Return no tensors if the file is absent or damaged."""
         data = self._read_file(name) if name else None
         return decode_tensors(data) if data and is_intact(name, data) else {}
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.checker.chain import EpochTree
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.tile_set import TileSet, format_tiles
@@ -14,11 +15,16 @@ from orbital_rebalancer.records.transfers import ROW_BITS
 
 @dataclass(slots=True)
 class Change:
-    """What one commit did to one satellite. received includes restorations."""
+    """What one commit did to one satellite, in the order of the fields."""
 
-    received: Ranges = field(default_factory=list)
-    sent: Ranges = field(default_factory=list)
     lost: Ranges = field(default_factory=list)
+    sent: Ranges = field(default_factory=list)
+    targets: list[int] = field(default_factory=list)
+    """Per range of sent."""
+    received: Ranges = field(default_factory=list)
+    """It includes restorations and returns."""
+    forfeited: Ranges = field(default_factory=list)
+    """Missing tiles that returned to a former owner."""
 
 
 class Handoff(NamedTuple):
@@ -41,36 +47,122 @@ def list_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
     ]
 
 
+class OwnedTiles:
+    """One satellite's tiles at any commit of any fork. Seeking along a chain is incremental."""
+
+    def __init__(self, initial_ranges: Ranges, tree: EpochTree) -> None:
+        self.changes: list[tuple[int, Change]] = []
+        """With their epochs, in ascending order."""
+        self._initial_ranges, self._tree = initial_ranges, tree
+        self._reset_tiles()
+
+    def _reset_tiles(self) -> None:
+        self._epoch = self._applied_count = 0
+        self._tiles, self.missing = TileSet(self._initial_ranges), TileSet()
+
+    def seek_commit(self, epoch: int) -> TileSet:
+        """Return the tiles owned after the commit of epoch, and set missing to the lost ones.
+
+        The next call invalidates both.
+        """
+        changes, is_ancestor = self.changes, self._tree.is_ancestor
+        if not is_ancestor(self._epoch, epoch):
+            self._reset_tiles()
+        self._epoch = epoch
+        while self._applied_count < len(changes) and changes[self._applied_count][0] <= epoch:
+            change_epoch, change = changes[self._applied_count]
+            self._applied_count += 1
+            if is_ancestor(change_epoch, epoch):
+                self.missing.add(change.lost)
+                self.missing.remove(change.sent + change.forfeited)
+                self._tiles.remove(change.sent + change.forfeited)
+                self._tiles.add(change.received)
+        return self._tiles
+
+
 class Ownership:
-    """The final owners, and every change that led to them."""
+    """Every change on every fork. owned and missing are at the end of the ground's chain."""
 
     def __init__(self, log: LogReplay, findings: Findings) -> None:
         self.initial_ranges = list_initial_ranges(log.genesis.initial_counts)
-        self.owned = [TileSet(ranges) for ranges in self.initial_ranges]
-        self.missing = [TileSet() for _ in self.owned]
-        self.changes: list[dict[int, Change]] = [defaultdict(Change) for _ in self.owned]
-        """Per satellite and epoch."""
+        self.tree = EpochTree(log.epochs)
+        self.tiles = [OwnedTiles(ranges, self.tree) for ranges in self.initial_ranges]
         self.handoffs: list[Handoff] = []
         self._log = log
         self._shipments: dict[int, dict[int, Ranges]] = {}
         self._handed_off: dict[int, TileSet] = defaultdict(TileSet)
         """By the epoch whose plan opened the transfer. A plan ships a tile at most once."""
         self._findings = findings
+        self._loss_reporters: set[int] = set()
         for epoch in log.epochs:
             if epoch.commit is not None:
-                self._apply_losses(epoch.commit)
-                self._apply_handoffs(epoch.commit)
+                changes: dict[int, Change] = defaultdict(Change)
+                self._apply_losses(epoch.commit, changes)
+                moved = self._apply_handoffs(epoch.commit, changes)
+                self._apply_returns(epoch.commit, changes, moved)
+                for satellite, change in changes.items():
+                    self.tiles[satellite].changes.append((epoch.number, change))
+        final_epoch = log.head.base_epoch
+        self.owned = [TileSet(tiles.seek_commit(final_epoch).list_ranges()) for tiles in self.tiles]
+        self.missing = [TileSet(tiles.missing.list_ranges()) for tiles in self.tiles]
 
-    def _apply_losses(self, commit: Commit) -> None:
+    def find_unreleased(
+        self, ranges: Ranges, owner: int, handoff_epoch: int, epochs: range
+    ) -> Ranges:
+        """Return the handed-off tiles that no later owner reported intact in one of epochs."""
+        tiles = self.tiles[owner]
+        for number in epochs:
+            commit = self._log.epochs[number - 1].commit
+            if commit and commit.reported[owner] and self.tree.is_ancestor(handoff_epoch, number):
+                owned = tiles.seek_commit(self.tree.parents[number]).find_present(ranges)
+                intact = TileSet(tiles.missing.find_absent(owned))
+                lost = commit.lost[commit.lost["satellite"] == owner]
+                intact.remove(lost[["first", "stop"]].tolist())
+                owned = tiles.seek_commit(number).find_present(ranges)
+                intact.add(tiles.missing.find_absent(owned))
+                if not (ranges := intact.find_absent(ranges)):
+                    return []
+        for number, change in tiles.changes:
+            if not handoff_epoch < number < epochs.stop:
+                continue
+            for sent, target in zip(change.sent, change.targets, strict=True):
+                if passed_on := TileSet([sent]).find_present(ranges):
+                    ranges = TileSet([sent]).find_absent(ranges)
+                    ranges += self.find_unreleased(passed_on, target, number, epochs)
+        return ranges
+
+    def _seek_base(self, satellite: int, commit: Commit) -> TileSet:
+        return self.tiles[satellite].seek_commit(self.tree.parents[commit.epoch])
+
+    def _apply_losses(self, commit: Commit, changes: dict[int, Change]) -> None:
         for satellite, first, stop in commit.lost.tolist():
-            if self.owned[satellite].find_absent(ranges := [(first, stop)]):
+            if self._seek_base(satellite, commit).find_absent(ranges := [(first, stop)]):
                 self._findings.add_violation(
                     "unexplained-loss-report",
                     f"epoch {commit.epoch}: satellite {satellite} reports {format_tiles(ranges)} "
                     "lost without owning them",
                 )
-            self.missing[satellite].add(ranges)
-            self.changes[satellite][commit.epoch].lost += ranges
+            changes[satellite].lost += ranges
+            self._loss_reporters.add(satellite)
+
+    def _apply_returns(self, commit: Commit, changes: dict[int, Change], moved: TileSet) -> None:
+        """Only a missing tile may return. Custody requires a receipt for its copy."""
+        for satellite, first, stop in commit.returns:
+            returned = TileSet()
+            for owner in sorted(self._loss_reporters):
+                owned = self._seek_base(owner, commit).find_present([(first, stop)])
+                missing = TileSet(self.tiles[owner].missing.list_ranges() + changes[owner].lost)
+                ranges = moved.find_absent(missing.find_present(owned))
+                changes[owner].forfeited += ranges
+                returned.add(ranges)
+            changes[satellite].received += returned.list_ranges()
+            moved.add(returned.list_ranges())
+            if intact := returned.find_absent([(first, stop)]):
+                self._findings.add_violation(
+                    "unplanned-handoff",
+                    f"epoch {commit.epoch}: {format_tiles(intact)} return to satellite "
+                    f"{satellite}, but their owner has not lost them",
+                )
 
     def _get_shipments(self, epoch: int) -> dict[int, Ranges]:
         if epoch not in self._shipments:
@@ -79,22 +171,27 @@ class Ownership:
                 self._shipments[epoch][transfer].append((first, stop))
         return self._shipments[epoch]
 
-    def _apply_handoffs(self, commit: Commit) -> None:
-        epoch, report, arrivals = commit.epoch, self._findings.add_violation, []
+    def _apply_handoffs(self, commit: Commit, changes: dict[int, Change]) -> TileSet:
+        """Return the tiles that moved. No tile moves twice in a commit."""
+        epoch, report, moved = commit.epoch, self._findings.add_violation, TileSet()
         plan_epochs = (commit.get_handoff_ids() >> ROW_BITS).tolist()
         for plan_epoch, (transfer, first, stop) in zip(
             plan_epochs, commit.handoffs.tolist(), strict=True
         ):
             ranges = [(first, stop)]
             offset = _find_stream_offset(self._get_shipments(plan_epoch)[transfer], first, stop)
-            if offset is None:
+            if offset is None or not self.tree.is_ancestor(plan_epoch, epoch):
                 message = f"epoch {epoch}: transfer {transfer} hands off {format_tiles(ranges)}"
                 report("unplanned-handoff", f"{message}, which it was not to carry")
                 continue
             transfers = self._log.plans[plan_epoch, 0].plan.schedule.transfers
             source, target, *_ = transfers.item(transfer)
-            owner = source if source < len(self.owned) else target
-            if absent := self.owned[owner].find_absent(ranges):
+            owner = source if source < len(self.tiles) else target
+            if source != owner and not self._log.genesis.has_archive:
+                message = f"epoch {epoch}: station {source} restores {format_tiles(ranges)}"
+                report("restored-without-archive", f"{message}, but ground.archive is false")
+            absent = self._seek_base(owner, commit).find_absent(ranges)
+            if absent := absent or moved.find_present(ranges):
                 report(
                     "handoff-not-owned",
                     f"epoch {epoch}: transfer {transfer} from node {source} to satellite {target} "
@@ -107,14 +204,12 @@ class Ownership:
             self._handed_off[plan_epoch].add(ranges)
             offsets = (offset + first - stop, offset)
             self.handoffs.append(Handoff(epoch, plan_epoch, transfer, target, *offsets))
-            self.owned[owner].remove(ranges)
-            self.missing[owner].remove(ranges)
-            self.changes[owner][epoch].sent += ranges
-            self.changes[target][epoch].received += ranges
-            arrivals.append((target, ranges))
-        for target, ranges in arrivals:  # after the removals, so no tile moves twice in a commit
-            self.owned[target].add(ranges)
+            moved.add(ranges)
+            changes[owner].sent += ranges
+            changes[owner].targets.append(target)
+            changes[target].received += ranges
         self._findings.counts["handoff_count"] += len(commit.handoffs)
+        return moved
 
 
 def _find_stream_offset(shipments: Ranges, first: int, stop: int) -> int | None:
@@ -125,25 +220,3 @@ def _find_stream_offset(shipments: Ranges, first: int, stop: int) -> int | None:
             return offset + stop - low
         offset += high - low
     return None
-
-
-class OwnedTiles:
-    """One satellite's tiles at any commit. Seeking forward is incremental."""
-
-    def __init__(self, initial_ranges: Ranges, changes: dict[int, Change]) -> None:
-        self._initial_ranges = initial_ranges
-        self._changes = list(changes.items())
-        self._applied_count = 0
-        self._tiles = TileSet(initial_ranges)
-
-    def seek_commit(self, epoch: int) -> TileSet:
-        """Return the tiles owned after the commit of epoch. The next call invalidates them."""
-        changes = self._changes
-        if self._applied_count and changes[self._applied_count - 1][0] > epoch:
-            self._applied_count, self._tiles = 0, TileSet(self._initial_ranges)
-        while self._applied_count < len(changes) and changes[self._applied_count][0] <= epoch:
-            change = changes[self._applied_count][1]
-            self._tiles.remove(change.sent)
-            self._tiles.add(change.received)
-            self._applied_count += 1
-        return self._tiles

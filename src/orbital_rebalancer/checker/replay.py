@@ -7,22 +7,30 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.parallel import start_map
+from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.causality import CausalityCheck
-from orbital_rebalancer.checker.charges import check_charges
+from orbital_rebalancer.checker.charges import check_charges, compute_nominal_ratio
 from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
-from orbital_rebalancer.checker.custody import Custody
-from orbital_rebalancer.checker.energy import EnergyCheck
+from orbital_rebalancer.checker.custody import Custody, CustodyContext
+from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, EnergyCheck
 from orbital_rebalancer.checker.failures import FailureCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.inventory import Stores
 from orbital_rebalancer.checker.leadership import check_leadership
+from orbital_rebalancer.checker.leases import LeaseCheck
 from orbital_rebalancer.checker.links import check_links
 from orbital_rebalancer.checker.ownership import Ownership
+from orbital_rebalancer.checker.processors import (
+    check_processors,
+    list_step_intervals,
+    list_training_intervals,
+)
 from orbital_rebalancer.checker.repeats import check_repeats
 from orbital_rebalancer.checker.routes import RouteCheck
+from orbital_rebalancer.checker.steps import StepCheck
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.transfers import TransferCheck
@@ -30,8 +38,6 @@ from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
-
-_INTERVAL = np.dtype([("satellite", "<i8"), ("epoch", "<i8"), ("start_s", "<f8"), ("end_s", "<f8")])
 
 
 class Replay:
@@ -41,6 +47,7 @@ class Replay:
         self,
         scenario: Scenario,
         world: WorldRecord,
+        contacts: RecordArray,
         log: LogReplay,
         ownership: Ownership,
         history: History,
@@ -48,20 +55,24 @@ class Replay:
     ) -> None:
         self._scenario = scenario
         self._world = world
+        self._contacts = contacts
         self._log = log
         self._ownership = ownership
         self._history = history
         self._findings = findings
         self._trainings = select_logged_trainings(log, history, findings)
-        self._intervals = _list_distinct_intervals(self._trainings)
+        self._intervals = list_training_intervals(self._trainings)
+        self._steps = list_step_intervals(log, history)
         self._traffic = Traffic(log, history, findings)
-        self._energy = EnergyCheck(world, log, history, self._traffic, findings)
+        nominal_ratio = compute_nominal_ratio(scenario, log)
+        self._bundles = BundleCheck(log, history, contacts, nominal_ratio, findings)
+        self._leases = LeaseCheck(log, history, self._bundles, findings)
+        self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
 
-    def check_all(
-        self, terms: Sequence[Term], contacts: RecordArray, stores: Stores, max_worker_count: int
-    ) -> None:
+    def check_all(self, terms: Sequence[Term], stores: Stores, max_worker_count: int) -> None:
         """Check the satellites in workers, and meanwhile what concerns several nodes."""
         log, history, findings = self._log, self._history, self._findings
+        contacts, debited_wh = self._contacts, 0.0
         batches = split_satellites(range(log.satellite_count), max_worker_count)
         check_batch = partial(self._check_satellites, stores)
         with start_map(check_batch, batches, max_worker_count) as results:
@@ -71,18 +82,26 @@ class Replay:
                 findings.add_missing_evidence(
                     "tensor-file-lost", message, not history.is_single_host
                 )
+            self._leases.check_entries()
+            StepCheck(log, history, findings).check_rounds(set(self._intervals["epoch"].tolist()))
+            check_processors(self._scenario, log, self._intervals, self._steps, findings)
             check_repeats(log, history, findings)
             rates = self._world.tiles_per_s
             min_participation = self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, min_participation, findings)
-            check_links(log, history, self._traffic, contacts, findings)
+            check_links(log, history, self._traffic, self._bundles.parcels, contacts, findings)
             check_charges(self._scenario, log, self._traffic, contacts, findings)
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)
-            for batch_findings in results:
+            for batch_findings, batch_wh in results:
                 findings.merge_findings(batch_findings)
+                debited_wh += batch_wh
         check_checksum_sums(log, history, stores, findings)
+        budget_wh = self._scenario.training.energy_budget_wh
+        if budget_wh is not None and debited_wh > budget_wh + ENERGY_TOLERANCE_WH:
+            message = f"the satellites debited {debited_wh} Wh, over energy_budget_wh = {budget_wh}"
+            findings.add_violation("budget-exceeded", message)
 
     def _check_routes(self, contacts: RecordArray) -> None:
         routes = RouteCheck(self._log, self._history, self._traffic, self._findings)
@@ -96,15 +115,19 @@ class Replay:
         is_admitted = self._energy.admissions == Admission.ALL
         transfers.check_handoffs(self._ownership.handoffs, causality.light_s, is_admitted)
 
-    def _check_satellites(self, stores: Stores, satellites: range) -> Findings:
-        """Check the battery, the tile events and the final store of each of satellites."""
+    def _check_satellites(self, stores: Stores, satellites: range) -> tuple[Findings, float]:
+        """Check each battery, tile event and final store. Also return the debited watt-hours."""
         history, faults, findings = self._history, self._scenario.faults, Findings()
         has_faults = bool(faults.schedule or faults.random_per_epoch)
-        actions = self._energy.list_actions(satellites, self._intervals)
+        context = CustodyContext(self._log, self._ownership, history, self._leases, has_faults)
+        computations, debited_wh = np.concatenate((self._intervals, self._steps)), 0.0
+        actions = self._energy.list_actions(satellites, computations)
         for satellite, own_actions in zip(satellites, actions, strict=True):
-            custody = Custody(satellite, self._ownership, history, has_faults, findings)
+            capacity = self._world.storage_bytes[satellite] / self._scenario.data.tile_bytes
+            custody = Custody(satellite, capacity, context, findings)
             debits = custody.replay_events()
-            self._energy.check_battery(satellite, debits, own_actions, findings)
+            loads = self._energy.check_battery(satellite, debits, own_actions, findings)
+            debited_wh += float((loads[:, 1] - loads[:, 0]) @ loads[:, 2]) / 3600
             custody.check_commits()
             if satellite in stores or history.is_single_host:
                 custody.check_final_store([piece[:2] for piece in stores.get(satellite, ())])
@@ -112,14 +135,4 @@ class Replay:
                 findings.unverified["final-store-incomplete"] += 1
                 owned = self._ownership.owned[satellite].list_ranges()
                 findings.counts["missing_tile_count"] += count_tiles(owned)
-        return findings
-
-
-def _list_distinct_intervals(trainings: RecordArray) -> RecordArray:
-    """A rewound epoch trains again in the same interval. check_repeats reports other repeats."""
-    names = list(_INTERVAL.names or ())
-    order = np.lexsort([trainings[name] for name in reversed(names)])
-    intervals = trainings[names].astype(_INTERVAL).take(order)
-    is_first = np.ones(len(intervals), bool)
-    is_first[1:] = intervals[1:] != intervals[:-1]
-    return intervals if is_first.all() else intervals[is_first]
+        return findings, debited_wh

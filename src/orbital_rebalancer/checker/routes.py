@@ -52,9 +52,9 @@ class RouteCheck:
         )
 
     def check_updates(self) -> None:
-        """Each committed contribution reached the ground in messages that can hold a sum."""
-        traffic, hops = self._traffic, self._hops
-        is_carried = np.zeros(len(hops), bool)
+        """Each committed contribution reached the leader in messages that can hold a sum."""
+        traffic = self._traffic
+        is_carried = traffic.is_loopback.copy()
         streams = traffic.streams
         sizes = np.array([epoch.count_update_bytes() for epoch in self._log.epochs], np.int64)
         # Only tensor bytes are charged at the nominal size. Format version 1 did not count them.
@@ -79,7 +79,7 @@ class RouteCheck:
                 self._findings.add_missing_evidence(
                     "contribution-not-sent",
                     f"epoch {epoch.number}: the update of satellite {satellite} is committed, but "
-                    "no recorded messages carried it to the ground",
+                    "no recorded messages carried it to the leader",
                     bool(is_possible[attempts, satellite].any()),
                 )
 

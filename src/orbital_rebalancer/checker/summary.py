@@ -11,6 +11,7 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.records.transfers import ROW_BITS
+from orbital_rebalancer.scenario.schema import Scenario
 
 
 def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
@@ -32,7 +33,7 @@ def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
 def check_summary(
     summary: Mapping[str, object],
     log: LogReplay,
-    tile_bytes: float,
+    scenario: Scenario,
     reserve_wh: FloatArray,
     findings: Findings,
 ) -> None:
@@ -40,7 +41,10 @@ def check_summary(
     if log.finish is None:
         findings.add_violation("summary-mismatch", "summary.json exists, but the log has no Finish")
         return
-    epochs = log.list_result_epochs()
+    # Format version 1 also reported the epochs after the horizon.
+    horizon_s = scenario.training.horizon_s if log.finish.format_version > 1 else math.inf
+    target_epoch = log.target_version.state.round_epoch if log.target_version else None
+    epochs = [e for e in log.epochs[:target_epoch] if e.commit and e.commit.time_s <= horizon_s]
     commits = [epoch.commit for epoch in epochs if epoch.commit]
     rounds = [epoch.round for epoch in epochs if epoch.round]
     moved_tile_count, tile_hop_count = _count_moves(log, commits)
@@ -56,16 +60,17 @@ def check_summary(
         "satellite_count": log.satellite_count,
         "tile_count": log.class_offsets[-1],
         "moved_tile_count": moved_tile_count,
-        "moved_bits": tile_hop_count * 8.0 * tile_bytes,
+        "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "energy_wh": sum(commit.energy_wh for commit in commits),
         "transfer_energy_wh": sum(commit.transfer_energy_wh for commit in commits),
         "min_reserve_margin_wh": float((levels_wh - reserve_wh).min()),
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
     if rounds:
-        candidates = rounds if log.finish.status in ("plateau", "diverged") else rounds[-1:]
-        expected["validation_accuracy"] = max(version.accuracy for version in candidates)
-    if log.target_epoch and (restorations := log.commits[log.target_epoch :]):
+        versions = log.versions[: len(rounds)]
+        candidates = versions if log.finish.status in ("plateau", "diverged") else versions[-1:]
+        expected["validation_accuracy"] = max(version.model.accuracy for version in candidates)
+    if target_epoch and (restorations := log.list_commits()[target_epoch:]):
         expected["restoration_s"] = restorations[-1].time_s - commits[-1].time_s
         expected["restoration_energy_wh"] = sum(commit.energy_wh for commit in restorations)
     for key, value in expected.items():

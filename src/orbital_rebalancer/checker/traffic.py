@@ -5,10 +5,11 @@ from functools import cached_property
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.records.arrays import HOP, LOOPBACK_CONTACT, HopKind
 
 STREAM = np.dtype(
     [(name, "q") for name in ("hop", "first_row", "message_count")]
@@ -51,8 +52,10 @@ class Traffic:
         """Per row of self.sent."""
         self.executions = history.find_executions()[is_planned]
         """Per row of self.sent."""
-        self.used_start_s = np.full(len(self.hops), np.inf)
-        self.used_end_s = np.full(len(self.hops), -np.inf)
+        self.is_loopback = self._find_loopback_hops(log, findings)
+        """These hops count as used, though they use no link and record no event."""
+        self.used_start_s = np.where(self.is_loopback, self.hops["start_s"], np.inf)
+        self.used_end_s = np.where(self.is_loopback, self.hops["end_s"], -np.inf)
         np.minimum.at(self.used_start_s, self.hop_indices, self.sent["start_s"])
         np.maximum.at(self.used_end_s, self.hop_indices, self.sent["end_s"])
         self.is_used = np.isfinite(self.used_start_s)
@@ -61,6 +64,21 @@ class Traffic:
             self.sent["start_s"] < self.hops["start_s"][self.hop_indices] - TIME_TOLERANCE_S
         ) | (self.sent["end_s"] > self.hops["end_s"][self.hop_indices] + TIME_TOLERANCE_S)
         report_rows(findings, "unplanned-traffic", self.sent, is_outside, "is outside its hop")
+
+    def _find_loopback_hops(self, log: LogReplay, findings: Findings) -> BoolArray:
+        """A satellite's plan reaches the leader role only through that satellite."""
+        authors = [logged.plan.schedule.leader for logged in log.plans.values()]
+        leaders = np.array([-1 if author is None else author for author in authors], np.int64)
+        hops, leaders = self.hops, leaders[self.hop_plans]
+        is_root = np.maximum(hops["source"], hops["target"]) >= log.satellite_count
+        is_loopback = is_root & (np.minimum(hops["source"], hops["target"]) == leaders)
+        is_loopback &= (hops["contact"] == LOOPBACK_CONTACT) & (hops["kind"] <= HopKind.REDUCE)
+        for plan in np.unique(self.hop_plans[is_root & (leaders >= 0) & ~is_loopback]).tolist():
+            message = (
+                f"epoch {self.plan_epochs[plan]}: satellite {authors[plan]} plans a ground hop"
+            )
+            findings.add_violation("unplanned-traffic", message)
+        return np.asarray(is_loopback)
 
     @cached_property
     def streams(self) -> RecordArray:

@@ -6,7 +6,8 @@ from itertools import pairwise
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, Ranges, RecordArray
-from orbital_rebalancer.checker.commit_log import TIME_TOLERANCE_S, LogReplay
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Handoff

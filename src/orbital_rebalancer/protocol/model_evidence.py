@@ -35,9 +35,11 @@ def describe_encoding(
 
     return ModelEncoded(
         xxh3_64_intdigest(data.data),
+        len(data),
         bits,
         source_hash,
         xxh3_64_intdigest(decoded.data),
+        element_count,
         *measure_vector(exact),
         *measure_vector(decoded - exact),
     )

@@ -137,10 +137,12 @@ class ModelEncoded(HistoryEvent, frozen=True):
     """A leader is about to send a broadcast or a checkpoint. The hashes are XXH3-64."""
 
     data_hash: int
+    byte_count: int
     bits: float
     source_hash: int
     """A broadcast names a StateDigest.parameter_hash, and a checkpoint a published_hash."""
     decoded_hash: int
+    element_count: int
     max_magnitude: float
     rms_magnitude: float
     """Of the exact elements that are not frozen."""

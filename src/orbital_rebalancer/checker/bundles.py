@@ -1,0 +1,173 @@
+"""Follows each bundle's parcels from its origin, and checks their sizes and contacts."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.charges import RELATIVE_TOLERANCE
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.records.history import BundleReceived, ParcelSent
+
+
+def describe_parcel(parcel: ParcelSent) -> str:
+    return (
+        f"parcel {parcel.index} of the {parcel.kind} {parcel.bundle!r} from node {parcel.source} "
+        f"to node {parcel.target} at {parcel.segments} s"
+    )
+
+
+@dataclass
+class Bundle:
+    """All stations count as the node satellite_count."""
+
+    kind: str
+    origin: int
+    departure_s: float
+    """Its content was fixed by then."""
+    fragment_count: int
+    sizes: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """By fragment, its byte_count and tensor_byte_count."""
+    arrivals: dict[int, dict[int, tuple[float, ParcelSent]]] = field(
+        default_factory=lambda: defaultdict(dict)
+    )
+    """By node and fragment, the first arrival."""
+
+    def count_tensor_bytes(self) -> int:
+        return sum(tensor_byte_count for _, tensor_byte_count in self.sizes.values())
+
+    def find_completion_s(self, node: int) -> float:
+        """Return when the last fragment reached node, early by TIME_TOLERANCE_S."""
+        arrivals = self.arrivals.get(node, {})
+        if len(arrivals) < self.fragment_count:
+            return math.inf
+        return max(time_s for time_s, _ in arrivals.values())
+
+
+class BundleCheck:
+    """The constructor checks every ParcelSent and BundleReceived event."""
+
+    def __init__(
+        self,
+        log: LogReplay,
+        history: History,
+        contacts: RecordArray,
+        nominal_ratio: float,
+        findings: Findings,
+    ) -> None:
+        self._log, self._history, self._contacts = log, history, contacts
+        self._nominal_ratio, self._findings = nominal_ratio, findings
+        self.bundles: dict[str, Bundle] = {}
+        self.parcels: list[ParcelSent] = []
+        self.used_parcels: dict[int, ParcelSent] = {}
+        """By id, the parcels that their receiver forwarded or read."""
+        parcels = sorted(
+            history.list_events(ParcelSent),
+            key=lambda parcel: (parcel.segments, parcel.contact, parcel.bundle, parcel.index),
+        )
+        for previous, parcel in zip([None, *parcels], parcels, strict=False):
+            if parcel != previous and self._check_shape(parcel):
+                self.parcels.append(parcel)
+                self._add_parcel(parcel, self._check_contact(parcel))
+        for event in history.list_events(BundleReceived):
+            self._check_reception(event)
+        if parcels:
+            findings.counts.update(parcel_count=len(self.parcels), bundle_count=len(self.bundles))
+
+    def _check_shape(self, parcel: ParcelSent) -> bool:
+        times_s = [time_s for segment in parcel.segments for time_s in segment]
+        is_valid = (
+            bool(times_s)
+            and all(earlier <= later for earlier, later in pairwise(times_s))
+            and 0 <= parcel.index < parcel.count
+            and min(parcel.source, parcel.target, parcel.contact) >= 0
+            and 0 <= parcel.tensor_byte_count <= parcel.byte_count
+        )
+        if not is_valid:
+            self._findings.add_violation("history-malformed", f"{parcel} is not a valid parcel")
+        return is_valid
+
+    def _report_parcel(self, code: str, parcel: ParcelSent, phrase: str) -> None:
+        self._findings.add_violation(code, f"{describe_parcel(parcel)} {phrase}")
+
+    def report_absent(self, code: str, message: str, start_s: float, end_s: float) -> None:
+        """Report evidence that should have been recorded between two mission times."""
+        epochs = self._log.find_epoch(start_s) - 1, self._log.find_epoch(end_s)
+        self._findings.add_missing_evidence(code, message, self._history.has_gap_between(*epochs))
+
+    def _check_contact(self, parcel: ParcelSent) -> float:
+        """Return the parcel's arrival time."""
+        start_s, end_s = parcel.segments[0][0], parcel.segments[-1][1]
+        required_bytes = parcel.byte_count + (self._nominal_ratio - 1) * parcel.tensor_byte_count
+        if not parcel.bits >= (1 - RELATIVE_TOLERANCE) * 8 * required_bytes:
+            phrase = f"is charged {parcel.bits:g} bits, not {8 * required_bytes:g}"
+            self._report_parcel("wrong-nominal-size", parcel, phrase)
+        if parcel.contact >= len(self._contacts):
+            message = f"{describe_parcel(parcel)} uses a contact that is not in the contact plan"
+            self.report_absent("closed-link", message, start_s, math.inf)
+            return end_s
+        source, target, open_s, close_s, rate_bps, light_s = self._contacts.item(parcel.contact)
+        is_open = open_s - TIME_TOLERANCE_S <= start_s and end_s <= close_s + TIME_TOLERANCE_S
+        if not is_open or (source, target) != (parcel.source, parcel.target):
+            self._report_parcel("closed-link", parcel, "is outside its contact")
+        duration_s = sum(stop_s - first_s for first_s, stop_s in parcel.segments)
+        if parcel.bits > rate_bps * (duration_s + TIME_TOLERANCE_S):
+            self._report_parcel("rate-exceeded", parcel, "exceeds its contact's rate")
+        return float(end_s + light_s - TIME_TOLERANCE_S)
+
+    def _add_parcel(self, parcel: ParcelSent, arrival_s: float) -> None:
+        ground, start_s = self._log.satellite_count, parcel.segments[0][0]
+        source, target = min(parcel.source, ground), min(parcel.target, ground)
+        if (bundle := self.bundles.get(parcel.bundle)) is None:
+            bundle = Bundle(parcel.kind, source, start_s, parcel.count)
+            self.bundles[parcel.bundle] = bundle
+        sizes = parcel.byte_count, parcel.tensor_byte_count
+        is_same = bundle.sizes.setdefault(parcel.index, sizes) == sizes
+        if not is_same or (parcel.kind, parcel.count) != (bundle.kind, bundle.fragment_count):
+            self._report_parcel("implausible-byte-count", parcel, "differs from an earlier hop")
+        if not self._use_fragment(bundle, source, parcel.index, start_s):
+            message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
+            self.report_absent("causality", message, bundle.departure_s, start_s)
+        arrivals = bundle.arrivals[target]
+        if arrival_s < arrivals.get(parcel.index, (math.inf,))[0] and not self._is_cut(parcel):
+            arrivals[parcel.index] = arrival_s, parcel
+
+    def _is_cut(self, parcel: ParcelSent) -> bool:
+        """Whether an injected link fault covers the whole transmission."""
+        start_s, end_s, ground = (
+            parcel.segments[0][0],
+            parcel.segments[-1][1],
+            self._log.satellite_count,
+        )
+        return any(
+            sum(
+                node in fault.targets or (node >= ground and fault.includes_coordinator)
+                for node in (parcel.source, parcel.target)
+            )
+            == (2 if fault.kind == "link_drop" else 1)
+            for fault, _, _ in self._history.link_faults
+            if fault.time_s <= start_s and end_s < fault.time_s + fault.duration_s
+        )
+
+    def _use_fragment(self, bundle: Bundle, node: int, index: int, time_s: float) -> bool:
+        """Return whether node has the fragment at time_s."""
+        if node == bundle.origin:
+            return True
+        arrival = bundle.arrivals[node].get(index)
+        if arrival is not None:
+            self.used_parcels[id(arrival[1])] = arrival[1]
+        return arrival is not None and arrival[0] <= time_s
+
+    def _check_reception(self, event: BundleReceived) -> None:
+        bundle = self.bundles.get(event.bundle)
+        if bundle is None or not all(
+            self._use_fragment(bundle, event.node, index, event.time_s)
+            for index in range(bundle.fragment_count)
+        ):
+            message = f"{event} precedes the arrival of one of its parcels"
+            start_s = bundle.departure_s if bundle else 0.0
+            self.report_absent("causality", message, start_s, event.time_s)

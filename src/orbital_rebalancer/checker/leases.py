@@ -1,0 +1,209 @@
+"""Checks that a node leads, steps and commits only with what has reached it (P2)."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import islice
+from typing import NamedTuple
+
+from orbital_rebalancer.checker.bundles import BundleCheck
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S, ChainState, Version
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.records.chain import get_author
+from orbital_rebalancer.records.history import BundleReceived, ModelEncoded, StepRepeated
+from orbital_rebalancer.records.log import Checkpoint, Commit, Lease, Plan, Succession
+
+
+class Reception(NamedTuple):
+    departure_s: float
+    arrival_s: float
+    origin: int
+    tensor_byte_count: int
+
+
+class LeaseCheck:
+    """A bundle can hold only what its origin knew when its first parcel left."""
+
+    def __init__(
+        self, log: LogReplay, history: History, bundles: BundleCheck, findings: Findings
+    ) -> None:
+        self._log, self._history, self._bundles, self._findings = log, history, bundles, findings
+        self._ground = log.satellite_count
+        self._receptions: dict[int, list[Reception]] = defaultdict(list)
+        """By node, in the order of departure."""
+        for event in history.list_events(BundleReceived):
+            if bundle := bundles.bundles.get(event.bundle):
+                fields = bundle.departure_s, event.time_s, bundle.origin
+                self._receptions[event.node].append(Reception(*fields, bundle.count_tensor_bytes()))
+        for receptions in self._receptions.values():
+            receptions.sort()
+        self._encodings = {event.data_hash: event for event in history.list_events(ModelEncoded)}
+        element_counts = (event.element_count for event in self._encodings.values())
+        self._model_byte_count = 4 * max(element_counts, default=0)
+        self._step_ends_s: dict[tuple[int, int], float] = {}
+        """By standby and epoch."""
+        self._uplinks = sorted(
+            reception
+            for receptions in self._receptions.values()
+            for reception in receptions
+            if reception.origin == self._ground
+        )
+
+    def check_entries(self) -> None:
+        for step in self._history.repeated_steps:
+            self._check_repeated_step(step)
+        for state in self._log.states.values():
+            if isinstance(state.record, Plan | Commit) and state.parent:
+                self._check_author(state.record, state.parent)
+            elif isinstance(state.record, Succession) and state.parent:
+                self._check_succession(state.record, state.parent)
+                self._findings.counts["succession_count"] += 1
+        for time_s, states in self._log.deliveries:
+            if not any(self._list_receptions(self._ground, states[-1].time_s, time_s)):
+                message = (
+                    f"at {time_s} s the ground commits an entry of {states[-1].time_s} s, but no "
+                    "bundle that left after that had arrived"
+                )
+                self._bundles.report_absent(
+                    "commit-before-arrival", message, states[-1].time_s, time_s
+                )
+        for version in self._log.versions:
+            if version.checkpoint:
+                self._check_checkpoint(version, version.checkpoint)
+
+    def has_uplink(self, start_s: float, end_s: float) -> bool:
+        """Whether a bundle left the ground after start_s, and had arrived by end_s."""
+        return any(_select_receptions(self._uplinks, start_s, end_s))
+
+    def _list_receptions(self, node: int, start_s: float, end_s: float) -> Iterator[Reception]:
+        return _select_receptions(self._receptions[node], start_s, end_s)
+
+    def _has_tensor(self, node: int, byte_count: int, start_s: float, end_s: float) -> bool:
+        receptions = self._list_receptions(node, start_s, end_s)
+        return any(reception.tensor_byte_count >= byte_count for reception in receptions)
+
+    def _get_commit_time_s(self, epoch: int) -> float:
+        return self._log.epochs[epoch - 1].plans[-1].schedule.deadline_s if epoch else 0.0
+
+    def _has_state(self, node: int, round_epoch: int, time_s: float) -> bool:
+        """Whether node can hold the server's state after the round of round_epoch at time_s."""
+        if round_epoch == 0 and not self._log.is_warm_start:
+            return True  # untrained weights follow from the seed
+        if round_epoch and self._log.epochs[round_epoch - 1].plans[0].schedule.leader == node:
+            return True
+        if self._step_ends_s.get((node, round_epoch), math.inf) <= time_s + TIME_TOLERANCE_S:
+            return True
+        start_s = self._get_commit_time_s(round_epoch)
+        return self._has_tensor(node, self._model_byte_count, start_s, time_s)
+
+    def _has_checkpoint(self, node: int, round_epoch: int, time_s: float) -> bool:
+        """Whether node has relayed all of the checkpoint of that round."""
+        return any(
+            bundle.origin == node or bundle.find_completion_s(node) <= time_s
+            for version in self._log.versions
+            if version.checkpoint and version.state.round_epoch == round_epoch
+            if (bundle := self._bundles.bundles.get(version.checkpoint.bundle))
+        )
+
+    def _check_repeated_step(self, step: StepRepeated) -> None:
+        if (step.epoch, 0) not in self._log.plans:
+            self._findings.add_violation("unlogged-plan", f"the log has no plan for {step}")
+            return
+        epoch, node = self._log.epochs[step.epoch - 1], step.satellite
+        commit_s = self._get_commit_time_s(step.epoch)
+        for subject, has_arrived in (
+            ("sum", self._has_tensor(node, epoch.count_update_bytes(), commit_s, step.start_s)),
+            ("previous state", self._has_state(node, epoch.base.round_epoch, step.start_s)),
+        ):
+            if not has_arrived:
+                message = f"{step} starts before the {subject} has reached the standby"
+                start_s = self._get_commit_time_s(epoch.base.round_epoch)
+                self._bundles.report_absent("causality", message, start_s, step.start_s)
+        self._step_ends_s.setdefault((node, step.epoch), step.end_s)
+
+    def _check_author(self, record: Plan | Commit, parent: ChainState) -> None:
+        author, lease = get_author(record), parent.lease
+        subject = f"epoch {record.epoch}: the {type(record).__name__} of "
+        subject += "the ground" if author is None else f"satellite {author}"
+        is_other_leader = isinstance(record, Plan) and author != parent.leader
+        if is_other_leader or (author is None) != (lease is None):
+            message = f"{subject} extends a chain that it does not lead"
+            self._findings.add_violation("leader-without-lease", message)
+        elif lease and isinstance(record, Plan) and record.schedule.start_s > lease.expiry_s:
+            time_s = record.schedule.start_s
+            renewal_s = time_s - (lease.expiry_s - lease.time_s)
+            if not self.has_uplink(renewal_s, time_s):
+                message = f"{subject} starts after lease {lease.number} expired without a renewal"
+                self._bundles.report_absent("leader-without-lease", message, renewal_s, time_s)
+
+    def _check_succession(self, succession: Succession, parent: ChainState) -> None:
+        leader, time_s, cause = succession.leader, succession.time_s, succession.cause
+        subject = f"satellite {leader} starts to lead at {time_s} s ({cause})"
+        if not self._is_entitled(succession, parent):
+            message = f"{subject}, but its chain does not name it for that"
+            self._findings.add_violation("leader-without-lease", message)
+        elif not self._has_entry(leader, parent, time_s):
+            message = f"{subject}, before the entry that it extends has reached it"
+            self._bundles.report_absent("leader-without-lease", message, parent.time_s, time_s)
+        arguments = leader, parent.round_epoch, time_s
+        if not (self._has_state(*arguments) or self._has_checkpoint(*arguments)):
+            message = f"{subject}, before the model of round {parent.round_count} has reached it"
+            start_s = self._get_commit_time_s(parent.round_epoch)
+            self._bundles.report_absent("leader-without-state", message, start_s, time_s)
+
+    def _is_entitled(self, succession: Succession, parent: ChainState) -> bool:
+        """Any satellite that has the state may take over, since the ground commits one fork."""
+        if parent.lease is None:
+            return False
+        if parent.leader is None or succession.cause == "lease":
+            return (parent.leader, parent.lease.holder) == (None, succession.leader)
+        if succession.cause == "handover" and parent.commit:
+            schedule = self._log.plans[parent.commit.epoch, 0].plan.schedule
+            return schedule.successor == succession.leader
+        return True
+
+    def _has_entry(self, node: int, state: ChainState, time_s: float) -> bool:
+        """Whether the last entry of state's chain that node did not write reached it in time."""
+        while state.parent and (state.record is None or get_author(state.record) == node):
+            if isinstance(state.record, Succession):
+                return True  # it was checked by itself
+            state = state.parent
+        if isinstance(state.record, Plan):
+            hops = state.record.schedule.hops
+            if (hops["end_s"][hops["target"] == node] <= time_s).any():
+                return True
+        return any(
+            (reception.origin == self._ground) == isinstance(state.record, Lease)
+            for reception in self._list_receptions(node, state.time_s, time_s)
+        )
+
+    def _check_checkpoint(self, version: Version, checkpoint: Checkpoint) -> None:
+        bundle, subject = self._bundles.bundles.get(checkpoint.bundle), version.model.version
+        start_s, encoding = version.state.time_s, self._encodings.get(checkpoint.data_hash)
+        if bundle is None or bundle.find_completion_s(self._ground) > version.time_s:
+            message = f"version {subject} is committed before {checkpoint.bundle!r} has arrived"
+            self._bundles.report_absent("commit-before-arrival", message, start_s, version.time_s)
+        elif bundle.departure_s < start_s - TIME_TOLERANCE_S or not self._has_state(
+            bundle.origin, version.state.round_epoch, bundle.departure_s
+        ):
+            message = f"version {subject} leaves node {bundle.origin} before that has the model"
+            self._bundles.report_absent("causality", message, start_s, bundle.departure_s)
+        elif encoding and bundle.count_tensor_bytes() < encoding.byte_count:
+            self._findings.add_violation(
+                "wrong-nominal-size",
+                f"version {subject} has {encoding.byte_count} bytes, but {checkpoint.bundle!r} is "
+                f"charged for a tensor of {bundle.count_tensor_bytes()}",
+            )
+
+
+def _select_receptions(
+    receptions: list[Reception], start_s: float, end_s: float
+) -> Iterator[Reception]:
+    """Yield the receptions that left after start_s and had arrived by end_s."""
+    first = bisect_left(receptions, (start_s - TIME_TOLERANCE_S,))
+    for reception in islice(receptions, first, bisect_left(receptions, (end_s,))):
+        if reception.arrival_s <= end_s + TIME_TOLERANCE_S:
+            yield reception

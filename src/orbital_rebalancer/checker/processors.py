@@ -1,0 +1,92 @@
+"""Checks the time that steps and planning take, and that a processor does one thing at a time."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.checker.chain import TIME_TOLERANCE_S
+from orbital_rebalancer.checker.charges import compute_nominal_ratio
+from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
+from orbital_rebalancer.checker.links import find_overlaps
+from orbital_rebalancer.records.log import Lease
+from orbital_rebalancer.scenario.schema import Scenario
+
+ORBIT_PLANNING_FACTOR = 4
+
+INTERVAL = np.dtype([("satellite", "<i8"), ("epoch", "<i8"), ("start_s", "<f8"), ("end_s", "<f8")])
+
+
+def list_training_intervals(trainings: RecordArray) -> RecordArray:
+    """A rewound epoch trains again in the same interval. check_repeats reports other repeats."""
+    names = list(INTERVAL.names or ())
+    order = np.lexsort([trainings[name] for name in reversed(names)])
+    intervals = trainings[names].astype(INTERVAL).take(order)
+    is_first = np.ones(len(intervals), bool)
+    is_first[1:] = intervals[1:] != intervals[:-1]
+    return intervals if is_first.all() else intervals[is_first]
+
+
+def list_step_intervals(log: LogReplay, history: History) -> RecordArray:
+    """Return the INTERVAL rows of the server's steps on leading satellites and standbys."""
+    rows = [
+        (step.satellite, step.epoch, step.start_s, step.end_s)
+        for step in history.repeated_steps
+        if (step.epoch, 0) in log.plans
+    ]
+    for epoch in log.epochs:
+        schedule = epoch.plans[0].schedule
+        if epoch.round and schedule.leader is not None:
+            start_s = schedule.deadline_s - schedule.step_s
+            rows.append((schedule.leader, epoch.number, start_s, schedule.deadline_s))
+    return np.array(rows, INTERVAL)
+
+
+def check_processors(
+    scenario: Scenario,
+    log: LogReplay,
+    trainings: RecordArray,
+    steps: RecordArray,
+    findings: Findings,
+) -> None:
+    """trainings and steps are INTERVAL rows."""
+    flops = scenario.get_satellite_flops()
+    for satellite, epoch, start_s, end_s in steps.tolist():
+        spec = log.epochs[epoch - 1].spec
+        required_s = spec.server_flops * compute_nominal_ratio(scenario, log) / flops if spec else 0
+        if not end_s - start_s >= required_s - TIME_TOLERANCE_S:
+            findings.add_violation(
+                "uncharged-step-time",
+                f"epoch {epoch}: satellite {satellite} takes the server's step in "
+                f"{end_s - start_s} s, but it needs {required_s} s at training.flops = {flops:g}",
+            )
+    intervals = np.concatenate((trainings, steps))
+    is_overlapping = find_overlaps(intervals["start_s"], intervals["end_s"], intervals["satellite"])
+    for satellite, epoch, start_s, _ in intervals[is_overlapping].tolist():
+        findings.add_violation(
+            "processor-overlap",
+            f"epoch {epoch}: satellite {satellite} starts to compute at {start_s} s, before its "
+            "previous training or step has ended",
+        )
+    if scenario.planner.planning_s != "measured":
+        _check_planning(scenario.planner.planning_s, log, findings)
+
+
+def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> None:
+    """The first plan costs planning_s. Flows that were solved in orbit are older than a solve."""
+    leases = (state.record for state in log.states.values() if isinstance(state.record, Lease))
+    if (lease := next(leases, None)) and lease.time_s < planning_s - TIME_TOLERANCE_S:
+        message = f"the first lease is at {lease.time_s} s, before planning_s = {planning_s}"
+        findings.add_violation("uncharged-planning-time", message)
+    for epoch in log.epochs:
+        schedule, lease = epoch.plans[0].schedule, epoch.base.lease
+        if lease is None or not schedule.transfers["tile_count"].any():
+            continue
+        snapshot_s = schedule.select_tile_hops()["start_s"].max(initial=0) - schedule.plan_age_s
+        required_s = planning_s * (ORBIT_PLANNING_FACTOR if snapshot_s > lease.time_s else 1)
+        if schedule.plan_age_s < required_s - TIME_TOLERANCE_S:
+            findings.add_violation(
+                "uncharged-planning-time",
+                f"epoch {epoch.number} moves tiles by flows that are {schedule.plan_age_s} s old, "
+                f"but solving them takes {required_s} s",
+            )
