@@ -1,6 +1,6 @@
-"""Creates version-1.tar.xz: a project with a finished and a killed run of release 0.1.0.
+"""Creates version-N.tar.xz: a project with a finished and a killed run in format version N.
 
-Usage: python create_fixtures.py SOURCE_DIRECTORY_OF_THE_RELEASE
+Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE
 """
 
 import json
@@ -36,8 +36,7 @@ tile_bytes = 2e8
 [training]
 model = "mlp"
 samples_per_round = 96
-batch_size = 16
-tiles_per_s = 4
+{local_settings}tiles_per_s = 4
 target_accuracy = 0.4
 horizon_s = 10000
 
@@ -54,8 +53,10 @@ def clear_owner(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
-def create_project(project, source_directory):
-    (project / "scenario.toml").write_text(SCENARIO)
+def create_project(project, format_version, source_directory):
+    """Version 2 uses the default algorithm, which chooses its own batch size."""
+    local_settings = "batch_size = 16\n" if format_version == 1 else ""
+    (project / "scenario.toml").write_text(SCENARIO.format(local_settings=local_settings))
     (project / "faults.csv").write_text(FAULTS)
     command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml", "--output"]
     options = {"cwd": project, "env": os.environ | {"PYTHONPATH": source_directory}}
@@ -65,7 +66,7 @@ def create_project(project, source_directory):
         while not progress_path.exists() or json.loads(progress_path.read_text())["epoch"] < 2:
             assert process.poll() is None
         os.killpg(process.pid, signal.SIGKILL)
-    for path in project.glob("runs/*/scenario.toml"):
+    for path in (*project.glob("runs/*/scenario.toml"), *project.glob("runs/*/run.json")):
         text = path.read_text().replace(str(project), "/original/project")
         path.unlink()
         path.write_text(text)
@@ -74,6 +75,8 @@ def create_project(project, source_directory):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
-        create_project(Path(directory), os.path.abspath(sys.argv[1]))
-        with tarfile.open(Path(__file__).with_name("version-1.tar.xz"), "w:xz") as archive:
+        create_project(Path(directory), int(sys.argv[1]), os.path.abspath(sys.argv[2]))
+        with tarfile.open(
+            Path(__file__).with_name(f"version-{sys.argv[1]}.tar.xz"), "w:xz"
+        ) as archive:
             archive.add(directory, "project", filter=clear_owner)

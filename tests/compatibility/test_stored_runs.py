@@ -1,4 +1,4 @@
-"""Runs of release 0.1.0 open, check, report and resume. create_fixtures.py recorded them."""
+"""Runs of formats 1 and 2 open, check, report and resume. create_fixtures.py recorded them."""
 
 import csv
 import json
@@ -16,10 +16,17 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.migration import VERSION_1_STEPS
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
+only_version_1 = pytest.mark.parametrize("format_version", [1])
+
+
+@pytest.fixture(params=[1, 2])
+def format_version(request):
+    return request.param
+
 
 @pytest.fixture
-def runs(tmp_path):
-    with tarfile.open(Path(__file__).with_name("version-1.tar.xz")) as archive:
+def runs(tmp_path, format_version):
+    with tarfile.open(Path(__file__).with_name(f"version-{format_version}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     return tmp_path / "project/runs"
 
@@ -61,7 +68,7 @@ def test_killed_run_is_checked_without_a_change(runs):
     assert read_files(directory) == files
 
 
-def test_killed_run_resumes_and_keeps_its_entries(runs):
+def test_killed_run_resumes_and_keeps_its_entries(runs, format_version):
     directory = runs / "killed"
     old_payloads = read_payloads(directory)
     summary = run_json_command("resume", directory, "--check")
@@ -69,13 +76,14 @@ def test_killed_run_resumes_and_keeps_its_entries(runs):
     payloads = read_payloads(directory)
     assert payloads[: len(old_payloads)] == old_payloads
     versions = [decode_log_record(payload).format_version for payload in payloads]
-    assert set(versions[: len(old_payloads)]) == {1}
+    assert set(versions[: len(old_payloads)]) == {format_version}
     assert set(versions[len(old_payloads) :]) == {FORMAT_VERSION}
     assert read_rounds(directory)[:2] == read_rounds(runs / "finished")[:2]
     assert json.loads((directory / "run.json").read_text())["format_version"] == FORMAT_VERSION
     run_command("report", directory)
 
 
+@only_version_1
 def test_stored_scenario_resolves_to_the_released_trainer(runs):
     training = read_stored_scenario(runs / "finished/scenario.toml").training
     assert (training.server_momentum, training.min_participation) == (0.7, 0.8)
@@ -96,7 +104,8 @@ def test_stored_scenario_starts_a_new_run(runs):
         ("max_rate_bps = 2500000000.0", "max_rate_bps = 3e9", "the contacts"),
     ],
 )
-def test_killed_run_does_not_resume_as_another_job(runs, old, new, expected):
+def test_killed_run_does_not_resume_as_another_job(runs, format_version, old, new, expected):
+    expected = expected if format_version == 1 else f"{old.split()[0]} was"
     path = runs / "killed/scenario.toml"
     path.write_text(path.read_text().replace(old, new))
     files = read_files(path.parent)
@@ -104,6 +113,7 @@ def test_killed_run_does_not_resume_as_another_job(runs, old, new, expected):
     assert read_files(path.parent) == files
 
 
+@only_version_1
 @pytest.mark.parametrize("step_count", range(1, len(VERSION_1_STEPS) + 1))
 def test_migration_that_was_interrupted_is_completed(runs, step_count):
     for migrate in VERSION_1_STEPS[:step_count]:
