@@ -9,6 +9,14 @@ PRIOR_FLOOR = 1e-4
 """Added to a class mix before the logarithm, so that absent classes stay finite."""
 
 
+def compute_class_weights(recipe: Recipe, round_mix: Float32Array) -> Float32Array | None:
+    """Return each class's loss weight, if any. Their mean over round_mix is 1."""
+    if not (recipe.max_class_weight and round_mix.any()):
+        return None
+    weights = 1 / np.maximum(len(round_mix) * round_mix, 1 / recipe.max_class_weight)
+    return np.asarray(weights / (weights @ round_mix), np.float32)
+
+
 def compute_class_balance(
     recipe: Recipe, labels: IntArray, round_mix: Float32Array
 ) -> tuple[Float32Array | None, Float32Array]:
@@ -19,10 +27,9 @@ def compute_class_balance(
     which misses a round is not unlearned.
     """
     local_mix = np.bincount(labels, minlength=len(round_mix)) / len(labels)
-    if not recipe.max_class_weight:
+    weights = compute_class_weights(recipe, round_mix)
+    if weights is None:
         return None, (recipe.logit_adjustment * np.log(local_mix + PRIOR_FLOOR)).astype(np.float32)
-    weights = 1 / np.maximum(len(round_mix) * round_mix, 1 / recipe.max_class_weight)
-    weights /= weights @ round_mix
     offsets = recipe.logit_adjustment * np.log(weights * local_mix + PRIOR_FLOOR)
     offsets += (1 - recipe.logit_adjustment) * np.log(weights * round_mix + PRIOR_FLOOR)
-    return weights.astype(np.float32), offsets.astype(np.float32)
+    return weights, offsets.astype(np.float32)

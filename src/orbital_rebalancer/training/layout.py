@@ -1,5 +1,6 @@
 """The structure of a model's flat vector, which lets one optimizer serve every model."""
 
+import itertools
 from dataclasses import dataclass
 
 import numpy as np
@@ -27,6 +28,10 @@ class Segment:
     def shape(self) -> tuple[int]:
         return (self.size,)
 
+    @property
+    def ranges(self) -> tuple[slice, ...]:
+        return (slice(self.offset, self.offset + self.size),)
+
 
 @dataclass(frozen=True)
 class Matrix:
@@ -47,9 +52,19 @@ class Matrix:
     def shape(self) -> tuple[int, int]:
         return self.input_count + (self.bias_offset is not None), self.output_count
 
+    @property
+    def ranges(self) -> tuple[slice, ...]:
+        """The ranges of the weight and of the bias in the flat vector."""
+        weight = slice(
+            self.weight_offset, self.weight_offset + self.input_count * self.output_count
+        )
+        if self.bias_offset is None:
+            return (weight,)
+        return weight, slice(self.bias_offset, self.bias_offset + self.output_count)
+
     def read(self, vector: Float32Array) -> Float32Array:
         """Return W. It may be a view of vector, so do not modify it."""
-        weight = self._get_weight(vector)
+        weight = self.get_weight(vector)
         if self.bias_offset is None:
             return weight
         stop = self.bias_offset + self.output_count
@@ -59,11 +74,12 @@ class Matrix:
 
     def write(self, vector: Float32Array, values: Float32Array) -> None:
         """Store W in vector."""
-        self._get_weight(vector)[:] = values[: self.input_count]
+        self.get_weight(vector)[:] = values[: self.input_count]
         if self.bias_offset is not None:
             vector[self.bias_offset : self.bias_offset + self.output_count] = values[-1]
 
-    def _get_weight(self, vector: Float32Array) -> Float32Array:
+    def get_weight(self, vector: Float32Array) -> Float32Array:
+        """Return a view of W without the bias."""
         flat = vector[self.weight_offset :][: self.input_count * self.output_count]
         if self.is_transposed:
             return flat.reshape(self.output_count, self.input_count).T
@@ -92,3 +108,17 @@ class ParameterLayout:
     @property
     def trainable(self) -> tuple[Matrix | Segment, ...]:
         return self.matrices + self.vectors
+
+    @property
+    def frozen(self) -> tuple[Segment, ...]:
+        """The maximal ranges that training never changes."""
+        spans = sorted(
+            (span.start, span.stop)
+            for part in self.trainable + self.buffers
+            for span in part.ranges
+        )
+        return tuple(
+            Segment("frozen", start, stop - start)
+            for (_, start), (stop, _) in itertools.pairwise([(0, 0), *spans, (self.size, 0)])
+            if start < stop
+        )

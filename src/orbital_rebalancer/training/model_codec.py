@@ -1,12 +1,10 @@
-"""The rounding and packing of a flat vector for the broadcast.
+"""The rounding and packing of a flat vector, for broadcasts and checkpoints.
 
-Matrices are rounded to a grid with one step size for each output. The other elements, which are
-few or sensitive (normalization scales, variances, frozen weights), stay float32.
+Weights are rounded to a grid with one step size for each output. Biases, normalization scales and
+buffers are few and sensitive, so they stay float32. Frozen elements are not encoded.
 """
 
-import math
 from collections.abc import Mapping
-from dataclasses import replace
 from typing import Protocol, TypeAlias
 
 import numpy as np
@@ -21,7 +19,7 @@ from orbital_rebalancer.training.packing import (
     unpack_values,
 )
 
-STEP_SIZES = np.exp2(np.arange(256, dtype=np.float32) / 8 - 26)
+STEP_SIZES = np.exp2(np.arange(256, dtype=np.float32) / 6 - 32)
 """The step size that each one-byte code stands for."""
 
 MatrixFactors: TypeAlias = Mapping[str, tuple[list[Float32Array], list[Float32Array]]]
@@ -34,51 +32,49 @@ class ModelCodec(Protocol):
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
         """Return byte_count bytes. factors may be empty."""
 
-    def decode(self, payload: ByteArray) -> Float32Array: ...
-
-
-def list_other_ranges(layout: ParameterLayout) -> list[slice]:
-    """Return the ranges of the flat vector that are in no matrix."""
-    is_in_matrix = np.zeros(layout.size, np.float32)
-    for matrix in layout.matrices:
-        matrix.write(is_in_matrix, np.broadcast_to(np.float32(1), matrix.shape))
-    edges = np.flatnonzero(np.diff(is_in_matrix == 0, prepend=False, append=False))
-    return [slice(*pair) for pair in edges.reshape(-1, 2).tolist()]
+    def decode(self, payload: ByteArray, vector: Float32Array) -> None:
+        """Write every element that is not frozen into vector."""
 
 
 class GridCodec:
+    """The float32 ranges, and then each matrix's step codes and its levels in storage order.
+
+    A weight's error is at most half of its output's step, which is the smallest of STEP_SIZES
+    whose grid covers the output's weights.
+    """
+
     def __init__(self, layout: ParameterLayout, bits: int) -> None:
-        self._size, self._bits = layout.size, bits
-        self._matrices = () if bits == FLOAT_BITS else layout.matrices
-        self._center = (2**bits - 1) / 2
-        self._float_ranges = list_other_ranges(replace(layout, matrices=self._matrices))
-        sizes = [4 * (part.stop - part.start) for part in self._float_ranges]
-        for matrix in self._matrices:
-            sizes += [matrix.output_count, count_packed_bytes(math.prod(matrix.shape), bits)]
-        self._boundaries = np.cumsum(sizes)[:-1]
+        self._bits, self._center = bits, (2**bits - 1) / 2
+        self.matrices = () if bits == FLOAT_BITS else layout.matrices
+        self.float_ranges = [part.ranges[0] for part in layout.vectors + layout.buffers]
+        for matrix in layout.matrices:
+            self.float_ranges += matrix.ranges if bits == FLOAT_BITS else matrix.ranges[1:]
+        sizes = [4 * (span.stop - span.start) for span in self.float_ranges]
+        for matrix in self.matrices:
+            weight_count = matrix.input_count * matrix.output_count
+            sizes += [matrix.output_count, count_packed_bytes(weight_count, bits)]
+        self._boundaries = np.cumsum(sizes, dtype=np.int64)[:-1]
         self.byte_count = sum(sizes)
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
-        parts = [vector[part].view(np.uint8) for part in self._float_ranges]
-        for matrix in self._matrices:
-            weights = matrix.read(vector)
-            steps = np.abs(weights).max(axis=0) / self._center
+        parts = [vector[span].view(np.uint8) for span in self.float_ranges]
+        for matrix in self.matrices:
+            weights = matrix.get_weight(vector)
+            steps = np.maximum(weights.max(axis=0), -weights.min(axis=0)) / self._center
             codes = np.searchsorted(STEP_SIZES[:-1], steps).astype(np.uint8)
-            levels = np.rint(weights / STEP_SIZES[codes] + self._center).clip(0, 2 * self._center)
-            values = levels.astype(get_unsigned_type(self._bits)).ravel()
-            parts += [codes, pack_values(values, self._bits)]
-        return np.concatenate(parts)
+            levels = (weights / STEP_SIZES[codes]).ravel("F" if matrix.is_transposed else "C")
+            levels += self._center
+            np.rint(levels, out=levels).clip(0, 2 * self._center, out=levels)
+            parts += [codes, pack_values(levels.astype(get_unsigned_type(self._bits)), self._bits)]
+        return np.concatenate([np.empty(0, np.uint8), *parts])
 
-    def decode(self, payload: ByteArray) -> Float32Array:
-        vector = np.empty(self._size, np.float32)
+    def decode(self, payload: ByteArray, vector: Float32Array) -> None:
         parts = iter(np.split(payload, self._boundaries))
-        for float_range in self._float_ranges:
-            vector[float_range] = next(parts).view(np.float32)
-        for matrix in self._matrices:
-            steps = STEP_SIZES[next(parts)]
-            values = unpack_values(next(parts), math.prod(matrix.shape), self._bits)
-            weights = values.reshape(matrix.shape).astype(np.float32)
-            weights -= self._center
+        for span in self.float_ranges:
+            vector[span] = next(parts).view(np.float32)
+        for matrix in self.matrices:
+            steps, stored = STEP_SIZES[next(parts)], vector[matrix.ranges[0]]
+            levels = unpack_values(next(parts), len(stored), self._bits)
+            np.subtract(levels, self._center, out=stored, dtype=np.float32)
+            weights = matrix.get_weight(vector)
             weights *= steps
-            matrix.write(vector, weights)
-        return vector

@@ -4,10 +4,12 @@ build_broadcast -> compute_update on each satellite -> packing.add_updates -> ap
 """
 
 import math
+from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError
@@ -23,7 +25,7 @@ from orbital_rebalancer.training.algorithms.interface import (
 )
 from orbital_rebalancer.training.algorithms.registry import load_algorithm
 from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
-from orbital_rebalancer.training.class_balance import compute_class_balance
+from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.model_codec import GridCodec, ModelCodec
@@ -37,7 +39,7 @@ from orbital_rebalancer.training.server_state import (
     get_scalar,
     select_prefix,
 )
-from orbital_rebalancer.training.shaped_codec import ShapedCodec
+from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
 from orbital_rebalancer.training.tally import (
     append_tally,
     compute_tally,
@@ -46,9 +48,12 @@ from orbital_rebalancer.training.tally import (
 )
 from orbital_rebalancer.training.update_codec import (
     MAX_MAGNITUDE,
+    SEED_COUNT,
     Update,
     UpdateCodec,
+    UpdateGrid,
     build_update_codec,
+    compute_weight_unit,
 )
 
 MIN_GRID_BITS = 6
@@ -88,15 +93,29 @@ class RoundComponents(NamedTuple):
 def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     algorithm = load_algorithm(recipe.algorithm)
     client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
-    is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and bool(layout.matrices)
+    is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and any(
+        matrix.rows_per_tile for matrix in layout.matrices
+    )
+    sent_layout = replace(layout, vectors=layout.vectors + layout.frozen)
     model_codec: ModelCodec
     if is_shaped:
-        client, model_codec = ensure_factors(client), ShapedCodec(layout, recipe.broadcast_bits)
+        client, model_codec = (
+            ensure_factors(client),
+            ShapedCodec(sent_layout, recipe.broadcast_bits),
+        )
     else:
-        model_codec = GridCodec(layout, math.ceil(recipe.broadcast_bits))
-    update_codec = build_update_codec(layout, client.get_statistic_shapes(), recipe.update_bits)
+        bits = recipe.broadcast_bits
+        model_codec = GridCodec(
+            sent_layout, math.ceil(bits) if bits >= MIN_GRID_BITS else UNFACTORED_BITS
+        )
+    update_codec = build_update_codec(
+        layout,
+        client.get_statistic_shapes(),
+        recipe.update_bits,
+        get_factor_shapes(layout, client.recipe),
+    )
     broadcast_codec = BroadcastCodec(
-        model_codec, layout.class_count, update_codec.range_count, server.broadcast_names
+        model_codec, layout, len(update_codec.initial_ranges), server.broadcast_names
     )
     return RoundComponents(client, server, update_codec, broadcast_codec, is_shaped)
 
@@ -111,19 +130,22 @@ def build_broadcast(
     if "last_step" in optimizer_state:
         parameters = parameters + recipe.lookahead * optimizer_state["last_step"]
     schedule = 1.0 if components.server.is_normalized else _compute_schedule(state, recipe)
+    class_mix = sample_counts.sum(axis=0) / max(sample_counts.sum(), 1)
     broadcast = Broadcast(
+        source_hash=xxh3_64_intdigest(state["parameters"].data),
         rate_factor=get_backoff(state) * schedule,
-        max_sample_count=max(int(sample_counts.sum(axis=1).max()), 1),
-        class_mix=sample_counts.sum(axis=0) / max(sample_counts.sum(), 1),
-        ranges=optimizer_state.get("ranges", np.empty(0, np.float32)),
+        class_mix=class_mix,
+        grid=UpdateGrid(
+            compute_weight_unit(sample_counts, compute_class_weights(recipe, class_mix)),
+            _get_ranges(components.update_codec, state, recipe),
+            int(get_scalar(state, "round_count")) % SEED_COUNT,
+        ),
         parameters=parameters,
         server_vectors={
             name: optimizer_state.get(name, np.zeros_like(parameters))
             for name in components.server.broadcast_names
         },
     )
-    if len(broadcast.ranges) != (range_count := components.update_codec.range_count):
-        broadcast = broadcast._replace(ranges=np.zeros(range_count, np.float32))
     factors = collect_factors(components.client, select_prefix(state, "factors"))
     return components.broadcast_codec.encode(broadcast, factors)
 
@@ -175,9 +197,7 @@ def compute_update(
             )
         statistics = {name: np.zeros_like(value) for name, value in task.statistics.items()}
         update, task.state = Update(np.zeros_like(change), statistics, MAX_MAGNITUDE), {}
-    packed = components.update_codec.encode(
-        update, len(labels), received.max_sample_count, received.ranges, rng
-    )
+    packed = components.update_codec.encode(update, len(labels), received.grid, rng)
     if recipe.has_tally:
         packed = append_tally(packed, compute_tally(labels, class_weights, logit_offsets))
     model.release_buffers()
@@ -196,10 +216,15 @@ def apply_update(
     """Take the server's step. The result depends only on the arguments, which are not modified."""
     update_sum, tally = split_tally(layout, recipe, update_sum)
     components = get_components(layout, recipe)
-    mean, magnitudes = components.update_codec.decode(update_sum)
+    mean, peaks = components.update_codec.decode(update_sum)
     with np.errstate(all="ignore"):
         next_state = _take_server_step(layout, state, recipe, mean)
-    next_state[f"{recipe.algorithm}/ranges"] = recipe.range_headroom * magnitudes
+    next_state[f"{recipe.algorithm}/ranges"] = components.update_codec.predict_ranges(
+        _get_ranges(components.update_codec, state, recipe),
+        peaks,
+        recipe.range_headroom,
+        int(get_scalar(next_state, f"{recipe.algorithm}/step_count")),
+    )
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
     is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())
@@ -213,6 +238,11 @@ def apply_update(
             "training.server_learning_rate or training.learning_rate"
         )
     return RoundResult(next_state, get_published_parameters(next_state), mean.loss, is_recovery)
+
+
+def _get_ranges(codec: UpdateCodec, state: ServerState, recipe: Recipe) -> Float32Array:
+    ranges = state.get(f"{recipe.algorithm}/ranges", codec.initial_ranges)
+    return ranges if len(ranges) == len(codec.initial_ranges) else codec.initial_ranges
 
 
 def _compute_schedule(state: ServerState, recipe: Recipe) -> float:

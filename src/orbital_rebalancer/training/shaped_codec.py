@@ -9,13 +9,15 @@ Huffman-coded. journal/broadcast-quantization.md has the measurements.
 import itertools
 import math
 import zlib
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
-from orbital_rebalancer.training.model_codec import MatrixFactors, list_other_ranges
+from orbital_rebalancer.training.model_codec import GridCodec, MatrixFactors
 
 DAMPINGS = (0.01, 0.05)
 """Of the input and output factors, relative to their mean eigenvalues."""
@@ -23,6 +25,14 @@ SCALE_CODES_PER_OCTAVE = 2
 MAX_LEVEL = 127
 SIZE_TOLERANCE_BITS = 0.03
 MAX_SEARCH_STEPS = 6
+UNFACTORED_BITS = 8
+"""The width of a matrix that has no Kronecker factors, such as a grouped convolution."""
+MAX_STEP_OCTAVES = 2.65
+"""A step is at most 2 ** (MAX_STEP_OCTAVES - bits) deviations: 0.6 bits less than the mean."""
+MAX_ERROR_OCTAVES = 2.25
+MAX_RELATIVE_ERROR = 0.8
+DAMPING_FACTORS = (1.0, 8.0, 64.0)
+"""More damping gives less feedback and a smaller error. After the last, there is no feedback."""
 
 
 class AxisMetric(NamedTuple):
@@ -77,90 +87,131 @@ def _compute_steps(base_step: float, scale_codes: ByteArray, row_count: int) -> 
     return np.outer(scales[:row_count] * np.float32(base_step), scales[row_count:])
 
 
-class MatrixRounder:
-    """Rounds one matrix at any resolution."""
+def bound_relative_error(bits: float) -> float:
+    """Return the bound on the norm of a matrix's error over the norm of the matrix.
 
-    def __init__(self, matrix: Matrix, vector: Float32Array, factors: MatrixFactors) -> None:
-        self._values = np.ascontiguousarray(matrix.read(vector))
-        self._metrics = list(
-            map(_decompose_factor, factors.get(matrix.name, ([], [])), matrix.shape, DAMPINGS)
-        )
+    A matrix with an outlier may instead have an error of max(abs(W)) / (2 * MAX_LEVEL) an element.
+    """
+    return min(MAX_RELATIVE_ERROR, math.pow(2, MAX_ERROR_OCTAVES - bits))
+
+
+class MatrixRounder:
+    """Rounds one matrix at any resolution, within bound_relative_error(bits).
+
+    The factors describe the loss only near the matrix, so a matrix that they call unimportant
+    still needs that bound.
+    """
+
+    def __init__(
+        self, matrix: Matrix, vector: Float32Array, factors: MatrixFactors, bits: float
+    ) -> None:
+        self._values, self._bits = np.ascontiguousarray(matrix.read(vector)), bits
+        self._max_error = bound_relative_error(bits) * float(np.linalg.norm(self._values))
+        self._factors = factors.get(matrix.name, ([], []))
+        self._damping_factors = iter(DAMPING_FACTORS if matrix.name in factors else ())
+        log_sensitivity = self._build_next_metrics()
+        self.log_importance = math.log2(self._deviation) + log_sensitivity
+        """The log of the square root of the loss that an error of one deviation adds."""
+
+    def _build_next_metrics(self) -> float:
+        """Advance to the next of DAMPING_FACTORS, and return the log of the mean sensitivity."""
+        factor = next(self._damping_factors, 0.0)
+        sides = self._factors if factor else ([], [])
+        dampings = [factor * damping for damping in DAMPINGS]
+        self._metrics = list(map(_decompose_factor, sides, self._values.shape, dampings))
         logs = [-np.log2(metric.weights) for metric in self._metrics]
         codes = np.concatenate([SCALE_CODES_PER_OCTAVE * (log - log.mean()) for log in logs])
         self.scale_codes = np.rint(codes).astype(np.int8).view(np.uint8)
         relative_values = self._values / _compute_steps(1.0, self.scale_codes, len(self._values))
-        deviation = math.sqrt(np.mean(relative_values**2)) + 1e-20
+        self._deviation = math.sqrt(np.mean(relative_values**2)) + 1e-20
         self._min_step = float(np.abs(relative_values).max()) / MAX_LEVEL + 1e-20
-        self._unit_step = deviation
-        if matrix.name in factors:
-            self._unit_step = float(2 ** sum(log.mean() for log in logs))
-        self.log_deviation = math.log2(deviation / self._unit_step)
+        return -float(sum(log.mean() for log in logs))
 
-    def round_values(self, resolution: float) -> tuple[float, ByteArray]:
-        """Return the base step and the levels. All elements add equally to the loss."""
-        base_step = max(self._unit_step * resolution, self._min_step)
-        steps = _compute_steps(base_step, self.scale_codes, len(self._values))
-        levels = np.rint(self._values / steps)
-        feedbacks = (metric.feedbacks for metric in self._metrics)
-        for (rows, left), (columns, right) in itertools.product(*feedbacks):
-            block = rows, columns
-            levels[block] = round_with_feedback(self._values[block], steps[block], left, right)
-        return base_step, levels.astype(np.int8).view(np.uint8).ravel()
+    def round_values(self, log_step: float) -> tuple[float, ByteArray]:
+        """Return the base step, which is about 2 ** log_step deviations, and the levels."""
+        relative_step = math.pow(2, min(log_step, MAX_STEP_OCTAVES - self._bits))
+        while True:
+            base_step = max(self._deviation * relative_step, self._min_step)
+            steps = _compute_steps(base_step, self.scale_codes, len(self._values))
+            levels = np.rint(self._values / steps)
+            feedbacks = [metric.feedbacks for metric in self._metrics]
+            for (rows, left), (columns, right) in itertools.product(*feedbacks):
+                block = rows, columns
+                levels[block] = round_with_feedback(self._values[block], steps[block], left, right)
+            if not feedbacks[0] or np.linalg.norm(levels * steps - self._values) <= self._max_error:
+                return base_step, levels.astype(np.int8).view(np.uint8).ravel()
+            self._build_next_metrics()
 
 
 class ShapedCodec:
-    """The other elements and each matrix's base step as float32, and then one deflate stream.
+    """GridCodec's bytes for all but the factored matrices, their base steps, and a deflate stream.
 
     The stream is padded to a fixed size, which the planner can know in advance.
     """
 
     def __init__(self, layout: ParameterLayout, bits: float) -> None:
-        self._layout, self._bits = layout, bits
-        self._other_ranges = list_other_ranges(layout)
-        self._sizes = [math.prod(matrix.shape) for matrix in layout.matrices]
-        self._float_bytes = 4 * (layout.size - sum(self._sizes) + len(self._sizes))
-        # The second term lets the coarsest grid, which leaves only scale codes and zeros, fit.
+        self._bits = bits
+        self.matrices = tuple(matrix for matrix in layout.matrices if matrix.rows_per_tile)
+        others = tuple(matrix for matrix in layout.matrices if not matrix.rows_per_tile)
+        self.grid_codec = GridCodec(replace(layout, matrices=others), UNFACTORED_BITS)
+        self._sizes = [math.prod(matrix.shape) for matrix in self.matrices]
+        # The second term lets the coarsest grid fit beside its scale codes and Huffman tables.
         self._stream_bytes = max(
             math.ceil(bits * sum(self._sizes) / 8),
-            sum(self._sizes) // 8 + sum(sum(matrix.shape) + 32 for matrix in layout.matrices),
+            math.ceil((bits - 0.3) * sum(self._sizes) / 8)
+            + sum(sum(matrix.shape) // 4 + 48 for matrix in self.matrices),
         )
-        self.byte_count = self._float_bytes + self._stream_bytes
+        self.byte_count = self.grid_codec.byte_count + 4 * len(self._sizes) + self._stream_bytes
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
-        """Search for the finest resolution that fits. Halving it costs about a bit a value."""
-        rounders = [MatrixRounder(matrix, vector, factors) for matrix in self._layout.matrices]
-        log_deviations = [rounder.log_deviation for rounder in rounders]
-        log_resolution = float(np.average(log_deviations, weights=self._sizes)) + 2 - self._bits
+        stream = self._search_resolution(vector, factors) or self._search_resolution(vector, {})
+        if not stream:
+            raise InputError(
+                f"training.broadcast_bits = {self._bits} cannot hold this model's weights within a "
+                f"relative error of {bound_relative_error(self._bits):.2f}. Raise it."
+            )
+        payload = self.grid_codec.encode(vector, {}).tobytes() + stream
+        return np.frombuffer(payload.ljust(self.byte_count, b"\0"), np.uint8)
+
+    def _search_resolution(self, vector: Float32Array, factors: MatrixFactors) -> bytes:
+        """Return the base steps and the stream of the finest resolution that fits, if any.
+
+        All elements add equally to the loss. Halving the steps costs about a bit a value.
+        """
+        rounders = [MatrixRounder(matrix, vector, factors, self._bits) for matrix in self.matrices]
+        weights = np.array([matrix.name in factors for matrix in self.matrices]) * self._sizes
+        logs = np.array([rounder.log_importance for rounder in rounders])
+        log_steps = 2 - self._bits - (weights > 0) * (logs - logs @ weights / max(weights.sum(), 1))
         best = b""
         for step_count in itertools.count(1):
             base_steps, levels = zip(
-                *(rounder.round_values(2**log_resolution) for rounder in rounders), strict=True
+                *map(MatrixRounder.round_values, rounders, log_steps), strict=True
             )
             scale_codes = np.concatenate([rounder.scale_codes for rounder in rounders])
             stream = _compress_parts([scale_codes, *levels])
             spare_bits = 8 * (self._stream_bytes - len(stream)) / sum(self._sizes)
             if spare_bits >= 0:
                 best = max(best, np.array(base_steps, np.float32).tobytes() + stream, key=len)
+            elif log_steps.min() >= MAX_STEP_OCTAVES - self._bits:
+                break
             if best and (0 <= spare_bits <= SIZE_TOLERANCE_BITS or step_count >= MAX_SEARCH_STEPS):
                 break
             gain = max(1, step_count - MAX_SEARCH_STEPS // 2)
-            log_resolution += gain * (SIZE_TOLERANCE_BITS / 2 - spare_bits)
-        payload = b"".join([*(vector[part].tobytes() for part in self._other_ranges), best])
-        return np.frombuffer(payload.ljust(self.byte_count, b"\0"), np.uint8)
+            log_steps += gain * (SIZE_TOLERANCE_BITS / 2 - spare_bits)
+        return best
 
-    def decode(self, payload: ByteArray) -> Float32Array:
-        vector, matrices = np.empty(self._layout.size, np.float32), self._layout.matrices
-        floats = payload[: self._float_bytes].view(np.float32)
-        for part in self._other_ranges:
-            vector[part], floats = np.split(floats, [part.stop - part.start])
-        stream = zlib.decompressobj(-zlib.MAX_WBITS).decompress(payload[self._float_bytes :].data)
+    def decode(self, payload: ByteArray, vector: Float32Array) -> None:
+        matrices, offset = self.matrices, self.grid_codec.byte_count
+        grid_payload, base_steps, stream = np.split(payload, [offset, offset + 4 * len(matrices)])
+        self.grid_codec.decode(grid_payload, vector)
+        data = zlib.decompressobj(-zlib.MAX_WBITS).decompress(stream.data)
         sizes = [sum(matrix.shape) for matrix in matrices] + self._sizes
-        parts = np.split(np.frombuffer(stream, np.uint8), np.cumsum(sizes))
+        parts = np.split(np.frombuffer(data, np.uint8), np.cumsum(sizes))
         for index, matrix in enumerate(matrices):
-            values = _compute_steps(floats[index], parts[index], matrix.shape[0])
+            base_step = base_steps.view(np.float32)[index]
+            values = _compute_steps(base_step, parts[index], matrix.shape[0])
             values *= parts[len(matrices) + index].view(np.int8).reshape(matrix.shape)
             matrix.write(vector, values)
-        return vector
 
 
 def _compress_parts(parts: list[ByteArray]) -> bytes:

@@ -4,20 +4,34 @@ journal/update-quantization.md compares the options.
 """
 
 import math
+from collections.abc import Collection
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
-from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.records.recipe import EXACT_BITS
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Tensors, TensorShapes, count_parameters, split_tensors
 from orbital_rebalancer.training.packing import (
+    CHUNK_LENGTH,
+    UnsignedArray,
     compute_sum_width,
     get_unsigned_type,
     pack_values,
     unpack_values,
+)
+from orbital_rebalancer.training.sketches import (
+    ELEMENTS_PER_BUCKET,
+    MAX_PEAK,
+    MIN_PEAK,
+    PEAK_WORD_COUNT,
+    decode_peaks,
+    decode_sketch,
+    encode_peaks,
+    encode_sketch,
 )
 
 FIXED_POINT_SCALE = 2**24
@@ -26,6 +40,13 @@ MAX_SAMPLE_COUNT = 2**29 - 1
 """With these bounds no sum of updates overflows: 2^24 * 2^10 * (2^29 - 1) < 2^63."""
 SCALAR_SCALE = 2**32
 """Fixed-point scale of the unquantized values beside a quantized update, whose weight is near 1."""
+SEED_COUNT = 2**24
+SAMPLE_NOISE_RATIO = 3.0
+"""A typical ratio of one tile's gradient to the mean gradient of a satellite's tiles."""
+FACTOR_HEADROOM = 1.0
+MAX_RANGE_DECAY = 0.9
+RANGE_RAMP_ROUNDS = 3
+"""The initial ranges are a guess, so ranges may shrink faster in the first rounds."""
 
 
 class Update(NamedTuple):
@@ -37,42 +58,50 @@ class Update(NamedTuple):
     loss: float
 
 
+class UpdateGrid(NamedTuple):
+    """The quantization parameters of one round, which the broadcast carries."""
+
+    weight_unit: float
+    """A satellite encodes its update times sample_count / weight_unit."""
+    ranges: Float32Array
+    """The largest magnitude on each tensor's grid."""
+    seed: int
+    """Of the overflow sketch. It is below SEED_COUNT, and differs between rounds."""
+
+
 class UpdateCodec(Protocol):
     exact_count: int
     """Length of PackedUpdate.exact."""
     value_count: int
-    range_count: int
+    initial_ranges: Float32Array
+    """UpdateGrid.ranges of the first round."""
 
     def encode(
-        self,
-        update: Update,
-        sample_count: int,
-        max_sample_count: int,
-        ranges: Float32Array,
-        rng: np.random.Generator,
+        self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
     ) -> PackedUpdate:
-        """Encode a finite update. All of a round's satellites share max_sample_count and ranges."""
+        """Encode a finite update. All of a round's satellites share grid."""
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
-        """Return the mean of the updates in total, and that of each tensor's largest magnitude."""
+        """Return the mean of the updates in total, and each tensor's peak for predict_ranges."""
+
+    def predict_ranges(
+        self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
+    ) -> Float32Array:
+        """Return the ranges of the round after step_count, which had ranges and peaks."""
 
 
 class FixedPointCodec:
     """rint(value * 2^24) * sample_count as int64, followed by sample_count and the loss."""
 
-    value_count = range_count = 0
+    value_count = 0
+    initial_ranges = np.empty(0, np.float32)
 
     def __init__(self, layout: ParameterLayout, statistic_shapes: TensorShapes) -> None:
         self._size, self._statistic_shapes = layout.size, statistic_shapes
         self.exact_count = layout.size + count_parameters(statistic_shapes) + 2
 
     def encode(
-        self,
-        update: Update,
-        sample_count: int,
-        max_sample_count: int,
-        ranges: Float32Array,
-        rng: np.random.Generator,
+        self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
     ) -> PackedUpdate:
         statistics = [update.statistics[name].ravel() for name in self._statistic_shapes]
         tail = [1 / FIXED_POINT_SCALE, update.loss]
@@ -93,84 +122,156 @@ class FixedPointCodec:
         statistics = split_tensors(mean[self._size :], self._statistic_shapes)
         return Update(mean[: self._size], statistics, float(mean[-1])), np.empty(0, np.float32)
 
+    def predict_ranges(
+        self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
+    ) -> Float32Array:
+        return ranges
+
 
 class StochasticCodec:
     """Unbiased rounding of each tensor to a grid over [-range, range] that all satellites share.
 
-    A tensor that exceeds its range is scaled down as a whole, which keeps its direction and keeps
-    a factor positive semidefinite. With a range of 0, as in the first round, every tensor is
-    scaled to fill the grid. Each satellite reports its tensors' true and encoded magnitudes, and
-    the server restores the mean's magnitude from their sums.
+    The part of an element beyond the range enters a count sketch, so the decoded mean is unbiased
+    for any ranges. Good ranges only make it precise.
 
-    The exact part is the weight, the loss, both magnitudes of each tensor, and the buffers.
+    The statistics in factor_names are Kronecker factors, which only precondition and must stay
+    positive semidefinite. One that exceeds its range is scaled down as a whole, and the server
+    restores the magnitude of the mean.
+
+    The exact part is the weight, the loss, the seed, each tensor's magnitude and the share of the
+    grid that it fills, the buffers, each tensor's peak words, and the sketches.
     """
 
-    def __init__(self, layout: ParameterLayout, statistic_shapes: TensorShapes, bits: int) -> None:
+    def __init__(
+        self,
+        layout: ParameterLayout,
+        statistic_shapes: TensorShapes,
+        bits: int,
+        factor_names: Collection[str] = (),
+    ) -> None:
         self._layout, self._statistic_shapes, self._bits = layout, statistic_shapes, bits
-        self._shapes = [part.shape for part in layout.trainable] + list(statistic_shapes.values())
-        self._offsets = np.cumsum([0, *map(math.prod, self._shapes)]).tolist()
+        shapes = [part.shape for part in layout.trainable] + list(statistic_shapes.values())
+        sizes = np.array([math.prod(shape) for shape in shapes])
+        self._offsets: list[int] = [0, *sizes.cumsum().tolist()]
+        self._is_factor = np.array(
+            [False] * len(layout.trainable) + [name in factor_names for name in statistic_shapes]
+        )
         self._max_level = 2 ** (bits - 1) - 1
         self._float_type: Any = np.float32 if bits <= 16 else np.float64
+        bucket_counts = np.where(self._is_factor, 0, -(-sizes // ELEMENTS_PER_BUCKET))
+        buffer_size = sum(part.size for part in layout.buffers)
+        counts = [2, 1, 2 * len(sizes), buffer_size, PEAK_WORD_COUNT * len(sizes), *bucket_counts]
+        self._exact_boundaries = np.cumsum(counts)[:-1]
+        self.exact_count = int(sum(counts))
         self.value_count = 8 * math.ceil(self._offsets[-1] / 8)  # every plane is whole bytes
-        self.range_count = len(self._shapes)
-        self.exact_count = 2 + 2 * self.range_count + sum(part.size for part in layout.buffers)
+        self.initial_ranges = np.where(self._is_factor, 0, 1).astype(np.float32)
 
     def encode(
-        self,
-        update: Update,
-        sample_count: int,
-        max_sample_count: int,
-        ranges: Float32Array,
-        rng: np.random.Generator,
+        self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
     ) -> PackedUpdate:
-        weight = sample_count / max_sample_count
-        tensors = [part.read(update.change) for part in self._layout.trainable]
-        tensors += [update.statistics[name] for name in self._statistic_shapes]
+        weight = sample_count / grid.weight_unit
+        exact = np.zeros(self.exact_count, np.int64)
+        scalars, seed, scales, buffers, peak_words, *sketches = self._split_exact(exact)
+        tensors = self._list_segments(update)
+        peaks = weight * np.array(
+            [max(max(part.max(), -part.min()) for part in parts) for parts in tensors], np.float64
+        )
+        limits = np.maximum(grid.ranges, np.maximum(peaks * self._is_factor, MIN_PEAK))
         values = np.zeros(self.value_count, get_unsigned_type(self._bits))
-        scalars = [weight, weight * min(update.loss, MAX_MAGNITUDE)]
-        for tensor, offset, limit in zip(tensors, self._offsets, ranges.tolist(), strict=False):
-            magnitude = weight * max(float(tensor.max()), -float(tensor.min()))
-            limit = max(limit, magnitude, 1 / SCALAR_SCALE)
-            levels = rng.random(tensor.shape, self._float_type)
-            levels += tensor * self._float_type(weight * self._max_level / limit)
-            levels += self._max_level
-            # Floating-point rounding can carry the largest value to the next level.
-            np.minimum(levels, 2 * self._max_level, out=levels)
-            values[offset : offset + tensor.size] = levels.ravel()
-            scalars += [min(magnitude, MAX_MAGNITUDE), magnitude / limit]
-        buffers = [
-            weight * part.read(update.change).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE)
-            for part in self._layout.buffers
-        ]
-        exact = np.rint(np.concatenate([scalars, *buffers]) * SCALAR_SCALE).astype(np.int64)
+        for index, segments in enumerate(tensors):
+            scale, offset = weight * self._max_level / limits[index], self._offsets[index]
+            if peaks[index] > limits[index]:
+                levels = np.concatenate(segments, dtype=np.float64) * scale
+                segments, scale = [levels.clip(-self._max_level, self._max_level)], 1.0
+                bucket_count, overflow = len(sketches[index]), levels - segments[0]
+                sketches[index][:] = encode_sketch(overflow, bucket_count, grid.seed, rng)
+            for segment in segments:
+                self._round_segment(segment, scale, rng, values[offset : offset + len(segment)])
+                offset += len(segment)
+        scalars[:] = _to_fixed_point([weight, weight * min(update.loss, MAX_MAGNITUDE)])
+        seed[:] = grid.seed
+        magnitudes = np.where(self._is_factor, peaks, limits)
+        scales[:] = _to_fixed_point([np.minimum(magnitudes, MAX_PEAK), magnitudes / limits]).ravel()
+        if len(buffers):
+            changes = np.concatenate([part.read(update.change) for part in self._layout.buffers])
+            buffers[:] = _to_fixed_point(weight * changes.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))
+        peak_words[:] = encode_peaks(peaks)
         return PackedUpdate(1, exact, len(values), self._bits, pack_values(values, self._bits))
 
     def decode(self, total: PackedUpdate) -> tuple[Update, Float32Array]:
-        scalars = total.exact / total.exact[0]
-        offset = 2 + 2 * self.range_count
-        magnitudes, grid_shares = scalars[2:offset].reshape(-1, 2).T
-        limits = magnitudes / np.maximum(grid_shares, 1 / SCALAR_SCALE)
-        steps = limits * SCALAR_SCALE / total.exact[0] / self._max_level
-        width = compute_sum_width(total.value_bits, total.term_count)
-        parts = np.split(unpack_values(total.packed, total.value_count, width), self._offsets[1:])
-        zero_level = float(total.term_count * self._max_level)
-        tensors = (
-            ((part - zero_level) * step).astype(np.float32).reshape(shape)
-            for part, step, shape in zip(parts, steps, self._shapes, strict=False)
+        (weight, loss), seed, scales, buffers, peak_words, *sketches = self._split_exact(
+            total.exact
         )
-        change = np.zeros(self._layout.size, np.float32)
-        for trainable in self._layout.trainable:
-            trainable.write(change, next(tensors))
+        magnitudes, grid_shares = scales.reshape(2, -1)
+        steps = magnitudes / np.maximum(grid_shares, 1) * SCALAR_SCALE / weight / self._max_level
+        width = compute_sum_width(total.value_bits, total.term_count)
+        values = unpack_values(total.packed, total.value_count, width)
+        statistics = {
+            name: np.empty(shape, np.float32) for name, shape in self._statistic_shapes.items()
+        }
+        mean = Update(np.zeros(self._layout.size, np.float32), statistics, float(loss / weight))
+        for index, segments in enumerate(self._list_segments(mean)):
+            levels = values[self._offsets[index] : self._offsets[index + 1]].astype(np.float64)
+            levels -= total.term_count * self._max_level
+            if sketches[index].any():
+                levels += decode_sketch(sketches[index], len(levels), seed[0] // total.term_count)
+            for segment in segments:
+                np.multiply(levels[: len(segment)], steps[index], out=segment)
+                levels = levels[len(segment) :]
         for buffer in self._layout.buffers:
-            buffer.write(change, scalars[offset : offset + buffer.size])
-            offset += buffer.size
-        statistics = dict(zip(self._statistic_shapes, tensors, strict=True))
-        return Update(change, statistics, float(scalars[1])), magnitudes.astype(np.float32)
+            buffer.write(mean.change, buffers[: buffer.size] / weight)
+            buffers = buffers[buffer.size :]
+        return mean, decode_peaks(peak_words)
+
+    def predict_ranges(
+        self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
+    ) -> Float32Array:
+        decay = min(MAX_RANGE_DECAY, step_count / (step_count + RANGE_RAMP_ROUNDS))
+        predicted = peaks * np.where(self._is_factor, FACTOR_HEADROOM, headroom)
+        predicted = np.where(peaks > 0, np.maximum(predicted, decay * ranges), ranges)
+        # A multiple of MIN_PEAK is exact in fixed point, so decode recovers the range exactly.
+        return np.asarray(np.ceil(predicted.clip(0, MAX_PEAK) / MIN_PEAK) * MIN_PEAK, np.float32)
+
+    def _split_exact(self, exact: IntArray) -> list[IntArray]:
+        return np.split(exact, self._exact_boundaries)
+
+    def _list_segments(self, update: Update) -> list[list[NDArray[Any]]]:
+        """Return each tensor as flat views, in the order of storage."""
+        tensors = [[update.change[span] for span in part.ranges] for part in self._layout.trainable]
+        return tensors + [[update.statistics[name].ravel()] for name in self._statistic_shapes]
+
+    def _round_segment(
+        self, segment: NDArray[Any], scale: float, rng: np.random.Generator, output: UnsignedArray
+    ) -> None:
+        for start in range(0, len(segment), CHUNK_LENGTH):
+            levels = segment[start : start + CHUNK_LENGTH] * self._float_type(scale)
+            levels += rng.random(len(levels), self._float_type)
+            np.floor(levels, out=levels)
+            levels += self._max_level
+            # Floating-point rounding can carry the largest magnitude to the next level.
+            output[start : start + CHUNK_LENGTH] = levels.clip(0, 2 * self._max_level, out=levels)
+
+
+def _to_fixed_point(values: ArrayLike) -> IntArray:
+    return np.rint(np.asarray(values, np.float64) * SCALAR_SCALE).astype(np.int64)
+
+
+def compute_weight_unit(sample_counts: IntArray, class_weights: Float32Array | None) -> float:
+    """Return the expected magnitude of the largest satellite's sum, in mean gradients.
+
+    It follows the plan's sample_counts[N, C], so that the ranges need not.
+    """
+    weights = np.ones(sample_counts.shape[1]) if class_weights is None else class_weights
+    magnitudes = sample_counts @ weights + SAMPLE_NOISE_RATIO * np.sqrt(sample_counts @ weights**2)
+    return max(float(magnitudes.max()), 1.0)
 
 
 def build_update_codec(
-    layout: ParameterLayout, statistic_shapes: TensorShapes, bits: int
+    layout: ParameterLayout,
+    statistic_shapes: TensorShapes,
+    bits: int,
+    factor_names: Collection[str] = (),
 ) -> UpdateCodec:
     if bits == EXACT_BITS:
         return FixedPointCodec(layout, statistic_shapes)
-    return StochasticCodec(layout, statistic_shapes, bits)
+    return StochasticCodec(layout, statistic_shapes, bits, factor_names)

@@ -30,7 +30,6 @@ ALGORITHMS = {
         KfacServer,
         {
             "update_bits": 9,
-            "range_headroom": 0.95,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
             "server_learning_rate": 0.11,

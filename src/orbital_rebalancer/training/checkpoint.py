@@ -1,0 +1,28 @@
+"""The published model as a leading satellite sends it to the ground."""
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.model_codec import GridCodec
+
+CHECKPOINT_BITS = 8
+"""The narrowest width that costs no accuracy (journal/broadcast-quantization.md)."""
+
+
+def count_checkpoint_bytes(layout: ParameterLayout, bits: int) -> int:
+    return GridCodec(layout, bits).byte_count
+
+
+def encode_checkpoint(layout: ParameterLayout, parameters: Float32Array, bits: int) -> ByteArray:
+    """Round the weights to bits (2 to 16, or 32 for float32). Frozen weights are left out."""
+    return GridCodec(layout, bits).encode(parameters, {})
+
+
+def decode_checkpoint(
+    layout: ParameterLayout, data: ByteArray, bits: int, initial_parameters: Float32Array
+) -> Float32Array:
+    """Return the flat vector, with the frozen weights of initial_parameters."""
+    codec, parameters = GridCodec(layout, bits), initial_parameters.copy()
+    if len(data) != codec.byte_count:
+        raise ValueError(f"expected a checkpoint of {codec.byte_count} bytes, got {len(data)}")
+    codec.decode(data, parameters)
+    return parameters
