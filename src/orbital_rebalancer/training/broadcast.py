@@ -65,6 +65,7 @@ class BroadcastCodec:
         for part, vector in zip(parts, [parameters, *vectors], strict=True):
             self.model_codec.decode(part, vector)
         return Broadcast(
+            int(payload[:HASH_BYTES].view("<u8")[0]),
             float(header[0]),
             header[3 : 3 + self._class_count],
             UpdateGrid(float(header[1]), header[3 + self._class_count :], int(header[2])),
