@@ -12,6 +12,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.validation import BUILTIN_ALGORITHMS
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.recipes import compute_uplink_asymmetry, list_recipes
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -94,3 +95,16 @@ def test_example_algorithm_learns(load_recipes, monkeypatch):
     [recipe] = load_recipes("training.algorithm=custom_algorithm:fedyogi")
     fleet = Fleet(sample_counts=np.full((2, 3), 40))
     assert [fleet.run_round(recipe) for _ in range(8)][-1].recalls.mean() > 0.9
+
+
+def test_rare_class_widens_automatic_updates_only():
+    layout = ParameterLayout(8, 10, 1.0, ())
+
+    def get_update_bits(rare_count, overrides=()):
+        scenario = load_scenario(None, {"training.algorithm": "kfac", **dict(overrides)})
+        label_counts = np.array([[1000] * 9 + [rare_count]])
+        return list_recipes(scenario, layout, None, label_counts)[0].update_bits
+
+    assert get_update_bits(1) >= get_update_bits(1000) + 4
+    assert get_update_bits(0) == get_update_bits(1000)
+    assert get_update_bits(1, {"training.update_bits": 7}) == 7

@@ -93,7 +93,7 @@ class Planner:
     ) -> None:
         self._scenario, self._training, self._world = scenario, scenario.training, world
         self.budget = EnergyBudget(world, scenario.training)
-        self.selector = StrategySelector(scenario, world, profile, self.budget)
+        self.selector = StrategySelector(scenario, world, profile, self.budget, label_counts)
         self.predictor = self.selector.predictors[0]
         """All of them share one error model, which is all that progress estimates read."""
         self.redistributor = Redistributor(

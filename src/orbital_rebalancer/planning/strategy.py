@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.job_model import JobModel, TrainingOption
 from orbital_rebalancer.planning.planner_state import SMOOTHING, PlannerState, TrainingChoice
@@ -42,10 +43,11 @@ class StrategySelector:
         world: World,
         profile: JobProfile,
         budget: EnergyBudget,
+        label_counts: IntArray,
     ) -> None:
         self._training, self._world = scenario.training, world
         self._scenario, self._budget = scenario, budget
-        self.recipes = list_recipes(scenario, profile.layout, world)
+        self.recipes = list_recipes(scenario, profile.layout, world, label_counts)
         self.costs = [
             compute_round_cost(recipe, profile.layout, scenario) for recipe in self.recipes
         ]

@@ -21,7 +21,7 @@ class Recipe(
     broadcast_bits: float = FLOAT_BITS
     update_bits: int = EXACT_BITS
     range_headroom: float = 2.0
-    """A tensor's range over the satellites' mean largest magnitude in the round before."""
+    """A tensor's range over the largest magnitude of any satellite in the round before."""
     has_recovery: bool = False
     """Whether the server recovers from divergence. If not, divergence is an error."""
     has_tally: bool = False

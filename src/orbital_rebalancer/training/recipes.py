@@ -6,15 +6,20 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import load_algorithm
+from orbital_rebalancer.training.class_balance import compute_class_weights
 from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
 from orbital_rebalancer.training.layout import ParameterLayout
 
 DEFAULT_BITS = 8
+BITS_PER_WEIGHT_OCTAVE = 1.75
+"""For each doubling of the largest class weight (journal/update-quantization.md)."""
+MAX_AUTO_UPDATE_BITS = 18
 AUTO_ALGORITHMS = ("kfac", "soap", "local_soap", "local_kfac")
 MIN_UPLINK_ASYMMETRY = 6
 """From this ratio of one downlink's rate to that of all uplinks, NARROW_SETTINGS are faster."""
@@ -55,11 +60,14 @@ def build_recipe(
 
 
 def list_recipes(
-    scenario: Scenario, layout: ParameterLayout, world: World | None = None
+    scenario: Scenario,
+    layout: ParameterLayout,
+    world: World | None = None,
+    label_counts: IntArray | None = None,
 ) -> list[Recipe]:
     """Return the candidates of algorithm = "auto", or the one recipe that the scenario names.
 
-    world supplies the link rates of a contact table.
+    world supplies the link rates of a contact table, and label_counts[N, C] the class weights.
     """
     training = scenario.training
     is_narrow = compute_uplink_asymmetry(scenario, world) >= MIN_UPLINK_ASYMMETRY
@@ -76,7 +84,21 @@ def list_recipes(
         candidates = {name: tuned.get(name, {}) for name in AUTO_ALGORITHMS}
     common: dict[str, Any] = {} if named_algorithm else {"has_recovery": True, "has_tally": True}
     common |= NARROW_BITS if is_narrow else {}
-    return [build_recipe(name, training, common | values) for name, values in candidates.items()]
+    recipes = [build_recipe(name, training, common | values) for name, values in candidates.items()]
+    if label_counts is None or training.update_bits != "auto":
+        return recipes
+    return [widen_updates(recipe, label_counts) for recipe in recipes]
+
+
+def widen_updates(recipe: Recipe, label_counts: IntArray) -> Recipe:
+    """Add the bits that keep other updates precise on a grid that holds a rare class's update."""
+    totals = label_counts.sum(axis=0)
+    weights = compute_class_weights(recipe, totals / totals.sum())
+    if weights is None or recipe.update_bits >= MAX_AUTO_UPDATE_BITS:
+        return recipe
+    extra_bits = int(BITS_PER_WEIGHT_OCTAVE * np.log2(weights[totals > 0].max()))
+    update_bits = min(recipe.update_bits + extra_bits, MAX_AUTO_UPDATE_BITS)
+    return msgspec.structs.replace(recipe, update_bits=update_bits)
 
 
 def compute_uplink_asymmetry(scenario: Scenario, world: World | None) -> float:

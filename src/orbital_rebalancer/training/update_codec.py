@@ -45,7 +45,7 @@ SAMPLE_NOISE_RATIO = 3.0
 """A typical ratio of one tile's gradient to the mean gradient of a satellite's tiles."""
 FACTOR_HEADROOM = 1.0
 MAX_RANGE_DECAY = 0.9
-RANGE_RAMP_ROUNDS = 3
+RANGE_RAMP_ROUNDS = 4
 """The initial ranges are a guess, so ranges may shrink faster in the first rounds."""
 
 
@@ -226,7 +226,7 @@ class StochasticCodec:
     def predict_ranges(
         self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
     ) -> Float32Array:
-        decay = min(MAX_RANGE_DECAY, step_count / (step_count + RANGE_RAMP_ROUNDS))
+        decay = min(MAX_RANGE_DECAY, 1 / (1 + (RANGE_RAMP_ROUNDS / step_count) ** 2))
         predicted = peaks * np.where(self._is_factor, FACTOR_HEADROOM, headroom)
         predicted = np.where(peaks > 0, np.maximum(predicted, decay * ranges), ranges)
         # A multiple of MIN_PEAK is exact in fixed point, so decode recovers the range exactly.

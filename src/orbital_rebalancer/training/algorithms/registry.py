@@ -29,7 +29,7 @@ ALGORITHMS = {
         KfacClient,
         KfacServer,
         {
-            "update_bits": 9,
+            "update_bits": 10,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
             "server_learning_rate": 0.11,
@@ -53,7 +53,7 @@ ALGORITHMS = {
         OneGradient,
         ServerSoap,
         {
-            "update_bits": 9,
+            "update_bits": 10,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
             "server_learning_rate": 0.055,
