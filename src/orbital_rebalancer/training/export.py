@@ -109,7 +109,8 @@ def predict_images(
     paths = [Path(directory)] if Path(directory).is_file() else find_images(Path(directory))
     if not paths:
         raise InputError(f"{directory}: has no image file ({', '.join(IMAGE_SUFFIXES)}).")
-    logits = model.compute_logits(load_tiles(paths, spec))
+    # In a batch, rounding would make an image's probability depend on the other files.
+    logits = np.concatenate([model.compute_logits(tile[None]) for tile in load_tiles(paths, spec)])
     probabilities = 1 / np.exp(logits - logits.max(axis=1, keepdims=True)).sum(axis=1)
     return [
         Prediction(str(path), spec.class_names[class_index], float(probability))
