@@ -99,7 +99,8 @@ def _format_cell(cell: Any, formula_cell: Any, needs_calculation: bool) -> str:
     """Return the value on one line, and a number with the 15 digits that Excel displays."""
     value = cell.value
     is_unsaved = value is None and cell.data_type == "n"
-    if formula_cell.data_type == "f" and (needs_calculation or is_unsaved):
+    is_placeholder = needs_calculation and not value  # XlsxWriter saves 0 for every formula.
+    if formula_cell.data_type == "f" and (is_placeholder or is_unsaved):
         formula = getattr(formula_cell.value, "text", formula_cell.value)  # of an array formula
         value = f"{UNCALCULATED_PREFIX}{formula_cell.coordinate} {formula}"
     elif isinstance(value, float):
