@@ -1,6 +1,6 @@
 import pytest
 
-from orbital_rebalancer.experiments.ranking import rank_comparison
+from orbital_rebalancer.experiments.ranking import rank_comparison, rank_sweep
 
 
 def build_rows(name, times_s, target_accuracy=0.8):
@@ -16,11 +16,12 @@ def build_rows(name, times_s, target_accuracy=0.8):
     ("first_s", "second_s", "headline"),
     [
         ([20, 200, 2100], [10, 110, 1000], "b wins."),
-        ([10, 12, 9], [11, 10, 12], "A tie between a and b."),
+        ([10, 12, 9], [11, 10, 12], "Undecided between a and b."),
         ([10], [10], "A tie between a and b."),
         ([10], [12], "a wins on this seed."),
         ([-1, 5], [50, 50], "b wins."),
-        ([-1, 5], [50, -50], "A tie between a and b."),
+        ([-1, 5], [50, -50], "Undecided between a and b."),
+        ([9, 9], [12, 20], "Undecided between a and b."),
         ([-1], [-2], "No winner."),
     ],
 )
@@ -33,3 +34,16 @@ def test_different_targets_and_violated_runs_have_no_winner():
     assert rank_comparison(build_rows("a", [1], 0.5) + build_rows("b", [9])).winners == []
     violated = build_rows("a", [1])[0] | {"status": "violated"}
     assert rank_comparison([violated, *build_rows("b", [9])]).winners == []
+
+
+def test_a_sweep_ranks_the_policies_at_each_value():
+    rows = [
+        row | {"planner.policy": name, "ground.rate_bps": rate_bps}
+        for rate_bps, name, time_s in [(1e3, "a", 50), (1e3, "b", 90), (1e6, "a", 3), (1e6, "b", 2)]
+        for row in build_rows(name, [time_s] * 2)
+    ]
+    rankings = rank_sweep(rows, ["ground.rate_bps", "planner.policy"])
+    assert {point: ranking.winners for point, ranking in rankings.items()} == {
+        "ground.rate_bps = 1,000": ["a"],
+        "ground.rate_bps = 1,000,000": ["b"],
+    }

@@ -1,4 +1,5 @@
 import json
+from itertools import permutations
 
 import numpy as np
 import pandas
@@ -72,8 +73,44 @@ def test_downloads_equal_the_exported_files(open_report, fault_run):
     for name in ("battery.svg", "link-utilization.csv"):
         expected = (fault_run / "report-files" / name).read_bytes()
         assert download_file(page, f"[data-file='{name}']") == expected
-    assert download_file(page, "[data-file='map.pdf']").startswith(b"%PDF")
+    assert b"Ground station" in download_file(page, "[data-file='map.svg']")
     assert download_file(page, "#map-png").startswith(b"\x89PNG")
+
+
+def record_canvas_texts(page):
+    """Make window.drawnTexts receive [text, left, top, width] of each text on any canvas."""
+    page.evaluate("""() => {
+      const prototype = CanvasRenderingContext2D.prototype, fillText = prototype.fillText;
+      window.drawnTexts = [];
+      prototype.fillText = function (text, x, y) {
+        drawnTexts.push([text, x, y, this.measureText(text).width]);
+        fillText.call(this, text, x, y);
+      };
+    }""")
+
+
+def test_map_labels_are_whole_and_do_not_overlap(open_report, fault_run):
+    page = open_report(fault_run)
+    record_canvas_texts(page)
+    page.select_option("#map-limit", "30")
+    labels, map_width = (
+        page.evaluate("drawnTexts"),
+        page.locator("#map-canvas").bounding_box()["width"],
+    )
+    assert len(labels) > 30
+    for (_, x, y, width), (_, other_x, other_y, _) in permutations(labels, 2):
+        assert 0 <= x <= map_width - width
+        assert not (x <= other_x < x + width and abs(y - other_y) < 12)
+
+
+def test_the_downloaded_map_has_its_time_and_legend(open_report, fault_run):
+    page = open_report(fault_run)
+    page.uncheck("#map-links")
+    record_canvas_texts(page)
+    download_file(page, "#map-png")
+    texts = {label[0] for label in page.evaluate("drawnTexts")}
+    assert {page.inner_text("#map-status").split(" · ")[0], "Sunlit", "Tile flows"} <= texts
+    assert "Open links" not in texts
 
 
 def test_names_stay_text_on_the_page(open_report, table_run):

@@ -159,6 +159,8 @@ def sweep_keys(
     else:
         columns = list(dict.fromkeys([*axes, "seed", *SWEEP_COLUMNS]))
         print_table(columns, ([row.get(name) for name in columns] for row in sweep["runs"]))
+        for point, conclusion in sweep["conclusions"].items():
+            print(f"{point}: {conclusion}" if point else conclusion)
     _finish_grid(sweep)
 
 

@@ -36,3 +36,7 @@ def write_rows(path: Path, rows: Sequence[Row]) -> None:
 
 def count_statuses(rows: Sequence[Row]) -> dict[str, int]:
     return dict(Counter(row["status"] for row in rows))
+
+
+def format_axis_value(value: object) -> str:
+    return f"{value:,.12g}" if isinstance(value, float) else str(value)

@@ -1,12 +1,14 @@
-"""Names the winner of a comparison, or a tie."""
+"""Names the winner of a comparison, or says that it is a tie or undecided."""
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from orbital_rebalancer.experiments.grid_table import Row
+from orbital_rebalancer.experiments.grid_table import Row, format_axis_value
 from orbital_rebalancer.experiments.statistics import CONFIDENCE, compute_geometric_mean
 
 COUNTED_STATUSES = ("reached", "missed", "infeasible")
+CONTENDER_AXES = ("planner.policy", "training.algorithm", "training.aggregator")
+"""Keys that choose between methods. The other keys describe the mission."""
 TIE_RATIO = 1.005
 """Times whose ratio is below this are equal at the precision that is printed."""
 
@@ -21,7 +23,7 @@ class Measurement(NamedTuple):
 
 class Ranking(NamedTuple):
     winners: list[str]
-    """One name, several in a tie, or none."""
+    """One name, several if it is a tie or undecided, or none."""
     headline: str
     explanation: str
 
@@ -37,11 +39,30 @@ def rank_comparison(rows: Sequence[Row]) -> Ranking:
     return Ranking([], "No winner.", "The settings have different targets.")
 
 
+def rank_sweep(rows: Sequence[Row], axes: Sequence[str]) -> dict[str, Ranking]:
+    """Rank the values of the first of CONTENDER_AXES that varies, at each value of the others.
+
+    The result is keyed by those other values. It is empty if none of CONTENDER_AXES varies.
+    """
+    axes = [axis for axis in axes if axis != "seed" and len({str(row[axis]) for row in rows}) > 1]
+    settings: dict[str, dict[str, list[Row]]] = {}
+    if contender_axis := next((axis for axis in CONTENDER_AXES if axis in axes), None):
+        for row in rows:
+            point = ", ".join(
+                f"{axis} = {format_axis_value(row[axis])}"
+                for axis in axes
+                if axis != contender_axis
+            )
+            settings.setdefault(point, {}).setdefault(row[contender_axis], []).append(row)
+    return {point: rank_settings(groups) for point, groups in settings.items()}
+
+
 def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
     """Rank the named groups of runs, on the seeds for which every group has a valid run.
 
     Fewer missed targets win. Among equals, the lowest geometric mean on the seeds that none of
-    them missed wins, and ties with every name whose paired confidence interval includes it.
+    them missed wins. It ties with a name whose time is equal on every seed, and the result is
+    undecided if the paired confidence interval of another name includes a ratio of 1.
     """
     times = {
         name: {
@@ -67,7 +88,7 @@ def rank_settings(settings: Mapping[str, Sequence[Row]]) -> Ranking:
         return Ranking(names, f"{names[0]} wins.", miss_text.strip())
     seeds = {seed for seed in seeds if not any(times[name][seed].is_missed for name in names)}
     if not seeds:
-        return Ranking(names, _describe_tie(names), miss_text.strip())
+        return Ranking(names, f"Undecided between {_join_names(names)}.", miss_text.strip())
     times_s = {name: [times[name][seed].time_s for seed in sorted(seeds)] for name in names}
     ranking = _rank_times(times_s)
     return ranking._replace(explanation=ranking.explanation + miss_text)
@@ -95,8 +116,15 @@ def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
     else:
         text += f" ({CONFIDENCE:.0%} interval: {ratio.low:.2f} to {ratio.high:.2f})."
         headline = f"{best} wins."
-    return Ranking([best, *tied], _describe_tie([best, *tied]) if tied else headline, text)
+    if tied:
+        is_equal = all(
+            max(seed_times_s) < TIE_RATIO * min(seed_times_s)
+            for seed_times_s in zip(*(times_s[name] for name in (best, *tied)), strict=True)
+        )
+        headline = f"{'A tie' if is_equal else 'Undecided'} between {_join_names([best, *tied])}."
+        text += "" if is_equal else " More seeds may decide it."
+    return Ranking([best, *tied], headline, text)
 
 
-def _describe_tie(names: list[str]) -> str:
-    return f"A tie between {', '.join(names[:-1])} and {names[-1]}."
+def _join_names(names: list[str]) -> str:
+    return f"{', '.join(names[:-1])} and {names[-1]}"

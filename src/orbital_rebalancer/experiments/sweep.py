@@ -19,6 +19,7 @@ from orbital_rebalancer.experiments.grid_table import (
     count_statuses,
     write_rows,
 )
+from orbital_rebalancer.experiments.ranking import rank_sweep
 from orbital_rebalancer.experiments.seeds import apply_seed, parse_seeds
 from orbital_rebalancer.scenario.keys import get_keys
 from orbital_rebalancer.scenario.loader import apply_overrides, get_variant, parse_overrides
@@ -73,7 +74,16 @@ def run_sweep(
     directory, results = run_grid("sweep", cells, options or GridOptions(), [RESULTS_FILE])
     rows = [build_result_row(result) for result in results]
     write_rows(directory / RESULTS_FILE, rows)
-    return {"directory": directory, "status_counts": count_statuses(rows), "runs": rows}
+    conclusions = {
+        point: f"{ranking.headline} {ranking.explanation}"
+        for point, ranking in rank_sweep(rows, list(axes)).items()
+    }
+    return {
+        "directory": directory,
+        "status_counts": count_statuses(rows),
+        "conclusions": conclusions,
+        "runs": rows,
+    }
 
 
 def _list_axis_values(name: str, axis: Any) -> list[Any]:

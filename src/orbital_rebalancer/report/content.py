@@ -8,6 +8,7 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
+from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.scenario.tables import write_table
 
 FigureFormat = Literal["svg", "pdf"]
@@ -74,6 +75,11 @@ class Report:
 def format_number(value: float) -> str:
     """Return value with thousands separators and at least three significant digits."""
     return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def format_duration(time_s: float) -> str:
+    """Return seconds, and from one hour on also hours and minutes."""
+    return f"{format_number(time_s)} s{format_hours(time_s)}"
 
 
 def format_share(part: float, total: float) -> str:

@@ -51,11 +51,10 @@ def draw_class_coverage(run: RunData, figure: Figure) -> None:
 
 
 def _label_classes(run: RunData, figure: Figure, axes: Axes) -> None:
-    class_count = len(run.class_names)
-    figure.set_figheight(0.9 + 0.14 * min(max(class_count, 6), MAX_NAMED_CLASS_COUNT))
-    if class_count <= MAX_NAMED_CLASS_COUNT:
-        axes.set_yticks(range(class_count), [style.format_label(name) for name in run.class_names])
+    if len(run.class_names) <= MAX_NAMED_CLASS_COUNT:
+        style.label_rows(axes, [style.format_label(name) for name in run.class_names])
     else:
+        figure.set_figheight(style.TEXT_LINE_INCHES * MAX_NAMED_CLASS_COUNT)
         axes.set_ylabel("Class index")
 
 
@@ -79,7 +78,7 @@ def draw_busiest_links(run: RunData, usage: LinkUsage, figure: Figure) -> None:
     axes.barh(rows, tiles_s, 0.7, color=style.VERMILION, label="Tiles")
     axes.barh(rows, models_s, 0.7, tiles_s, color=style.SKY_BLUE, label="Models and control")
     names = [
-        " → ".join(style.format_label(run.node_names[node], 14) for node in pair)
+        style.format_label(" → ".join(run.node_names[node] for node in pair))
         for pair in zip(usage.source[rows], usage.target[rows], strict=True)
     ]
     _format_ranking(axes, names, "Transmission time (s)")
@@ -88,7 +87,7 @@ def draw_busiest_links(run: RunData, usage: LinkUsage, figure: Figure) -> None:
 
 
 def _format_ranking(axes: Axes, names: Sequence[str], value_label: str) -> None:
-    axes.set_yticks(range(len(names)), names)
+    style.label_rows(axes, names)
     axes.set(xlabel=value_label, xlim=(0, None), ylim=(max(len(names), 3) - 0.5, -0.5))
     axes.xaxis.set_major_locator(MaxNLocator(4))
     axes.grid(axis="y", visible=False)

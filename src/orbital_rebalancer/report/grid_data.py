@@ -10,7 +10,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.experiments.grid import Cell, read_cell_result
-from orbital_rebalancer.experiments.grid_table import Row, build_result_row
+from orbital_rebalancer.experiments.grid_table import Row, build_result_row, format_axis_value
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.outputs import ERROR_FILE, read_json
 from orbital_rebalancer.scenario.schema import Scenario
@@ -88,7 +88,3 @@ def format_axis_name(key: str) -> str:
     if suffix == "bytes":
         return " ".join([*words, "size (bytes)"])
     return " ".join([*words, f"({UNITS[suffix]})" if suffix in UNITS else suffix])
-
-
-def format_axis_value(value: object) -> str:
-    return f"{value:,.12g}" if isinstance(value, float) else str(value)

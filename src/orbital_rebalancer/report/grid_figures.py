@@ -1,5 +1,6 @@
 """The figures of a comparison or sweep."""
 
+import math
 import textwrap
 from collections.abc import Callable, Mapping, Sequence
 from statistics import fmean, geometric_mean
@@ -10,12 +11,14 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 
-from orbital_rebalancer.experiments.grid_table import Row
+from orbital_rebalancer.experiments.grid_table import Row, format_axis_value
 from orbital_rebalancer.report import style
-from orbital_rebalancer.report.grid_data import GridRun, format_axis_name, format_axis_value
+from orbital_rebalancer.report.grid_data import GridRun, format_axis_name
 
 Groups = Mapping[str, Sequence[GridRun]]
 BOUND_SYMBOLS = {"exact": "", "lower": "≥ ", "upper": "≤ ", "unknown": "? "}
+MAX_TICK_LINE_COUNT = 20
+CHARACTER_INCHES = 0.06
 LOG_SCALE_RATIO = 8
 """A time axis is logarithmic if its largest value exceeds its smallest by this factor."""
 
@@ -59,7 +62,6 @@ def draw_curves(groups: Groups, legend_title: str, figure: Figure) -> None:
 
 def draw_ratios(ratios: Sequence[Row], reference: str, figure: Figure) -> None:
     """Draw each policy's paired time ratio, with its value above it and its confidence interval."""
-    figure.set_figheight(0.8 + 0.36 * len(ratios))
     axes = figure.subplots()
     for index, row in enumerate(ratios):
         color = style.GRAY if row["policy"] == reference else style.BLUE
@@ -74,10 +76,10 @@ def draw_ratios(ratios: Sequence[Row], reference: str, figure: Figure) -> None:
     labels = [
         f"{style.format_label(row['policy'])}\nto {100 * row['accuracy']:g}%" for row in ratios
     ]
-    axes.set_yticks(range(len(ratios)), labels)
+    style.label_rows(axes, labels, 0.36)
     axes.set(xscale="log", ylim=(len(ratios) - 0.5, -0.7))
     axes.set_xlim(axes.get_xlim()[0] / 1.25, axes.get_xlim()[1] * 1.25)
-    axes.set_xlabel(f"Mission time over that of\n{style.format_label(reference)} (ratio)")
+    axes.set_xlabel(f"Mission time over that of\n{style.format_label(reference, 30)} (ratio)")
     style.format_log_axis(axes.xaxis)
 
 
@@ -95,15 +97,14 @@ def draw_costs(measure: Measure, groups: Groups, legend_title: str, figure: Figu
 def draw_axis(
     axis: str, measure: Measure, groups: Groups, legend_title: str, figure: Figure
 ) -> None:
-    """Draw measure against one swept key. Groups are side by side, so that none hides another."""
+    """Draw measure against one swept key. Equal results of two groups coincide."""
     axes = figure.subplots()
     values = list(dict.fromkeys(run.labels[axis] for runs in groups.values() for run in runs))
     is_numeric = all(type(value) in (int, float) for value in values)
     values = sorted(values) if is_numeric else values
     for index, runs in enumerate(groups.values()):
         series_style = style.get_series_style(index, len(groups))
-        offset = 0.5 * (index - (len(groups) - 1) / 2) / len(groups)
-        positions = np.array([values.index(run.labels[axis]) for run in runs]) + offset
+        positions = np.array([values.index(run.labels[axis]) for run in runs])
         _draw_runs(axes, positions.tolist(), measure, runs, series_style)
         results, unique = (
             np.array([measure.get_value(run.row) for run in runs]),
@@ -117,8 +118,11 @@ def draw_axis(
             line.set(linestyle="", marker="_", markersize=12)
     labels = [style.format_label(format_axis_value(value)) for value in values]
     is_crowded = len(labels) * max(map(len, labels)) > 40
-    rotation, alignment = (35, "right") if is_crowded else (0, "center")
-    axes.set_xticks(range(len(values)), labels, rotation=rotation, ha=alignment)
+    step = math.ceil(len(labels) * style.count_lines(labels) / MAX_TICK_LINE_COUNT)
+    axes.set_xticks(range(0, len(values), step), labels[::step], rotation=90 * is_crowded)
+    if is_crowded:
+        length = min(max(map(len, labels)), style.MAX_LABEL_LENGTH)
+        figure.set_figheight(figure.get_figheight() + CHARACTER_INCHES * length)
     axes.set(xlabel=textwrap.fill(format_axis_name(axis), 44), ylabel=measure.label)
     axes.set_xlim(-0.5, len(values) - 0.5)
     if measure is TIME:

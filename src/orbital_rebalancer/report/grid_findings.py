@@ -4,13 +4,14 @@ from collections.abc import Sequence
 from statistics import fmean, geometric_mean
 
 from orbital_rebalancer.experiments.grid_table import count_statuses
-from orbital_rebalancer.experiments.ranking import rank_comparison, rank_settings
+from orbital_rebalancer.experiments.ranking import rank_comparison, rank_settings, rank_sweep
 from orbital_rebalancer.report.content import (
     SYNTHETIC_CAVEAT,
     Badge,
     Finding,
     State,
     format_count,
+    format_duration,
     format_number,
     format_share,
 )
@@ -40,19 +41,23 @@ def build_badge(runs: Sequence[GridRun]) -> Badge:
 
 
 def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
-    """Return the winner or the tie, each setting's results, and what the runs have in common."""
+    """Return the winners, each setting's results, and what the runs have in common."""
     axes = list_axes(runs)
     groups = group_runs(runs, axes)
+    rows = [run.row for run in runs]
     if kind == "comparison":
-        label, ranking = "Soonest to target", rank_comparison([run.row for run in runs])
+        rankings = {"": rank_comparison(rows)}
     else:
-        label = f"Best {', '.join(axes) or 'setting'}"
-        ranking = rank_settings(
-            {name: [run.row for run in group] for name, group in groups.items()}
-        )
-    findings = [Finding(label, ranking.headline, ranking.explanation)] * (len(groups) > 1)
+        settings = {name: [run.row for run in group] for name, group in groups.items()}
+        rankings = rank_sweep(rows, axes) or {f"Best {', '.join(axes)}": rank_settings(settings)}
+    findings = [
+        Finding(label or "Soonest to target", ranking.headline, ranking.explanation)
+        for label, ranking in rankings.items()
+        if len(groups) > 1
+    ]
     if len(groups) > MAX_DESCRIBED_SETTING_COUNT:
-        groups = {name: groups[name] for name in ranking.winners[:1] if name in groups}
+        winners = (name for ranking in rankings.values() for name in ranking.winners[:1])
+        groups = {name: groups[name] for name in winners if name in groups}
     findings += [_describe_setting(name, group) for name, group in groups.items()]
     properties = [
         [*list_job_properties(run.scenario, run.row), f"target accuracy {run.target_accuracy:g}"]
@@ -82,7 +87,7 @@ def _describe_setting(name: str, runs: Sequence[GridRun]) -> Finding:
         detail += (
             f", over the {len(rows)} of {format_count(len(runs), 'run')} that reached the target"
         )
-    return Finding(name, f"{format_number(time_s)} s,", f"{detail}.")
+    return Finding(name, f"{format_duration(time_s)},", f"{detail}.")
 
 
 def list_caveats(runs: Sequence[GridRun]) -> list[str]:

@@ -9,6 +9,7 @@ from orbital_rebalancer.experiments.compare import COMPARISON_FILE
 from orbital_rebalancer.experiments.grid_table import Row, count_statuses
 from orbital_rebalancer.report import grid_figures, grid_findings
 from orbital_rebalancer.report.content import (
+    FigureFormat,
     Report,
     Section,
     build_record_table,
@@ -34,7 +35,7 @@ POINT_CAPTION = (
 )
 AXIS_CAPTION = (
     f"{POINT_CAPTION} Lines are the geometric mean of the times and the mean of the moved shares. "
-    "Values are evenly spaced, and settings are drawn side by side."
+    "The values are evenly spaced, and equal results coincide."
 )
 CURVE_CAPTION = (
     "Measured validation accuracy. Each thin line is one seed, and the bold line is the run with "
@@ -42,7 +43,7 @@ CURVE_CAPTION = (
 )
 
 
-def build_grid_report(directory: Path) -> Report:
+def build_grid_report(directory: Path, figure_format: FigureFormat) -> Report:
     """Return the report of the runs that have finished so far."""
     manifest = read_json(directory / MANIFEST_FILE)
     runs = read_grid_runs(directory, manifest["cells"])
@@ -84,7 +85,7 @@ def build_grid_report(directory: Path) -> Report:
     }
     sections = [
         Section(name, *texts[name], figures, tables.get(name, ()))
-        for name, figures in render_figures(drawings).items()
+        for name, figures in render_figures(drawings, figure_format).items()
     ]
     rows = [run.row for run in runs]
     caption = (

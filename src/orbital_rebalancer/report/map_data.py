@@ -77,6 +77,7 @@ def build_map_data(run: RunData, layout: MapLayout) -> dict[str, Any]:
         "initialS": find_busiest_time(run)[1],
         "epochEndsS": [epoch.end_s for epoch in epochs],
         "accuracies": [epoch.accuracy for epoch in epochs],
+        "leaders": [epoch.leader for epoch in epochs],
         "movedTileCounts": [epoch.moved_tile_count for epoch in epochs],
         "faults": [
             [fault.time_s, min(get_active_duration(fault), run.end_s), fault.targets]

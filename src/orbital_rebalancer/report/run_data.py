@@ -31,6 +31,8 @@ class EpochData(NamedTuple):
     """One committed epoch."""
 
     end_s: float
+    leader: int | None
+    """The satellite that led, or None for the ground."""
     accuracy: float | None
     """None if the epoch committed no model."""
     phases_s: FloatArray
@@ -137,6 +139,7 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
     times_s = np.stack([links.tiles_s, links.models_s])
     return EpochData(
         end_s=commit.time_s,
+        leader=commit.leader,
         accuracy=commit.model.accuracy if commit.model else None,
         phases_s=_split_duration(epoch),
         levels_wh=commit.levels_wh.copy(),  # a view would keep the whole log entry in memory

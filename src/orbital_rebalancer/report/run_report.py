@@ -16,6 +16,7 @@ from orbital_rebalancer.report import fleet_figures, run_findings, run_tables, t
 from orbital_rebalancer.report.analyses import Analyses
 from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.content import (
+    FigureFormat,
     Report,
     ReportTable,
     Section,
@@ -86,7 +87,9 @@ SECTION_TEXTS = {
 }
 
 
-def build_run_report(directory: RunDirectory, analyses: Analyses) -> Report:
+def build_run_report(
+    directory: RunDirectory, analyses: Analyses, figure_format: FigureFormat
+) -> Report:
     """Read a run and return its report."""
     run = read_run(directory)
     layout, positions_deg, map_notice = _build_layout(analyses.world, run)
@@ -97,7 +100,7 @@ def build_run_report(directory: RunDirectory, analyses: Analyses) -> Report:
     tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
     drawings = _list_drawings(run, times, usage, effects)
     drawings["map"] = {"map": partial(draw_map, run, positions_deg, layout.is_geographic)}
-    figures = render_figures(drawings)
+    figures = render_figures(drawings, figure_format)
     sections = [
         Section(
             name,

@@ -1,11 +1,14 @@
 """The figure style, for one column of a two-column paper, and rendering to SVG and PDF."""
 
 import io
+import textwrap
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any, TypeAlias
 
 import matplotlib.style
+from matplotlib.axes import Axes
 from matplotlib.axis import Axis
 from matplotlib.figure import Figure
 from matplotlib.ticker import FuncFormatter, LogLocator, NullFormatter
@@ -25,7 +28,9 @@ MAX_SERIES_COUNT = len(SERIES_COLORS) * len(SERIES_LINE_STYLES)
 SERIES_MARKERS = (("o", 7), ("x", 4.5), ("+", 6), ("s", 7.5), ("D", 6), ("^", 7), ("v", 7))
 """Shapes and sizes that stay recognizable when they are drawn unfilled at one point."""
 MAX_LABEL_LENGTH = 22
+MAX_LABEL_LINE_COUNT = 12
 MAX_WORKER_COUNT = 8
+TEXT_LINE_INCHES = 0.14
 LEGEND_ROW_INCHES = 0.16
 TIME_LABEL = "Mission time (s)"
 
@@ -71,15 +76,19 @@ _METADATA: dict[FigureFormat, dict[str, None]] = {
 
 
 def render_figures(
-    drawings: Mapping[str, Mapping[str, Drawing]],
+    drawings: Mapping[str, Mapping[str, Drawing]], figure_format: FigureFormat
 ) -> dict[str, dict[str, FigureFiles]]:
-    """Render drawings[section][name] in forked workers, which share the data without a copy."""
+    """Render drawings[section][name] as SVG, for the page, and as figure_format.
+
+    The workers are forked, so they share the data without a copy.
+    """
     flattened = [draw for section in drawings.values() for draw in section.values()]
-    files = iter(map_in_workers(_render_figure, flattened, MAX_WORKER_COUNT))
+    render = partial(_render_figure, ("svg", figure_format))
+    files = iter(map_in_workers(render, flattened, MAX_WORKER_COUNT))
     return {key: {name: next(files) for name in section} for key, section in drawings.items()}
 
 
-def _render_figure(draw: Drawing) -> FigureFiles:
+def _render_figure(figure_formats: Sequence[FigureFormat], draw: Drawing) -> FigureFiles:
     """The user's matplotlibrc is ignored."""
     files = {}
     with matplotlib.style.context(["default", _STYLE]), warnings.catch_warnings():
@@ -87,9 +96,9 @@ def _render_figure(draw: Drawing) -> FigureFiles:
         warnings.filterwarnings("ignore", r"Glyph \d+ .* missing from")
         figure = Figure()
         draw(figure)
-        for figure_format, metadata in _METADATA.items():
+        for figure_format in dict.fromkeys(figure_formats):
             buffer = io.BytesIO()
-            figure.savefig(buffer, format=figure_format, metadata=metadata)
+            figure.savefig(buffer, format=figure_format, metadata=_METADATA[figure_format])
             figure.set_layout_engine("none")  # the second format reuses the layout
             files[figure_format] = buffer.getvalue()
     return files
@@ -98,16 +107,28 @@ def _render_figure(draw: Drawing) -> FigureFiles:
 def add_legend(figure: Figure, column_count: int = 2, title: str = "") -> None:
     """Put the legend of the first axes below them, and make the figure higher by its rows."""
     handles, labels = figure.axes[0].get_legend_handles_labels()
-    row_count = -(-len(labels) // column_count) + len(title.splitlines())
+    row_count = -(-len(labels) // column_count) * count_lines(labels) + len(title.splitlines())
     figure.set_figheight(figure.get_figheight() + LEGEND_ROW_INCHES * row_count)
     if labels:
         figure.legend(handles, labels, loc="outside lower center", ncols=column_count, title=title)
 
 
 def format_label(name: str, max_length: int = MAX_LABEL_LENGTH) -> str:
-    """Return name shortened to max_length, without characters that XML forbids."""
+    """Return name in lines of max_length characters, without characters that XML forbids."""
     text = "".join(character if character.isprintable() else " " for character in name)
-    return text if len(text) <= max_length else text[: max_length - 1] + "…"
+    return textwrap.fill(text, max_length, max_lines=MAX_LABEL_LINE_COUNT, placeholder="…")
+
+
+def count_lines(labels: Sequence[str]) -> int:
+    """Return the number of lines of the highest label."""
+    return max((label.count("\n") + 1 for label in labels), default=1)
+
+
+def label_rows(axes: Axes, labels: Sequence[str], min_row_inches: float = 0.0) -> None:
+    """Label the rows 0, 1, ... of the y axis, and make the figure high enough for them."""
+    axes.set_yticks(range(len(labels)), labels)
+    row_inches = max(min_row_inches, TEXT_LINE_INCHES * count_lines(labels))
+    axes.figure.set(figheight=0.9 + max(row_inches * len(labels), 6 * TEXT_LINE_INCHES))
 
 
 def get_series_style(index: int, series_count: int) -> dict[str, Any]:

@@ -61,7 +61,7 @@ def draw_time_to_target(times: Sequence[TimeToTarget], figure: Figure) -> None:
             axes.plot(time.mission_time_s, index, ">", color=color, mfc="white", ms=5)
         value = f"{'' if time.reaches_target else '> '}{format_number(time.mission_time_s)} s"
         labels.append(f"{style.format_label(time.policy)}: {value}\n({time.source})")
-    axes.set_yticks(range(len(times)), labels)
+    style.label_rows(axes, labels, 0.36)
     axes.set(xlabel="Mission time to target (s)", xlim=(0, None), ylim=(len(times) - 0.5, -0.5))
     axes.xaxis.set_major_locator(MaxNLocator(4))
     axes.grid(axis="y", visible=False)

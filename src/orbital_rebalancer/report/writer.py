@@ -43,7 +43,7 @@ def write_report(
         require_writable_directory(output.parent)
     else:
         require_replaceable(output)
-    report, files = _build_report(directory, run_directory), {}
+    report, files = _build_report(directory, run_directory, figure_format or "svg"), {}
     if figure_format is not None:
         export_directory = output.with_name(f"{output.stem}-files")
         for section in report.sections:
@@ -73,17 +73,19 @@ def _is_unmodified_report(path: Path) -> bool:
     return content == _append_checksum(page) if prefix else PAGE_SIGNATURE in content
 
 
-def _build_report(directory: Path, run_directory: RunDirectory | None) -> Report:
+def _build_report(
+    directory: Path, run_directory: RunDirectory | None, figure_format: FigureFormat
+) -> Report:
     """Import matplotlib only after the analyses have started."""
     if run_directory is None:
         from orbital_rebalancer.report.grid_report import build_grid_report
 
-        return build_grid_report(directory)
+        return build_grid_report(directory, figure_format)
     with ExitStack() as stack:
         analyses = start_analyses(run_directory, stack)
         from orbital_rebalancer.report.run_report import build_run_report
 
-        return build_run_report(run_directory, analyses)
+        return build_run_report(run_directory, analyses, figure_format)
 
 
 def render_page(report: Report) -> str:

@@ -1,6 +1,7 @@
 // Draws one frame of the map. Canvas coordinates are degrees: (longitude, latitude).
 
 const FLOW_COLOR = "#d55e00", INK_COLOR = "#1f2933";
+const LABEL_FONT = "12px system-ui, sans-serif";
 const MAX_LABELLED_FLOW_COUNT = 30;
 const MAX_LABELLED_NODE_COUNT = 60;
 
@@ -47,16 +48,27 @@ function listSegments(source, target) {
   return (shift ? [x, x + shift] : [x]).map((start) => [start, y, targetX - x - shift, targetY - y]);
 }
 
-function drawLabel(text, x, y, color) {
-  context.save();
-  context.translate(x, y);
-  context.scale(getDegreesPerPixel(), -getDegreesPerPixel());
-  Object.assign(context, {
-    font: "12px system-ui, sans-serif", fillStyle: color, strokeStyle: "white", lineWidth: 3,
-  });
-  context.strokeText(text, 8, -5);
-  context.fillText(text, 8, -5);
-  context.restore();
+// Draws the labels in order of priority, each at the first free corner of its point.
+// A label is omitted if it would overlap an earlier one or the edge of the map at every corner.
+function drawLabels(labels) {
+  const pixel = getDegreesPerPixel(), width = canvas.clientWidth, height = width / 2, boxes = [];
+  context.setTransform(canvas.width / width, 0, 0, canvas.width / width, 0, 0);
+  Object.assign(context, { font: LABEL_FONT, textBaseline: "top", strokeStyle: "white", lineWidth: 3 });
+  const isFree = (box) => box.left >= 0 && box.top >= 0 && box.right <= width && box.bottom <= height
+    && boxes.every((other) => box.right <= other.left || other.right <= box.left
+      || box.bottom <= other.top || other.bottom <= box.top);
+  for (const { text, position, color } of labels) {
+    const x = width / 2 + (position[0] - view.longitude) / pixel;
+    const y = height / 2 - (position[1] - view.latitude) / pixel;
+    const textWidth = context.measureText(text).width + 4;
+    const box = [y - 17, y + 4].flatMap((top) => [x + 7, x - 4 - textWidth].map(
+      (left) => ({ left, top, right: left + textWidth, bottom: top + 14 }))).find(isFree);
+    if (!box) continue;
+    boxes.push(box);
+    context.fillStyle = color;
+    context.strokeText(text, box.left, box.top);
+    context.fillText(text, box.left, box.top);
+  }
 }
 
 function drawLinks() {
@@ -73,7 +85,8 @@ function drawLinks() {
 }
 
 // Draws a half arrow on the right of its link, so that opposite flows do not cover each other.
-function drawArrow([x, y, dx, dy], width, label) {
+// Returns the position of its label.
+function drawArrow([x, y, dx, dy], width) {
   const length = Math.hypot(dx, dy) || 1, tip = length - getMarkRadius();
   const head = Math.min(2 * width + 5 * getDegreesPerPixel(), tip / 2);
   const locate = (along, across) =>
@@ -85,19 +98,22 @@ function drawArrow([x, y, dx, dy], width, label) {
   context.closePath();
   context.stroke();
   context.fill();
-  if (label) drawLabel(label, ...locate(0.65 * length, width), "#8f3f00");
+  return locate(0.65 * length, width);
 }
 
+// Returns the labels of the flows, the largest first.
 function drawFlows(flows) {
   const visible = flows.filter(({ source, target }) => isVisible(source) || isVisible(target));
-  const pixel = getDegreesPerPixel();
+  const pixel = getDegreesPerPixel(), labels = [];
   Object.assign(context, { fillStyle: FLOW_COLOR, strokeStyle: "white", lineWidth: pixel });
   for (const { source, target, tileCount } of flows.toReversed()) {
-    const label = visible.length <= MAX_LABELLED_FLOW_COUNT ? formatNumber(tileCount) : "";
     for (const segment of listSegments(source, target)) {
-      drawArrow(segment, pixel * (1 + 3 * tileCount / flows[0].tileCount), label);
+      const position = drawArrow(segment, pixel * (1 + 3 * tileCount / flows[0].tileCount));
+      if (visible.length > MAX_LABELLED_FLOW_COUNT) continue;
+      labels.unshift({ text: formatNumber(tileCount), position, color: "#8f3f00" });
     }
   }
+  return labels;
 }
 
 function drawCircles(nodes, radius, fillColor) {
@@ -109,10 +125,12 @@ function drawCircles(nodes, radius, fillColor) {
   }
 }
 
+// Returns the labels of the nodes.
 function drawNodes() {
   const satellites = [...state.isSunlit.keys()], radius = getMarkRadius();
   const selected = view.selectedNode < 0 ? [] : [view.selectedNode], pixel = getDegreesPerPixel();
-  for (const [nodes, color] of [[state.faultyNodes, "#a23b7c"], [selected, "#0072b2"]]) {
+  const rings = [[state.leaders, "#009e73"], [state.faultyNodes, "#a23b7c"], [selected, "#0072b2"]];
+  for (const [nodes, color] of rings) {
     drawCircles(nodes, radius + 5 * pixel, color);
     drawCircles(nodes, radius + 3 * pixel, "white");
   }
@@ -130,9 +148,9 @@ function drawNodes() {
   context.stroke();
   context.fill();
   const visible = [...data.nodeNames.keys()].filter(isVisible);
-  for (const node of visible.length <= MAX_LABELLED_NODE_COUNT ? visible : selected) {
-    drawLabel(data.nodeNames[node], ...getPosition(node), INK_COLOR);
-  }
+  const named = [...selected, ...state.leaders, ...visible.length <= MAX_LABELLED_NODE_COUNT ? visible : []];
+  return [...new Set(named)].map(
+    (node) => ({ text: data.nodeNames[node], position: getPosition(node), color: INK_COLOR }));
 }
 
 function drawFrame(hasLinks, flows) {
@@ -146,8 +164,8 @@ function drawFrame(hasLinks, flows) {
   context.fillStyle = "#e6e9ec";
   context.fill(landPath);
   if (hasLinks) drawLinks();
-  drawFlows(flows);
-  drawNodes();
+  const flowLabels = drawFlows(flows);
+  drawLabels([...drawNodes(), ...flowLabels]);
 }
 
 // Draws each epoch's tile hops per second above the slider.

@@ -58,6 +58,7 @@ function computeMapState(data, timeS) {
     timeS, commitCount, epochIndex, isSunlit,
     positions: interpolatePositions(data, timeS),
     links: findActiveRows(data.linkStarts, data.linkEnds, timeS),
+    leaders: [data.leaders[epochIndex] ?? []].flat(),
     faultyNodes: new Set(faults.flatMap(([, , targets]) => targets)),
   };
 }
@@ -88,7 +89,7 @@ function formatNumber(value) {
 function describeMapState(data, state) {
   const accuracies = data.accuracies.slice(0, state.commitCount).filter((value) => value !== null);
   return [
-    (data.endS < 100 ? state.timeS.toFixed(1) : formatNumber(state.timeS)) + " s",
+    "Mission time " + (data.endS < 100 ? state.timeS.toFixed(1) : formatNumber(state.timeS)) + " s",
     "epoch " + (state.epochIndex + 1),
     accuracies.length ? "accuracy " + (100 * accuracies.at(-1)).toFixed(1) + "%" : "initial model",
     formatNumber(data.movedTileCounts[state.commitCount - 1] ?? 0) + " tiles moved so far",

@@ -144,7 +144,7 @@ search.addEventListener("input", handleSearch);
 getControl("zoom-in").addEventListener("click", () => zoomMap(2));
 getControl("zoom-out").addEventListener("click", () => zoomMap(0.5));
 getControl("reset").addEventListener("click", resetView);
-getControl("png").addEventListener("click", () => canvas.toBlob((blob) => saveBlob(blob, "map.png")));
+getControl("png").addEventListener("click", () => buildMapImage().toBlob((blob) => saveBlob(blob, "map.png")));
 canvas.addEventListener("pointerdown", () => { dragDistance = 0; });
 canvas.addEventListener("pointermove", handlePointerMove);
 canvas.addEventListener("pointerleave", () => { tooltip.hidden = true; });
