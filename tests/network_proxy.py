@@ -13,29 +13,44 @@ def get_proxy_address(host_index):
 
 @contextlib.contextmanager
 def run_proxy(ports_by_host):
-    """Yield a set. Data between the hosts in it is held back, as a partition would."""
+    """Yield a set. Data between the hosts in it is held back, as a partition would.
+
+    A frozenset in it cuts that pair of hosts. Their satellites' connections then never deliver
+    again, as in an unbounded TCP back-off.
+    """
     partitioned, started, stopped = set(), threading.Event(), threading.Event()
 
-    async def copy_stream(hosts, reader, writer):
+    async def copy_stream(is_held, reader, writer):
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while data := await reader.read(2**16):
-                while hosts <= partitioned:
+                while is_held():
                     await asyncio.sleep(0.05)
                 writer.write(data)
 
+    async def wait_for_cut(hosts):
+        while hosts not in partitioned:
+            await asyncio.sleep(0.05)
+
     async def forward_connection(hosts, port, reader, writer):
+        cut = asyncio.ensure_future(wait_for_cut(hosts))
+        is_launcher = any(port == ports[0] for ports in ports_by_host)
+
+        def is_held():
+            return hosts <= partitioned or hosts in partitioned or (cut.done() and not is_launcher)
+
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
             peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", port)
             await asyncio.gather(
-                copy_stream(hosts, reader, peer_writer), copy_stream(hosts, peer_reader, writer)
+                copy_stream(is_held, reader, peer_writer), copy_stream(is_held, peer_reader, writer)
             )
+        cut.cancel()
 
     async def serve_connections():
         with contextlib.ExitStack() as stack:
             for source in range(len(ports_by_host)):
                 for target, ports in enumerate(ports_by_host):
                     for port in ports:
-                        handler = partial(forward_connection, {source, target}, port)
+                        handler = partial(forward_connection, frozenset({source, target}), port)
                         server = await asyncio.start_server(
                             handler, get_proxy_address(source), port
                         )

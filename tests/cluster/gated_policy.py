@@ -5,12 +5,15 @@ import os
 import time
 from pathlib import Path
 
+from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.planning.planner import Planner
+from orbital_rebalancer.protocol.effects import AppendEntry
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
 GatedPolicy = ShuttlePolicy
 GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
+_execute_effect = LeaderExecutor.execute_effect
 
 
 def schedule_gated_epoch(self, snapshot):
@@ -20,5 +23,14 @@ def schedule_gated_epoch(self, snapshot):
     return _schedule_epoch(self, snapshot)
 
 
+def execute_gated_effect(self, effect):
+    """While $LOG_OUTAGE_FILE exists, this host's appends get no answer."""
+    while isinstance(effect, AppendEntry) and os.path.exists(os.environ["LOG_OUTAGE_FILE"]):
+        time.sleep(0.5)
+    return _execute_effect(self, effect)
+
+
+if "LOG_OUTAGE_FILE" in os.environ:
+    LeaderExecutor.execute_effect = execute_gated_effect
 if "GATE_FILE" in os.environ:
     Planner.schedule_epoch = schedule_gated_epoch

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from cli_runner import run_command, run_json_command
-from cluster_support import HOST_COUNT, PORTS_PER_HOST, get_outcome, list_events
+from cluster_support import GATE_EPOCH, HOST_COUNT, PORTS_PER_HOST, get_outcome, list_events
 from etcd_support import require_etcd
 from network_proxy import get_proxy_address, run_proxy
 
@@ -40,16 +40,24 @@ def wait_for_recovery(launchers, expected_cause):
     assert expected_cause in launchers[0].read_stderr()
 
 
-def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_partition(
-    start_host, host_addresses
-):
+@contextlib.contextmanager
+def run_proxied_hosts(start_host, host_addresses, settings, leader_environment=None):
+    """Yield the launchers, once they are in the middle of the job, and the set of run_proxy."""
     first_ports = [int(address.partition(":")[2]) for address in host_addresses.split(",")]
     with run_proxy([range(port, port + PORTS_PER_HOST) for port in first_ports]) as partitioned:
         launchers = []
         for index in range(HOST_COUNT):
             environment = MACHINE_ENVIRONMENT | {"PROXY_ADDRESS": get_proxy_address(index)}
-            launchers.append(start_host(index, {}, environment, is_gated=True))
+            environment |= (leader_environment or {}) if index == 0 else {}
+            launchers.append(start_host(index, settings, environment, is_gated=True))
         launchers[0].wait_for_middle_epoch()
+        yield launchers, partitioned
+
+
+def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_partition(
+    start_host, host_addresses
+):
+    with run_proxied_hosts(start_host, host_addresses, {}) as (launchers, partitioned):
         partitioned.update([1, 2])
         advance_until(launchers[0], lambda text: "cannot reach another host" in text)
         progress = launchers[0].read_progress()
@@ -59,6 +67,53 @@ def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_parti
         assert [warning[:14] for warning in status["warnings"]] == ["left out: host"]
         partitioned.clear()
         wait_for_recovery(launchers, "cannot reach another host")
+
+
+def test_isolated_host_rejoins_on_new_connections(start_host, host_addresses):
+    settings = {"cluster.stall_timeout_s": 30}
+    with run_proxied_hosts(start_host, host_addresses, settings) as (launchers, partitioned):
+        partitioned.update([frozenset({0, 2}), frozenset({1, 2})])
+        advance_until(launchers[0], lambda text: "is unreachable" in text)
+        partitioned.clear()
+        advance_until(launchers[0], lambda text: not text)
+        summary, *_ = (launcher.wait() for launcher in launchers)
+        assert summary["silent_satellites"] == []
+
+
+def test_standby_replaces_a_leader_that_it_knows_only_through_another_host(
+    start_host, host_addresses, tmp_path
+):
+    settings, outage_path = {"cluster.standby_count": 1}, tmp_path / "log-outage"
+    environment = {"LOG_OUTAGE_FILE": str(outage_path)}
+    with run_proxied_hosts(start_host, host_addresses, settings, environment) as (launchers, cut):
+        outage_path.touch()
+        cut.update([0, 1])
+        launchers[0].release()
+        launchers[1].advance_to_epoch(GATE_EPOCH + 2)
+        outage_path.unlink()
+        cut.clear()
+        advance_until(launchers[1], lambda text: not text)
+        launchers[1].release()
+        summary, *_ = (launcher.wait() for launcher in launchers)
+        assert summary["term_count"] == 2
+
+
+def test_leader_on_a_slow_host_is_replaced(start_host, tmp_path):
+    slow_path = tmp_path / "slow-disk"
+    environments = [MACHINE_ENVIRONMENT | {"SLOW_DISK_FILE": str(slow_path)}, {}, {}]
+    launchers = [
+        start_host(index, {"cluster.standby_count": 1}, environment, is_gated=True)
+        for index, environment in enumerate(environments)
+    ]
+    launchers[0].wait_for_middle_epoch()
+    slow_path.touch()
+    advance_until(launchers[0], lambda text: text.startswith("left out: host 0"))
+    launchers[1].advance_to_epoch(launchers[0].read_progress()["epoch"] + 3)
+    assert launchers[1].read_progress()["warnings"][0].startswith("left out: host 0")
+    slow_path.unlink()
+    launchers[1].release()
+    summary, *_ = (launcher.wait() for launcher in launchers)
+    assert summary["term_count"] == 2
 
 
 def test_host_with_a_slow_disk_is_named_left_out_and_readmitted(start_host, tmp_path):

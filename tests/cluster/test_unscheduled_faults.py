@@ -9,6 +9,7 @@ import signal
 import sqlite3
 import time
 
+import psutil
 import pytest
 from cli_runner import run_json_command, wait_until
 from cluster_support import SATELLITE_COUNT, get_outcome, list_events
@@ -92,6 +93,35 @@ def test_process_that_a_tracer_holds_is_restarted(start_gated_run, name):
     assert os.waitpid(process.pid, 0) == (process.pid, signal.SIGKILL)
     assert [(node, cause[:11]) for node, cause in list_faults(summary)] == [(name, "was stopped")]
     assert (summary["unscheduled_fault_count"], summary["silent_satellites"]) == (1, [])
+
+
+def test_satellite_whose_pauses_are_each_below_the_timeout_is_restarted(start_gated_run):
+    launcher = start_gated_run({"cluster.failure_timeout_s": 3})
+    process = launcher.find_satellite(4)
+
+    def pause_process():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.suspend()
+            time.sleep(0.8)
+            process.resume()
+            time.sleep(0.3)
+        return not process.is_running()
+
+    wait_until(pause_process)
+    faults = list_faults(launcher.wait())
+    assert [(node, cause[:11]) for node, cause in faults] == [("sat4", "was stopped")]
+
+
+def test_stopped_auxiliary_processes_change_nothing(start_gated_run, reference):
+    launcher = start_gated_run()
+    endpoints = {launcher.find_coordinator(), *map(launcher.find_satellite, range(SATELLITE_COUNT))}
+    for process in set(psutil.Process(launcher.process.pid).children()) - endpoints:
+        process.suspend()
+    for name in ("the forecast", "the history sync"):
+        wait_until(lambda name=name: f"{name}, which was stopped" in launcher.read_stderr())
+    summary = launcher.wait()
+    assert (get_outcome(summary), summary["unscheduled_fault_count"]) == (get_outcome(reference), 0)
+    assert (launcher.directory / "forecast.json").exists()
 
 
 def test_satellites_are_restarted_after_any_fatal_signal(start_gated_run):

@@ -8,8 +8,8 @@ from orbital_rebalancer.runtime.host_health import HostHealth, HostProblem
 TIMEOUT_S = 1.5
 
 
-def build_status(busy_s=0.0, self_test_s=None, silent_hosts=()):
-    return HostStatus(1, {}, 0, False, busy_s, [], self_test_s, list(silent_hosts))
+def build_status(busy_s=0.0, self_test_s=None, silent_hosts=(), blocked_s=0.0):
+    return HostStatus(1, {}, 0, False, busy_s, [], self_test_s, list(silent_hosts), blocked_s)
 
 
 def run_rounds(health, round_count, times_s, loads):
@@ -69,4 +69,25 @@ def test_host_is_left_out_if_three_of_five_rounds_are_slow(times_s, expected):
     health = HostHealth(3, 0, TIMEOUT_S)
     for index, busy_s in enumerate(accumulate(times_s, initial=0)):
         health.begin_attempt(dict(enumerate(map(build_status, [index, index, busy_s]))), [1, 1, 1])
+    assert health.problems.keys() == expected
+
+
+@pytest.mark.parametrize(("reachable_count", "expected"), [(2, False), (3, True)])
+def test_half_of_the_hosts_are_no_quorum(reachable_count, expected):
+    health = HostHealth(4, 0, TIMEOUT_S)
+    health.update_problems(dict.fromkeys(range(reachable_count), build_status()), 0.1)
+    assert health.has_quorum() == expected
+
+
+@pytest.mark.parametrize(
+    ("blocked_s", "expected"), [([0, 0, 2], {2}), ([0, 0, 0], set()), ([1, 1, 2], set())]
+)
+def test_cpu_load_does_not_hide_a_slow_disk(blocked_s, expected):
+    health = HostHealth(3, 0, TIMEOUT_S)
+    for index in range(4):
+        statuses = {
+            host: build_status(index * busy_s, blocked_s=index * blocked_s[host])
+            for host, busy_s in enumerate([1, 1, 3])
+        }
+        health.begin_attempt(statuses, [1, 1, 1])
     assert health.problems.keys() == expected

@@ -206,9 +206,7 @@ class LogSummary:
 
     def _count_missing_tiles(self) -> dict[str, int]:
         has_finished = self._reader.finish is not None
-        missing_counts = count_missing_tiles(
-            self._reader.directory, self.final.ownership, has_finished
-        )
+        missing_counts = count_missing_tiles(self._reader.directory, self.final, has_finished)
         names = self._reader.genesis.node_names
         return {names[index]: int(missing_counts[index]) for index in missing_counts.nonzero()[0]}
 

@@ -25,7 +25,7 @@ class SharedCounters:
         """All ticks of the launcher, and those in which one of its processes worked."""
         self.coordinator_tokens = _allocate_counters(endpoint_count)
         """Per coordinator, the random part of its id: 0 unless it runs, negated if impaired."""
-        self.lacks_quorum = _allocate_counters(endpoint_count)
+        self.cannot_lead = _allocate_counters(endpoint_count)
         self.wait_kinds = _allocate_counters(endpoint_count)
         self.wait_byte_counts = _allocate_counters(endpoint_count)
         self.wait_counts = _allocate_counters(endpoint_count)

@@ -15,6 +15,8 @@ from orbital_rebalancer.transport.connection import Connection
 from orbital_rebalancer.transport.poller import EpollPoller
 
 HEARTBEATS_PER_TIMEOUT = 8
+STOPPED_TIMEOUT_SHARE = 1 / 3
+"""Of failure_timeout_s. A hung sender is replaced before the other hosts find this one silent."""
 
 
 def send_heartbeats_forever(host: Host, launcher_id: int) -> None:

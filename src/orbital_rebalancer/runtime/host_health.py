@@ -16,6 +16,8 @@ BLOCKED_SLOWDOWN_FACTOR = 1.5
 MAX_SLOW_ROUND_COUNT = 3
 WINDOW_ROUND_COUNT = 5
 """A host is left out if it was slow in MAX_SLOW_ROUND_COUNT of this many recent rounds."""
+MAX_BLOCKED_TIMEOUT_FACTOR = 3
+"""A slow host that is blocked for this many failure timeouts in one round is left out at once."""
 
 
 class HostProblem(StrEnum):
@@ -55,6 +57,10 @@ class HostHealth:
             self._host_count - len(self.problems), self._host_count
         )
 
+    def can_lead(self) -> bool:
+        """Whether there is a quorum, and the local host is not the slow one."""
+        return self.has_quorum() and self.problems.get(self._own_index) != HostProblem.STRAGGLER
+
     def get_self_test_limits_s(self) -> dict[int, float]:
         """Return BeginEpoch.self_test_limits_s."""
         return {
@@ -70,6 +76,7 @@ class HostHealth:
                 self._add_straggler(index, status.self_test_limit_s)
 
     def _add_straggler(self, index: int, self_test_limit_s: float) -> None:
+        self._windows[index].clear()
         self._exclusion_counts[index] += 1
         self._stragglers[index], self._recovered_s[index] = self_test_limit_s, 0.0
 
@@ -83,12 +90,18 @@ class HostHealth:
         usable = {index: status for index, status in statuses.items() if index not in problems}
         problems |= dict.fromkeys(self._find_partitioned(usable), HostProblem.PARTITIONED)
         self._readmit_stragglers(statuses, elapsed_s)
+        expected_s = self._find_slow(statuses)
+        for index in expected_s.keys() - problems.keys() - self._stragglers.keys():
+            blocked_s = statuses[index].blocked_s - self._initial_statuses[index].blocked_s
+            if blocked_s > MAX_BLOCKED_TIMEOUT_FACTOR * self._timeout_s:
+                self._add_straggler(index, expected_s[index])
+                del self._loads[index]
         for index in self._stragglers:
             if has_majority(self._host_count - len(problems) - 1, self._host_count):
                 problems.setdefault(index, HostProblem.STRAGGLER)
         self.problems = problems
         slow_hosts = {index for index, window in enumerate(self._windows) if window and window[-1]}
-        self.slow_hosts = (slow_hosts | self._find_slow(statuses).keys()) - problems.keys()
+        self.slow_hosts = (slow_hosts | expected_s.keys()) - problems.keys()
 
     def begin_attempt(self, statuses: Mapping[int, HostStatus], loads: Sequence[float]) -> None:
         """Judge the attempt that has ended. loads are the next one's samples per host."""
@@ -98,7 +111,6 @@ class HostHealth:
             if load or index in expected_s:
                 window.append(index in expected_s)
             if sum(window) >= MAX_SLOW_ROUND_COUNT:
-                window.clear()
                 self._add_straggler(index, expected_s[index])
         self._loads = {}
         self.update_problems(statuses, 0.0)

@@ -83,7 +83,7 @@ class HostLinks:
         topology, timeout_s = self._topology, self._settings.failure_timeout_s
         self._health = HostHealth(topology.host_count, topology.host_index, timeout_s)
         self._quorum_deadline = Deadline(Wait.MAJORITY, self._settings.stall_timeout_s)
-        self._waits.publish_quorum(True)
+        self._waits.publish_health(True)
 
     async def wait_until(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
         """Wait until condition holds, or for timeout_s. Return whether it holds."""
@@ -181,7 +181,7 @@ class HostLinks:
             return
         health = self._health
         health.update_problems(self.get_statuses(), elapsed_s)
-        self._waits.publish_quorum(health.has_quorum())
+        self._waits.publish_health(health.can_lead())
         if health.has_quorum():
             self._quorum_deadline.restart_timer()
         for index, link in list(self.members.items()):

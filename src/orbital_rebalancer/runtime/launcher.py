@@ -30,7 +30,11 @@ from orbital_rebalancer.runtime.control import (
     StopRun,
     Subscribe,
 )
-from orbital_rebalancer.runtime.heartbeats import HeartbeatMonitor, send_heartbeats_forever
+from orbital_rebalancer.runtime.heartbeats import (
+    STOPPED_TIMEOUT_SHARE,
+    HeartbeatMonitor,
+    send_heartbeats_forever,
+)
 from orbital_rebalancer.runtime.history_sync import HistoryFetcher, read_chunks
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_history_forever
 from orbital_rebalancer.runtime.host import Host
@@ -159,8 +163,8 @@ class Launcher:
         )
         if host.topology.host_count > 1:
             function = partial(send_heartbeats_forever, host, os.getpid())
-            # It is replaced before the other hosts find this one silent.
-            start_service(Task("the heartbeat service", function, timeout_s / 3, timeout_s / 2))
+            timeout_s *= STOPPED_TIMEOUT_SHARE
+            start_service(Task("the heartbeat service", function, timeout_s, timeout_s))
 
     async def _hand_over_history(self) -> None:
         """Verify the local stores for `check`, and serve the history until host 0 has it."""
@@ -313,7 +317,6 @@ class Launcher:
             counters.exclusions[own_index] += 2
             self._heartbeats.has_peer_returned = False
         self._self_test_limit_s = begin.self_test_limits_s.get(own_index)
-        self._leader.is_host_slow = self._self_test_limit_s is not None
         for endpoint in (
             self._host.coordinators if begin.progress.epoch > self._progress.epoch else ()
         ):

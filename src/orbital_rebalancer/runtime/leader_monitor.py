@@ -8,7 +8,6 @@ from orbital_rebalancer.runtime.children import read_process_state
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.process_health import ProcessState
 from orbital_rebalancer.runtime.supervisor import Supervisor
-from orbital_rebalancer.runtime.takeover import is_leader_impaired
 from orbital_rebalancer.runtime.waits import Wait, WaitTimer, read_wait_state
 
 
@@ -29,7 +28,6 @@ class LeaderMonitor:
         self.cpu_time_s: float | None = None
         """Of the leader's process. None if this host has no leader."""
         self.wait: Wait | None = None
-        self.is_host_slow = False
 
     def inspect_leader(self, elapsed_s: float) -> None:
         """Update the attributes. A wait for the CPU or for the GIL is no part of a write's time."""
@@ -49,9 +47,8 @@ class LeaderMonitor:
             is_overdue = timer.is_write_overdue and timer.state == read_wait_state(
                 counters, endpoint
             )
-            is_impaired = self._is_leading(endpoint) and is_leader_impaired(
-                is_overdue, not counters.lacks_quorum[endpoint], self.is_host_slow
-            )
+            cannot_lead = is_overdue or counters.cannot_lead[endpoint]
+            is_impaired = cannot_lead and self._is_leading(endpoint)
             token = self._supervisor.get_coordinator_token(endpoint)
             counters.coordinator_tokens[endpoint] = -token if is_impaired else token
 

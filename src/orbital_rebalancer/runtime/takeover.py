@@ -20,11 +20,6 @@ class LeaderState(Enum):
     ABSENT = auto()
 
 
-def is_leader_impaired(is_write_overdue: bool, has_quorum: bool, is_host_slow: bool) -> bool:
-    """Whether a launcher asks for its leader's replacement. The leader goes on until then."""
-    return is_write_overdue or is_host_slow or not has_quorum
-
-
 class TakeoverRule:
     """One coordinator's rule, which it polls once per tick in which the commit log answers."""
 

@@ -85,9 +85,9 @@ class WaitTracker:
         finally:
             counters.wait_kinds[endpoint] = 0
 
-    def publish_quorum(self, has_quorum: bool) -> None:
-        """Tell the launcher whether a majority of the hosts takes part."""
-        self._counters.lacks_quorum[self._endpoint] = not has_quorum
+    def publish_health(self, can_lead: bool) -> None:
+        """Tell the launcher the result of HostHealth.can_lead."""
+        self._counters.cannot_lead[self._endpoint] = not can_lead
 
 
 class WaitTimer:

@@ -7,7 +7,6 @@ no other one could be the cause of its wait (journal/unscheduled-faults.md).
 """
 
 import asyncio
-import random
 from collections import defaultdict
 
 import numpy as np
@@ -25,9 +24,6 @@ from orbital_rebalancer.runtime.process_health import (
 )
 from orbital_rebalancer.runtime.quorum import has_majority
 from orbital_rebalancer.runtime.supervisor import Supervisor
-
-BLOCKED_SAMPLE_COUNT = 4
-"""The working satellites whose states estimate blocked_s in each tick."""
 
 _ANSWER_POLL_INTERVAL_S = 0.002
 
@@ -62,7 +58,7 @@ class Watchdog:
         self.busy_s = 0.0
         """The total time in which at least one satellite had work."""
         self.blocked_s = 0.0
-        """The part of busy_s in which the satellites neither ran nor waited for the CPU."""
+        """The part of busy_s in which no satellite ran or waited for the CPU."""
         self.suspended: list[int] = []
         """The hung satellites, if they are the majority. They are awaited, not restarted."""
         self.self_test_s: float | None = None
@@ -76,8 +72,8 @@ class Watchdog:
         self._is_probed &= increments == 0
         pending = self._list_running(self._is_probed | (self._counts % 2 == 1))
         self.busy_s += elapsed_s if pending else 0.0
-        if pending and self._host.topology.host_count > 1:
-            self.blocked_s += elapsed_s * self._sample_blocked_share(pending)
+        if pending and self._host.topology.host_count > 1 and self._are_blocked(pending):
+            self.blocked_s += elapsed_s
         self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
         self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
@@ -112,10 +108,9 @@ class Watchdog:
             self._is_probed[satellite - self._host.satellites.start] = True
             self._supervisor.send_message(satellite, probe)
 
-    def _sample_blocked_share(self, pending: list[int]) -> float:
-        sample = random.sample(pending, min(len(pending), BLOCKED_SAMPLE_COUNT))
-        states = [self._supervisor.children[satellite].read_state() for satellite in sample]
-        return 1 - states.count(ProcessState.RUNNABLE) / len(states)
+    def _are_blocked(self, satellites: list[int]) -> bool:
+        children = self._supervisor.children
+        return ProcessState.RUNNABLE not in (children[node].read_state() for node in satellites)
 
     def _find_stalled(self, pending: list[int]) -> tuple[ProcessState | None, list[int]]:
         """Return the first state that a pending satellite is in, and the satellites to time."""
