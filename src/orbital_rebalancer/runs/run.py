@@ -44,7 +44,7 @@ from orbital_rebalancer.runs.outputs import (
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
-from orbital_rebalancer.runtime.cluster import bind_host, run_host
+from orbital_rebalancer.runtime.cluster import bind_host, run_host, wait_for_result
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
@@ -221,7 +221,10 @@ def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dic
     directory = log.directory
     log.copy_from_etcd()
     with enter_stage("Verifying the stored tiles"):
-        _verify_stores(job, directory, 0, log.satellites)
+        settings = job.scenario.cluster
+        verify_stores = partial(_verify_stores, job, directory, 0, log.satellites)
+        timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
+        wait_for_result(Task("the store verification", verify_stores, *timeouts_s))
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):

@@ -57,6 +57,15 @@ def raise_for_stop(stop: StopRun | None) -> None:
         raise errors[stop.status](stop.reason)
 
 
+def wait_for_result(task: Task) -> bytes:
+    """Supervise task, and return its result or raise its error."""
+    outcome = task.wait_for_outcome()
+    if isinstance(outcome, StopRun):
+        raise_for_stop(outcome)
+    assert isinstance(outcome, bytes), "a task's StopRun is a failure"
+    return outcome
+
+
 def call_in_child(function: Callable[[], bytes], failure_timeout_s: float) -> bytes:
     """Return the short result of an idempotent log operation, without loading its libraries."""
 
@@ -67,11 +76,7 @@ def call_in_child(function: Callable[[], bytes], failure_timeout_s: float) -> by
             raise InfeasibleError(f"the commit log is unreachable: {error}") from error
 
     task = Task("the commit log client", call_function, failure_timeout_s, LOG_CLIENT_TIMEOUT_S)
-    outcome = task.wait_for_outcome()
-    if isinstance(outcome, StopRun):
-        raise_for_stop(outcome)
-    assert isinstance(outcome, bytes), "a task's StopRun is a failure"
-    return outcome
+    return wait_for_result(task)
 
 
 def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> ClusterTopology:
