@@ -113,11 +113,11 @@ def check_run(run_directory: Path | str, observed_path: Path | None = None) -> C
     ) as await_stores:
         replay = Replay(scenario, world, contacts, log, ownership, history, findings)
         stores = read_inventories(directory) | await_stores()
-    replay.check_all(terms, stores, history.event_count // EVENTS_PER_WORKER)
+    bundle_loads = replay.check_all(terms, stores, history.event_count // EVENTS_PER_WORKER)
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        check_summary(summary, log, scenario, world.reserve_wh, findings)
+        check_summary(summary, log, scenario, world.reserve_wh, bundle_loads, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
     return findings.build_result(history.event_count)

@@ -70,7 +70,6 @@ class LogReplay:
         self.genesis = genesis
         self.satellite_count = len(genesis.initial_counts)
         self.class_offsets: list[int] = [0, *genesis.initial_counts.sum(axis=0).cumsum().tolist()]
-        self.is_warm_start = bool(settings.initial_model)
         self.states: dict[bytes, ChainState] = {}
         """By the SHA-256 of the entry, in log order."""
         self.head = ChainState()
@@ -78,8 +77,9 @@ class LogReplay:
         self.epochs: list[Epoch] = []
         self.plans: dict[tuple[int, int], LoggedPlan] = {}
         """By (epoch, attempt), in log order."""
+        self.first_lease: Lease | None = None
         self.ground_epoch_count = 0
-        """The epochs before the first Lease."""
+        """The epochs before first_lease."""
         self.durabilities = {0: Durability(0, 0, 0.0)}
         """By epoch, for the commits of the ground's chain."""
         self.deliveries: list[tuple[float, list[ChainState]]] = []
@@ -213,6 +213,7 @@ class LogReplay:
                 has_new_leader=True,
             )
             if isinstance(record, Lease):
+                self.first_lease = self.first_lease or record
                 state = dataclasses.replace(
                     state, lease=None if record.holder is None else record, open_epoch=0
                 )
@@ -238,8 +239,7 @@ class LogReplay:
         if plan.attempt == 0:
             spec = plan.round if plan.format_version > 1 else _describe_version_1_round(self._files)
             self.epochs.append(Epoch(plan.epoch, parent, spec, self.head.base_epoch))
-            if self.ground_epoch_count == plan.epoch - 1 and not parent.has_new_leader:
-                self.ground_epoch_count += 1
+            self.ground_epoch_count += self.first_lease is None
         plan = replace(plan, schedule=replace(schedule, planner_state=b""))
         self.epochs[-1].plans.append(plan)
         logged = LoggedPlan(plan, len(self.plans), len(self.entry_terms))
@@ -277,7 +277,7 @@ class LogReplay:
                 f"epoch {commit.epoch}: the update is not the sum of its {len(rows)} contributions",
             )
         return dataclasses.replace(
-            state, round_epoch=commit.epoch, round_count=state.round_count + 1
+            state, round_epoch=commit.epoch, round_count=state.round_count + 1, has_new_leader=False
         )
 
     def _advance_head(self, head: ChainState, time_s: float) -> list[ChainState]:

@@ -34,6 +34,11 @@ def _group_rows(
     return np.split(rows[satellites.argsort(kind="stable")], stops[:-1])
 
 
+def sum_energy_wh(loads: FloatArray) -> float:
+    """Return the energy of (start_s, end_s, power_w) rows."""
+    return float((loads[:, 1] - loads[:, 0]) @ loads[:, 2]) / 3600
+
+
 def _sum_steps(loads: FloatArray, times_s: FloatArray) -> FloatArray:
     """Return the power of (start_s, end_s, power_w) rows after each of the sorted times_s."""
     size = len(times_s) + 1
@@ -183,9 +188,11 @@ class EnergyCheck:
         events: list[Debited | LoadDebited],
         actions: FloatArray,
         findings: Findings,
-    ) -> FloatArray:
-        """Check the satellite's account from mission time 0 on. Return its debited loads."""
-        debits, claims = self._collect_debits(events)
+    ) -> tuple[FloatArray, FloatArray]:
+        """Check the account from mission time 0 on. Return the loads of plans, and the others."""
+        plan_loads, claims = self._collect_debits(e for e in events if type(e) is Debited)
+        bundle_loads, _ = self._collect_debits(e for e in events if type(e) is LoadDebited)
+        debits = np.concatenate((plan_loads, bundle_loads))
         actions = np.concatenate((actions, self._parcel_loads[satellite]))
         logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
         loads = np.concatenate((debits, self._sunlit[satellite]))
@@ -197,7 +204,7 @@ class EnergyCheck:
             message = f"epoch {epoch}: at {time_s} s, satellite {satellite} {phrase}"
             findings.add_violation(code, message)
         findings.counts["load_count"] += len(debits)
-        return debits
+        return plan_loads, bundle_loads
 
     def _collect_debits(
         self, events: Iterable[Debited | LoadDebited]

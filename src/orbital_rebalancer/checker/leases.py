@@ -43,6 +43,7 @@ class LeaseCheck:
         self._encodings = {event.data_hash: event for event in history.list_events(ModelEncoded)}
         element_counts = (event.element_count for event in self._encodings.values())
         self._model_byte_count = 4 * max(element_counts, default=0)
+        self._is_pretrained = any(event.is_pretrained for event in self._encodings.values())
         self._step_ends_s: dict[tuple[int, int], float] = {}
         """By standby and epoch."""
         self._uplinks = sorted(
@@ -90,7 +91,7 @@ class LeaseCheck:
 
     def _has_state(self, node: int, round_epoch: int, time_s: float) -> bool:
         """Whether node can hold the server's state after the round of round_epoch at time_s."""
-        if round_epoch == 0 and not self._log.is_warm_start:
+        if round_epoch == 0 and not self._is_pretrained:
             return True  # untrained weights follow from the seed
         if round_epoch and self._log.epochs[round_epoch - 1].plans[0].schedule.leader == node:
             return True
@@ -135,7 +136,8 @@ class LeaseCheck:
         elif lease and isinstance(record, Plan) and record.schedule.start_s > lease.expiry_s:
             time_s = record.schedule.start_s
             renewal_s = time_s - (lease.expiry_s - lease.time_s)
-            if not self.has_uplink(renewal_s, time_s):
+            uplinks = _select_receptions(self._uplinks, lease.time_s, time_s)
+            if not any(uplink.arrival_s >= renewal_s for uplink in uplinks):
                 message = f"{subject} starts after lease {lease.number} expired without a renewal"
                 self._bundles.report_absent("leader-without-lease", message, renewal_s, time_s)
 

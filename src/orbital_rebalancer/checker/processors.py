@@ -9,7 +9,6 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.links import find_overlaps
-from orbital_rebalancer.records.log import Lease
 from orbital_rebalancer.scenario.schema import Scenario
 
 ORBIT_PLANNING_FACTOR = 4
@@ -74,8 +73,7 @@ def check_processors(
 
 def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> None:
     """The first plan costs planning_s. Flows that were solved in orbit are older than a solve."""
-    leases = (state.record for state in log.states.values() if isinstance(state.record, Lease))
-    if (lease := next(leases, None)) and lease.time_s < planning_s - TIME_TOLERANCE_S:
+    if (lease := log.first_lease) and lease.time_s < planning_s - TIME_TOLERANCE_S:
         message = f"the first lease is at {lease.time_s} s, before planning_s = {planning_s}"
         findings.add_violation("uncharged-planning-time", message)
     for epoch in log.epochs:

@@ -2,10 +2,11 @@
 
 from collections.abc import Sequence
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.causality import CausalityCheck
@@ -14,7 +15,7 @@ from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
 from orbital_rebalancer.checker.custody import Custody, CustodyContext
-from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, EnergyCheck
+from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, EnergyCheck, sum_energy_wh
 from orbital_rebalancer.checker.failures import FailureCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
@@ -38,6 +39,12 @@ from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
+
+
+class _BatchResult(NamedTuple):
+    findings: Findings
+    debited_wh: float
+    bundle_loads: list[FloatArray]
 
 
 class Replay:
@@ -69,10 +76,13 @@ class Replay:
         self._leases = LeaseCheck(log, history, self._bundles, findings)
         self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
 
-    def check_all(self, terms: Sequence[Term], stores: Stores, max_worker_count: int) -> None:
-        """Check the satellites in workers, and meanwhile what concerns several nodes."""
+    def check_all(self, terms: Sequence[Term], stores: Stores, max_worker_count: int) -> FloatArray:
+        """Check the satellites in workers, and meanwhile what concerns several nodes.
+
+        Return the loads that were debited outside plans.
+        """
         log, history, findings = self._log, self._history, self._findings
-        contacts, debited_wh = self._contacts, 0.0
+        contacts, debited_wh, bundle_loads = self._contacts, 0.0, []
         batches = split_satellites(range(log.satellite_count), max_worker_count)
         check_batch = partial(self._check_satellites, stores)
         with start_map(check_batch, batches, max_worker_count) as results:
@@ -94,14 +104,16 @@ class Replay:
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)
-            for batch_findings, batch_wh in results:
-                findings.merge_findings(batch_findings)
-                debited_wh += batch_wh
+            for result in results:
+                findings.merge_findings(result.findings)
+                debited_wh += result.debited_wh
+                bundle_loads += result.bundle_loads
         check_checksum_sums(log, history, stores, findings)
         budget_wh = self._scenario.training.energy_budget_wh
         if budget_wh is not None and debited_wh > budget_wh + ENERGY_TOLERANCE_WH:
             message = f"the satellites debited {debited_wh} Wh, over energy_budget_wh = {budget_wh}"
             findings.add_violation("budget-exceeded", message)
+        return np.concatenate(bundle_loads)
 
     def _check_routes(self, contacts: RecordArray) -> None:
         routes = RouteCheck(self._log, self._history, self._traffic, self._findings)
@@ -115,19 +127,20 @@ class Replay:
         is_admitted = self._energy.admissions == Admission.ALL
         transfers.check_handoffs(self._ownership.handoffs, causality.light_s, is_admitted)
 
-    def _check_satellites(self, stores: Stores, satellites: range) -> tuple[Findings, float]:
-        """Check each battery, tile event and final store. Also return the debited watt-hours."""
+    def _check_satellites(self, stores: Stores, satellites: range) -> _BatchResult:
+        """Check the battery, the tile events and the final store of each of satellites."""
         history, faults, findings = self._history, self._scenario.faults, Findings()
         has_faults = bool(faults.schedule or faults.random_per_epoch)
         context = CustodyContext(self._log, self._ownership, history, self._leases, has_faults)
         computations, debited_wh = np.concatenate((self._intervals, self._steps)), 0.0
-        actions = self._energy.list_actions(satellites, computations)
+        actions, bundle_loads = self._energy.list_actions(satellites, computations), []
         for satellite, own_actions in zip(satellites, actions, strict=True):
             capacity = self._world.storage_bytes[satellite] / self._scenario.data.tile_bytes
             custody = Custody(satellite, capacity, context, findings)
             debits = custody.replay_events()
             loads = self._energy.check_battery(satellite, debits, own_actions, findings)
-            debited_wh += float((loads[:, 1] - loads[:, 0]) @ loads[:, 2]) / 3600
+            debited_wh += sum(map(sum_energy_wh, loads))
+            bundle_loads.append(loads[1])
             custody.check_commits()
             if satellite in stores or history.is_single_host:
                 custody.check_final_store([piece[:2] for piece in stores.get(satellite, ())])
@@ -135,4 +148,4 @@ class Replay:
                 findings.unverified["final-store-incomplete"] += 1
                 owned = self._ownership.owned[satellite].list_ranges()
                 findings.counts["missing_tile_count"] += count_tiles(owned)
-        return findings, debited_wh
+        return _BatchResult(findings, debited_wh, bundle_loads)

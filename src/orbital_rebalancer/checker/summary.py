@@ -2,14 +2,17 @@
 
 import math
 from collections.abc import Mapping
+from itertools import pairwise
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
+from orbital_rebalancer.checker.energy import sum_energy_wh
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.log import Commit, Succession
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -30,51 +33,109 @@ def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
     return tile_count, tile_hop_count
 
 
+def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
+    """A surplus round continues the last provisional entry that the ground committed."""
+    committed = set(log.head.list_ancestors())
+    surplus = {states[-1] for _, states in log.deliveries[-1:]}
+    counts = {"abandoned_round_count": 0.0, "surplus_round_count": 0.0}
+    for state in log.states.values():
+        if state not in committed and state.parent is not None:
+            if state.parent in surplus:
+                surplus.add(state)
+            key = "surplus_round_count" if state in surplus else "abandoned_round_count"
+            counts[key] += state.round_count - state.parent.round_count
+    return counts
+
+
+def _sum_energy(
+    log: LogReplay, bundle_loads: FloatArray, mission_time_s: float
+) -> tuple[dict[str, float], bool]:
+    """Return the energy of all forks, and whether it lacks a plan that has no commit."""
+    commits = {commit.epoch: commit for commit in reversed(log.list_commits())}
+    charges = [
+        epoch.commit or commits.get(epoch.number)
+        for epoch in log.epochs
+        if epoch.plans[0].schedule.start_s < mission_time_s
+    ]
+    bundle_wh = sum_energy_wh(bundle_loads[bundle_loads[:, 0] < mission_time_s])
+    return {
+        "energy_wh": bundle_wh + sum(commit.energy_wh for commit in charges if commit),
+        "transfer_energy_wh": sum(commit.transfer_energy_wh for commit in charges if commit),
+    }, not all(charges)
+
+
+def _select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], float]:
+    """Return the committed chain up to the target or horizon_s, and its mission time."""
+    if log.target_version:
+        return log.target_version.state.list_ancestors(), log.target_version.time_s
+    for state in reversed(log.head.list_ancestors()):
+        if isinstance(state.record, Commit):
+            time_s = log.durabilities[state.record.epoch].time_s
+            if time_s <= horizon_s:
+                return state.list_ancestors(), time_s
+    return [], 0.0
+
+
 def check_summary(
     summary: Mapping[str, object],
     log: LogReplay,
     scenario: Scenario,
     reserve_wh: FloatArray,
+    bundle_loads: FloatArray,
     findings: Findings,
 ) -> None:
-    """Recompute the headline numbers."""
-    if log.finish is None:
+    """Recompute the headline numbers. bundle_loads are those of the LoadDebited events."""
+    if (finish := log.finish) is None:
         findings.add_violation("summary-mismatch", "summary.json exists, but the log has no Finish")
         return
     # Format version 1 also reported the epochs after the horizon.
-    horizon_s = scenario.training.horizon_s if log.finish.format_version > 1 else math.inf
-    target_epoch = log.target_version.state.round_epoch if log.target_version else None
-    epochs = [e for e in log.epochs[:target_epoch] if e.commit and e.commit.time_s <= horizon_s]
-    commits = [epoch.commit for epoch in epochs if epoch.commit]
-    rounds = [epoch.round for epoch in epochs if epoch.round]
+    horizon_s = scenario.training.horizon_s if finish.format_version > 1 else math.inf
+    states, mission_time_s = _select_results(log, horizon_s)
+    commits = [state.record for state in states if isinstance(state.record, Commit)]
+    round_epochs = {state.round_epoch for state in states}
+    rounds = [epoch.round for epoch in log.epochs if epoch.round and epoch.number in round_epochs]
     moved_tile_count, tile_hop_count = _count_moves(log, commits)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
-    expected = {
-        "reached_target": log.finish.status == "reached",
-        "mission_time_s": commits[-1].time_s if commits else 0.0,
+    energies_wh, is_lower_bound = _sum_energy(log, bundle_loads, mission_time_s)
+    expected = energies_wh | {
+        "reached_target": finish.status == "reached",
+        "mission_time_s": mission_time_s,
         "round_count": len(rounds),
         "epoch_count": len(commits),
         "trained_sample_count": sum(
-            int(round_record.contributions["sample_count"].sum()) for round_record in rounds
+            int(outcome.contributions["sample_count"].sum()) for outcome in rounds
         ),
         "satellite_count": log.satellite_count,
         "tile_count": log.class_offsets[-1],
         "moved_tile_count": moved_tile_count,
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
-        "energy_wh": sum(commit.energy_wh for commit in commits),
-        "transfer_energy_wh": sum(commit.transfer_energy_wh for commit in commits),
         "min_reserve_margin_wh": float((levels_wh - reserve_wh).min()),
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    if rounds:
-        versions = log.versions[: len(rounds)]
-        candidates = versions if log.finish.status in ("plateau", "diverged") else versions[-1:]
-        expected["validation_accuracy"] = max(version.model.accuracy for version in candidates)
-    if target_epoch and (restorations := log.list_commits()[target_epoch:]):
-        expected["restoration_s"] = restorations[-1].time_s - commits[-1].time_s
-        expected["restoration_energy_wh"] = sum(commit.energy_wh for commit in restorations)
+    if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
+        candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
+        model = max(candidates, key=lambda candidate: candidate.accuracy)
+        expected |= {"validation_accuracy": model.accuracy, "model_version": model.version}
+        if model.files.model and f"-{summary.get('model_sha256')}." not in model.files.model:
+            message = f"summary.json has another model_sha256 than version {model.version}"
+            findings.add_violation("summary-mismatch", message)
+    if finish.format_version == 1:
+        expected.pop("model_version", None)
+    if log.first_lease:
+        leaders = [state.leader for state in states if isinstance(state.record, Succession)]
+        expected["leader_change_count"] = sum(old != new for old, new in pairwise(leaders))
+        expected |= _count_uncommitted_rounds(log)
+    for epoch in log.epochs if log.target_version else ():
+        if epoch.commit and epoch.commit.leader is None and epoch.base.time_s >= mission_time_s:
+            for key, value in (
+                ("restoration_s", epoch.commit.time_s - epoch.base.time_s),
+                ("restoration_energy_wh", epoch.commit.energy_wh),
+            ):
+                expected[key] = expected.get(key, 0.0) + value
     for key, value in expected.items():
         actual = summary.get(key)
+        if isinstance(actual, float) and is_lower_bound and key in energies_wh:
+            actual = min(actual, value)
         if not isinstance(actual, int | float) or not math.isclose(actual, value, rel_tol=1e-10):
             message = f"summary.json has {key} = {actual}, but the log gives {value}"
             findings.add_violation("summary-mismatch", message)

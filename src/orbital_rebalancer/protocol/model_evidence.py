@@ -39,6 +39,7 @@ def describe_encoding(
         bits,
         source_hash,
         xxh3_64_intdigest(decoded.data),
+        layout.is_pretrained,
         element_count,
         *measure_vector(exact),
         *measure_vector(decoded - exact),
@@ -50,10 +51,9 @@ def describe_broadcast(
 ) -> ModelEncoded:
     """Decode broadcast as a trainer does, and compare it with the start point of state."""
     exact = state["parameters"]
-    source_hash = xxh3_64_intdigest(exact.data)
     if (last_step := state.get(f"{recipe.algorithm}/last_step")) is not None:
         exact = exact + recipe.lookahead * last_step
     received = get_components(layout, recipe).broadcast_codec.decode(broadcast)
     return describe_encoding(
-        layout, broadcast, recipe.broadcast_bits, source_hash, exact, received.parameters
+        layout, broadcast, recipe.broadcast_bits, received.source_hash, exact, received.parameters
     )

@@ -142,6 +142,7 @@ class ModelEncoded(HistoryEvent, frozen=True):
     source_hash: int
     """A broadcast names a StateDigest.parameter_hash, and a checkpoint a published_hash."""
     decoded_hash: int
+    is_pretrained: bool
     element_count: int
     max_magnitude: float
     rms_magnitude: float
