@@ -36,9 +36,12 @@ def test_one_gradient_rounds_balance_the_pooled_samples():
 
 @pytest.mark.parametrize(
     ("overrides", "expected_share"),
-    [({"training.algorithm": "local_soap"}, 0.5), ({"training.sampler": "uniform"}, 0.9)],
+    [
+        ({"training.algorithm": "local_soap", "training.sampler": "quota"}, 0.5),
+        ({"training.sampler": "uniform"}, 0.9),
+    ],
 )
-def test_local_steps_and_the_uniform_sampler_are_not_pooled(overrides, expected_share):
+def test_named_samplers_are_not_pooled(overrides, expected_share):
     assert compute_common_class_share(overrides) == pytest.approx(expected_share, abs=0.05)
 
 

@@ -70,7 +70,7 @@ def test_fine_tuning_steps_are_bounded_relative_to_the_weights():
     fleet.layout = fleet.model.layout = replace(fleet.layout, is_pretrained=True)
     matrix, start = fleet.layout.matrices[3], fleet.state["parameters"]
     matrix.write(start, matrix.read(start) / 10)
-    (recipe,) = list_auto_recipes(fleet.layout).values()
+    recipe = list_auto_recipes(fleet.layout)["soap"]
     step = matrix.read(fleet.run_round(recipe).parameters - start)
     relative_step = np.linalg.norm(step) / np.linalg.norm(matrix.read(start))
     expected = recipe.max_relative_step / (recipe.warmup_rounds + 1)

@@ -37,7 +37,7 @@ def test_only_auto_recovers(load_recipes):
 
 def test_server_momentum_alone_means_fedavgm(load_recipes):
     [recipe] = load_recipes("training.server_momentum=0", "training.update_bits=64")
-    assert recipe == Recipe(server_momentum=0.0)
+    assert recipe == Recipe(server_momentum=0.0, augments=True)
 
 
 def test_keys_of_local_sgd_restrict_auto_to_it(load_recipes):

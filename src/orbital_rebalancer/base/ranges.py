@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
 
 
 def merge_ranges(ranges: Iterable[tuple[int, int]]) -> Ranges:
@@ -50,6 +50,11 @@ def count_tiles(ranges: Iterable[tuple[int, int]]) -> int:
 def list_tile_ids(ranges: Ranges) -> IntArray:
     """Return every id in ranges, in order."""
     return np.concatenate([np.arange(first, stop) for first, stop in ranges])
+
+
+def contains_tiles(ranges: Ranges, tile_ids: IntArray) -> BoolArray:
+    """Return whether each of tile_ids is in ranges."""
+    return np.asarray(np.ravel(ranges).searchsorted(tile_ids, "right") % 2 == 1)
 
 
 def select_window(ranges: Ranges, offset: int, tile_count: int) -> Ranges:

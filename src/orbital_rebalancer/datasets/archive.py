@@ -46,10 +46,13 @@ class TileArchive:
         if scenario.data.plane_images:
             planes = np.unique(world.plane_indices, return_inverse=True)[1]
         self._first_images, self._image_counts = _partition_images(dataset, planes)
-        self._transforms = _build_transforms(self.spec, self._images.shape[1])
+        self._transforms = _build_transforms(
+            self.spec, self._images.shape[1], scenario.data.has_orientation
+        )
 
         digest = xxh3_128(f"{FORMAT_VERSION} {dataset.fingerprint} {scenario.seed}".encode())
         digest.update(self.label_counts.tobytes() + planes.tobytes())
+        digest.update(b"oriented" * scenario.data.has_orientation)
         self.fingerprint = digest.hexdigest()
 
     def render_records(self, first_id: int, stop_id: int) -> ByteArray:
@@ -100,12 +103,13 @@ def _partition_images(dataset: Dataset, planes: IntArray) -> tuple[IntArray, Int
     return (class_sizes.cumsum(axis=0) - class_sizes + starts).ravel(), (stops - starts).ravel()
 
 
-def _build_transforms(spec: TileSpec, image_size: int) -> list[tuple[int, IntArray]]:
+def _build_transforms(
+    spec: TileSpec, image_size: int, has_orientation: bool
+) -> list[tuple[int, IntArray]]:
     """List every crop and orientation as (offset, layout): tile = flat_image[offset + layout]."""
     byte_indices = np.arange(image_size**2 * spec.band_count).reshape(image_size, image_size, -1)
     corner = byte_indices[: spec.tile_size, : spec.tile_size]
-    orientations = [np.rot90(crop, turns) for crop in (corner, corner[::-1]) for turns in range(4)]
-    layouts = list(spec.from_images(np.stack(orientations)))
+    layouts = spec.list_orientations(corner)[: 1 if has_orientation else None]
     position_count = image_size - spec.tile_size + 1
     offsets = byte_indices[:position_count, :position_count, 0].ravel().tolist()
     return [(offset, layout) for offset in offsets for layout in layouts]

@@ -1,6 +1,10 @@
 """The shape, classes and scaling of a data set's tiles."""
 
+from typing import Any
+
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from orbital_rebalancer.base.arrays import ByteArray
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
@@ -35,13 +39,18 @@ class TileSpec(msgspec.Struct, frozen=True):
     def record_byte_count(self) -> int:
         return self.pixel_byte_count + CHECKSUM_BYTES
 
-    def to_images(self, tiles: ByteArray) -> ByteArray:
+    def to_images(self, tiles: NDArray[Any]) -> NDArray[Any]:
         """Reorder tiles[n, pixel_byte_count] into images[n, row, column, band]."""
         block_count = self.tile_size // 4
         patches = tiles.reshape(len(tiles), block_count, block_count, 2, 2, 2, 2, self.band_count)
         return patches.transpose(0, 1, 3, 5, 2, 4, 6, 7).reshape(
             len(tiles), self.tile_size, self.tile_size, self.band_count
         )
+
+    def list_orientations(self, image: NDArray[Any]) -> NDArray[Any]:
+        """Return the eight flips and rotations of image[row, column, band] as tiles."""
+        views = [np.rot90(view, turns) for view in (image, image[::-1]) for turns in range(4)]
+        return self.from_images(np.stack(views))
 
     def from_images(self, images: ByteArray) -> ByteArray:
         """Reorder images[n, row, column, band] into tiles[n, pixel_byte_count]."""

@@ -163,6 +163,8 @@ class SatelliteExecutor:
                 return store.read_tiles(effect.ranges)
             case effects.GetHeldRanges():
                 return store.held
+            case effects.LoadClientState():
+                return load_client_state(store.disk, effect.model_version)
             case effects.Train():
                 return self._compute_update(effect)
             case effects.SaveAccount():

@@ -119,7 +119,9 @@ def _list_trials(
     store_sizes = held_counts.sum(axis=1)
     specs: list[TrialSpec] = []
     for total, share, _ in itertools.product(sorted(totals), FLOOR_SHARES, range(seed_count)):
-        balanced_total = min(total if training.sampler == "quota" else math.inf, store_sizes.mean())
+        balanced_total = min(
+            total if training.sampler != "uniform" else math.inf, store_sizes.mean()
+        )
         floor_count = math.ceil(share * balanced_total / held_counts.shape[1])
         step_count = math.ceil(min(total, store_sizes.max()) / REFERENCE_BATCH_SIZE)
         round_limit = max(max_step_count // step_count, MIN_ROUND_LIMIT)

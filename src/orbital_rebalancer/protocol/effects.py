@@ -109,6 +109,12 @@ class GetTransferBuffer(Effect, frozen=True):
     """Result: the TransferBuffer that the store holds durably."""
 
 
+class LoadClientState(Effect, frozen=True):
+    """Result: the client state that a Train with this model_version starts from."""
+
+    model_version: int
+
+
 class Train(Effect, frozen=True):
     """Run compute_update with the client state from before model_version, and store the next.
 

@@ -1,28 +1,41 @@
 """A satellite's training step: sample owned tiles, and compute an update from them."""
 
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import (
     clip_ranges,
+    contains_tiles,
     count_tiles,
+    list_tile_ids,
+    merge_ranges,
     select_window,
     subtract_ranges,
 )
-from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles, Train
+from orbital_rebalancer.protocol.effects import (
+    Effects,
+    GetHeldRanges,
+    LoadClientState,
+    ReadTiles,
+    Train,
+)
 from orbital_rebalancer.protocol.messages import PlanHeader
+from orbital_rebalancer.records.tensor_files import NamedTensors
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.model import Model
-from orbital_rebalancer.training.round import ClientResult, compute_update
+from orbital_rebalancer.training.replay import ReplayTable
+from orbital_rebalancer.training.round import ClientResult, compute_update, read_class_mix
 
 
 class Contribution(NamedTuple):
-    """The update from ranges, which hold sample_counts tiles of each class."""
+    """The update from ranges, which fill sample_counts of each class's quota.
+
+    A replayed tile fills the quota of the tile that it replaces, whose class may differ.
+    """
 
     ranges: Ranges
     sample_counts: list[int]
@@ -45,6 +58,10 @@ def sample_tiles(
     return ranges, sample_counts
 
 
+def _find_labels(class_offsets: list[int], tile_ids: IntArray) -> IntArray:
+    return np.searchsorted(class_offsets[1:-1], tile_ids, "right")
+
+
 def train_round(
     model: Model,
     header: PlanHeader,
@@ -55,23 +72,38 @@ def train_round(
     rng: np.random.Generator,
     end_s: float,
 ) -> Effects[Contribution | None]:
-    """Train on intact owned tiles, at most quotas[c] of class c. None if there are none.
+    """Train on intact owned tiles, at most quotas[c] for class c. None if there are none.
 
     Raises DivergenceError if the update cannot be aggregated.
     """
     positions = rng.random(len(quotas)).tolist()
-    records = None
+    recipe, table, records = header.round.recipe, ReplayTable(), None
+    if recipe.replay_share:
+        table = ReplayTable.from_state((yield LoadClientState(header.model_version)))
     while records is None:  # each failed read removes the corrupt tiles from the store
         lost = subtract_ranges(owned, (yield GetHeldRanges()))
         usable = subtract_ranges(owned, lost) if lost else owned
         ranges, sample_counts = sample_tiles(usable, class_offsets, quotas, positions)
         if not ranges:
             return None
+        tile_ids = list_tile_ids(ranges)
+        if recipe.replay_share:
+            is_usable = contains_tiles(usable, table.tile_ids)
+            # The loss of a class that the round does not plan for is not defined.
+            class_mix = read_class_mix(model.layout, recipe, broadcast)
+            is_usable &= class_mix[_find_labels(class_offsets, table.tile_ids)] > 0
+            tile_ids = table.substitute_tiles(tile_ids, is_usable, recipe.replay_share, rng)
+            ranges = merge_ranges((tile_id, tile_id + 1) for tile_id in tile_ids.tolist())
         records = yield ReadTiles(ranges, end_s)
-    labels = np.repeat(np.arange(len(quotas)), sample_counts)
-    tiles = records[:, :-CHECKSUM_BYTES]
-    compute = partial(compute_update, model, header.round.recipe, broadcast, tiles, labels, rng)
-    result: ClientResult | None = yield Train(compute, header.model_version)
+    tiles, labels = records[:, :-CHECKSUM_BYTES], _find_labels(class_offsets, tile_ids)
+
+    def compute_result(client_state: NamedTensors) -> ClientResult:
+        result = compute_update(model, recipe, broadcast, tiles, labels, rng, client_state)
+        if recipe.replay_share:
+            result.client_state.update(table.add_round(tile_ids, result.errors).to_state())
+        return result
+
+    result: ClientResult | None = yield Train(compute_result, header.model_version)
     if result is None:
         raise DivergenceError
     return Contribution(ranges, sample_counts, result.update, result.checksum)

@@ -25,7 +25,18 @@ class Recipe(
     has_recovery: bool = False
     """Whether the server recovers from divergence. If not, divergence is an error."""
     has_tally: bool = False
-    """Whether an update's exact part ends with its samples per class and their untrained loss."""
+    """Whether an update's exact part ends with a training.tally.Tally."""
+
+    augments: bool = False
+    """Whether every sample is flipped and rotated at random."""
+    replay_share: float = 0.0
+    """Share of a satellite's samples that repeat a tile on which the model had a high error."""
+    whitening_power: float = 0.0
+    """The first layer's inputs are whitened with their second moments to this negative power."""
+    initial_scale: float = 0.0
+    """If not 0, the first round bounds a new model's weights by this share of He's scale."""
+    identity_weight: float = 0.0
+    """That round also replaces this share of each inner layer with the identity."""
 
     learning_rate: float = 0.25
     final_rate_ratio: float = 1.0
@@ -44,14 +55,20 @@ class Recipe(
     server_momentum: float = 0.7
     second_moment_decay: float = 0.0
     weight_decay: float = 0.0
+    critical_sample_count: float = 0.0
+    """A round of n samples counts as n / (n + this) of a round, and takes a shorter step."""
+    nesterov_weight: float = 0.0
+    """The extra share of the newest gradient in the momentum."""
     rate_decay: float = 0.0
     """After t rounds, the step size is divided by (1 + rate_decay * t) ** rate_decay_power."""
     rate_decay_power: float = 1.0
-    warmup_rounds: int = 0
+    warmup_rounds: float = 0
     lookahead: float = 0.0
     """Satellites start from the server's parameters plus this share of its last step."""
     average_decay: float = 0.0
     """The published model is a moving average of the server's parameters, with this decay."""
+    average_ramp: float = 9.0
+    """The decay of step t is at most (t - 1) / (t + average_ramp)."""
 
     first_layer_ratio: float = 1.0
     last_layer_ratio: float = 1.0
@@ -63,6 +80,10 @@ class Recipe(
     """Share of the samples that also yield Kronecker factors."""
     refresh_samples: int = 256
     """Samples between two inversions of a satellite's own factors."""
+    refresh_rounds: int = 1
+    """Rounds between two eigendecompositions of the server's own factors."""
+    input_power: float = 0.5
+    output_power: float = 0.5
     input_damping: float = 0.001
     output_damping: float = 0.1
     pooled_weight: float = 2.0

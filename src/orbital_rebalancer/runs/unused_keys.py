@@ -87,7 +87,7 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield ["data.class_depth"], 'data.source is "synthetic"'
     if training.algorithm != "fedprox" and not is_import_path(training.algorithm):
         yield ["training.proximal_weight"], 'training.algorithm is not "fedprox"'
-    if training.algorithm in ("kfac", "soap"):
+    if training.algorithm in ("kfac", "shampoo", "soap"):
         keys = ["training.learning_rate", "training.gradient_clip"]
         yield keys, f"{training.algorithm} takes no local steps"
     if training.samples_per_round != "auto":

@@ -208,6 +208,9 @@ class DataSettings(Section, frozen=True):
         Meta(gt=0, le=86400),
         describe_key("Ground track before mission time 0 that skew `ground_track` samples."),
     ] = 5730.0
+    has_orientation: Annotated[
+        bool, describe_key("Never flip or rotate the images, since that could change their class.")
+    ] = False
     plane_images: Annotated[
         bool, describe_key("Give each orbital plane its own source images.")
     ] = False
@@ -255,9 +258,28 @@ class TrainingSettings(Section, frozen=True):
     ] = "auto"
     max_samples_per_round: Annotated[Count, describe_key('Upper bound for "auto".')] = 4096
     sampler: Annotated[
-        Literal["quota", "uniform"],
-        describe_key("`quota` draws the most class-uniform sample that a satellite's tiles allow."),
-    ] = "quota"
+        Literal["pooled", "quota", "uniform"],
+        describe_key(
+            "`pooled` balances the classes over the whole round, and `quota` on each satellite. "
+            "`uniform` ignores the classes."
+        ),
+    ] = "pooled"
+    replay_share: Annotated[
+        Annotated[float, Meta(ge=0, le=0.9)] | None,
+        describe_recipe_key("Share of the samples that repeat a tile with a high error."),
+    ] = None
+    whitening: Annotated[
+        bool | None,
+        describe_recipe_key("Rescale a new model's weights, and whiten its first layer."),
+    ] = None
+    average_decay: Annotated[
+        Annotated[float, Meta(ge=0, lt=1)] | None,
+        describe_recipe_key("Decay of the moving average that is published. 0 turns it off."),
+    ] = None
+    weight_decay: Annotated[
+        Annotated[float, Meta(ge=0, lt=1)] | None,
+        describe_recipe_key("Weights shrink by this times the server's step size in a round."),
+    ] = None
     logit_adjustment: Annotated[
         bool | None,
         describe_recipe_key("Add the log of the sampled class mix to the logits in training."),

@@ -25,7 +25,7 @@ from orbital_rebalancer.scenario.schema import MAX_SATELLITE_COUNT, Scenario, Tr
 PLAIN_POLICIES = ("planned", "none", "full", "full-first", "nearest-balanced", "free")
 BUILTIN_ALGORITHMS = (
     "fedavg", "fedavgm", "fedprox", "fedadam", "scaffold",
-    "kfac", "soap", "local_soap", "local_kfac", "local_muon",
+    "kfac", "shampoo", "soap", "local_soap", "local_kfac", "local_muon",
 )  # fmt: skip
 BUILTIN_MODELS = ("patch_cnn", "mlp", "conv_net", "conv_net_bn")
 

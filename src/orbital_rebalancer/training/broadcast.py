@@ -14,6 +14,7 @@ from orbital_rebalancer.training.model_codec import MatrixFactors, ModelCodec
 from orbital_rebalancer.training.update_codec import UpdateGrid
 
 HASH_BYTES = 8
+SCALAR_COUNT = 4
 
 
 class Broadcast(NamedTuple):
@@ -21,6 +22,8 @@ class Broadcast(NamedTuple):
     """XXH3 of the server's exact parameters, which identifies them at any bit width."""
     rate_factor: float
     """The factor on Recipe.learning_rate."""
+    needs_moments: bool
+    """Whether the server still collects the moments of training.whitening."""
     class_mix: Float32Array
     """Each class's share of the round's planned samples."""
     grid: UpdateGrid
@@ -41,11 +44,16 @@ class BroadcastCodec:
         self.model_codec = model_codec
         self._size, self._class_count = layout.size, layout.class_count
         self._vector_names = vector_names
-        self._header_bytes = HASH_BYTES + 4 * (3 + layout.class_count + range_count)
+        self._header_bytes = HASH_BYTES + 4 * (SCALAR_COUNT + layout.class_count + range_count)
         self.byte_count = self._header_bytes + (1 + len(vector_names)) * self.model_codec.byte_count
 
     def encode(self, broadcast: Broadcast, factors: MatrixFactors) -> ByteArray:
-        scalars = [broadcast.rate_factor, broadcast.grid.weight_unit, broadcast.grid.seed]
+        scalars = [
+            broadcast.rate_factor,
+            broadcast.grid.weight_unit,
+            broadcast.grid.seed,
+            broadcast.needs_moments,
+        ]
         header = np.concatenate(
             [scalars, broadcast.class_mix, broadcast.grid.ranges], dtype=np.float32
         )
@@ -55,6 +63,9 @@ class BroadcastCodec:
         ]
         source_hash = np.array([broadcast.source_hash], "<u8")
         return np.concatenate([source_hash.view(np.uint8), header.view(np.uint8), *parts])
+
+    def decode_class_mix(self, payload: ByteArray) -> Float32Array:
+        return payload[HASH_BYTES + 4 * SCALAR_COUNT :][: 4 * self._class_count].view(np.float32)
 
     def decode(self, payload: ByteArray) -> Broadcast:
         if len(payload) != self.byte_count:
@@ -67,8 +78,11 @@ class BroadcastCodec:
         return Broadcast(
             int(payload[:HASH_BYTES].view("<u8")[0]),
             float(header[0]),
-            header[3 : 3 + self._class_count],
-            UpdateGrid(float(header[1]), header[3 + self._class_count :], int(header[2])),
+            bool(header[3]),
+            self.decode_class_mix(payload),
+            UpdateGrid(
+                float(header[1]), header[SCALAR_COUNT + self._class_count :], int(header[2])
+            ),
             parameters,
             dict(zip(self._vector_names, vectors, strict=True)),
         )

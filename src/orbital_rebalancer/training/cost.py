@@ -12,6 +12,7 @@ from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import count_packed_bytes
 from orbital_rebalancer.training.round import count_exact_values, get_components
 from orbital_rebalancer.training.shaped_codec import MAX_SEARCH_STEPS
+from orbital_rebalancer.training.whitening import count_whitening_flops
 
 CODEC_FLOPS = 8
 """Operations to round and pack one value, or to unpack and scale it."""
@@ -52,7 +53,9 @@ def compute_round_cost(recipe: Recipe, layout: ParameterLayout, scenario: Scenar
     codec_flops = CODEC_FLOPS * update_codec.value_count
     if recipe.broadcast_bits != FLOAT_BITS:
         codec_flops += CODEC_FLOPS * layout.size * (1 + len(server.broadcast_names))
-    server_flops = server.count_flops() + codec_flops
+    moment_flops, whitening_flops = count_whitening_flops(layout, recipe)
+    round_flops += moment_flops
+    server_flops = server.count_flops() + codec_flops + whitening_flops
     if is_shaped:
         factor_flops = count_factor_flops(layout, client.recipe)
         server_flops += 5 * factor_flops.inversion + MAX_SEARCH_STEPS * factor_flops.application

@@ -76,6 +76,6 @@ def list_deep_settings(
     is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
     is_frozen = layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)
-    return {
+    return {"shampoo": {}} | {
         name: {**values, "freezes_statistics": is_frozen} for name, values in candidates.items()
     }

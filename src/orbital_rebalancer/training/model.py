@@ -7,6 +7,7 @@ from typing import Protocol, TypeAlias
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
+from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 
 Tensors: TypeAlias = dict[str, Float32Array]
@@ -24,9 +25,12 @@ class Model(Protocol):
 
     parameters: Float32Array
     """The flat vector that compute_logits and compute_gradient read. Callers write into it."""
+    spec: TileSpec
     layout: ParameterLayout
     loss: float
     """The loss of the last compute_gradient."""
+    errors: Float32Array
+    """For each of its tiles, 1 minus the probability of the label."""
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         """Return a new flat vector of initial values."""

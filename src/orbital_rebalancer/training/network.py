@@ -62,7 +62,7 @@ class Network:
     """A built-in Model. The head's activations have one column per tile and a last row of ones."""
 
     def __init__(self, encoder_type: type[Encoder], spec: TileSpec, batch_size: int) -> None:
-        self._encoder_type, self._spec, self._batch_size = encoder_type, spec, batch_size
+        self._encoder_type, self.spec, self._batch_size = encoder_type, spec, batch_size
         self.layout = _build_layout(
             encoder_type.get_layer_sizes(spec)
             | {
@@ -74,10 +74,11 @@ class Network:
         self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
         self.loss = 0.0
+        self.errors: Float32Array = np.empty(0, np.float32)
         self._allocate_buffers(self._get_capacity(batch_size))
 
     def _get_capacity(self, batch_size: int) -> int:
-        return max(1, min(batch_size, MAX_PIXELS_PER_PASS // self._spec.tile_size**2))
+        return max(1, min(batch_size, MAX_PIXELS_PER_PASS // self.spec.tile_size**2))
 
     def _resize_buffers(self, batch_size: int) -> None:
         if (capacity := self._get_capacity(batch_size)) != self._capacity:
@@ -86,7 +87,7 @@ class Network:
             self.parameters[:] = parameters
 
     def _allocate_buffers(self, capacity: int) -> None:
-        spec, shapes, encoder_type = self._spec, self._shapes, self._encoder_type
+        spec, shapes, encoder_type = self.spec, self._shapes, self._encoder_type
         self._scratch = scratch = Scratch()
         self.parameters: Float32Array = scratch.allocate(count_parameters(shapes))
         self._gradient = scratch.allocate(len(self.parameters))
@@ -141,10 +142,10 @@ class Network:
             part = slice(start, start + self._capacity)
             observer = observe and partial(self._observe_layer, observe, len(labels[part]))
             return self._run_pass(
-                tiles[part], labels[part], len(tiles), logit_offsets, class_weights, observer
+                tiles[part], labels[part], self.errors[part], logit_offsets, class_weights, observer
             )
 
-        self.loss = 0.0
+        self.loss, self.errors = 0.0, np.empty(len(tiles), np.float32)
         if len(tiles) <= self._capacity:
             return run_pass(0)
         total = np.zeros_like(self._gradient)
@@ -195,12 +196,13 @@ class Network:
         self,
         tiles: ByteArray,
         labels: IntArray,
-        batch_size: int,
+        errors: Float32Array,
         logit_offsets: Float32Array,
         class_weights: Float32Array | None,
         observe: NamedObserver | None,
     ) -> Float32Array:
-        """Add the tiles' summed loss over batch_size to self.loss, and return its gradient."""
+        """Add the tiles' share of the batch's loss, write errors, and return the gradient."""
+        batch_size = len(self.errors)
         values = self._run_forward(tiles)
         values += logit_offsets[:, None]
         values -= np.maximum.reduce(values)
@@ -209,6 +211,7 @@ class Network:
         np.exp(values, out=values)
         totals = np.add.reduce(values)
         losses += np.log(totals)
+        np.negative(np.expm1(-losses), out=errors)
         values /= totals
         values -= targets
         values /= batch_size

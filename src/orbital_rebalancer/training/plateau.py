@@ -50,13 +50,8 @@ class PlateauDetector:
         self._was_eligible: BoolArray = np.zeros(satellite_count, bool)
         self._reached_share = 0.0
         """Of the class with the least: the share on satellites that have been eligible."""
-        self._class_count = class_count
-        self._clear_window()
-
-    def _clear_window(self) -> None:
-        self._round_count = 0
-        self._next_test_count = MIN_PLATEAU_ROUND_COUNT
-        self._last_sampled_rounds = np.zeros(self._class_count, np.int64)
+        self._round_count, self._next_test_count = 0, MIN_PLATEAU_ROUND_COUNT
+        self._last_sampled_rounds = np.zeros(class_count, np.int64)
         self._versions: list[VersionResult] = []
         self._reached_shares: list[float] = []
 
@@ -88,6 +83,11 @@ class PlateauDetector:
             return None
         self._next_test_count = round(PLATEAU_TEST_GROWTH * self._round_count)
         return self._find_plateau() if self._is_data_settled() else None
+
+    def _clear_window(self) -> None:
+        self._round_count, self._next_test_count = 0, MIN_PLATEAU_ROUND_COUNT
+        self._last_sampled_rounds.fill(0)
+        self._versions, self._reached_shares = [], []
 
     def _is_data_settled(self) -> bool:
         """Whether the second half of the window had all the data that the job can expect."""

@@ -11,7 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
-from orbital_rebalancer.training.algorithms.registry import load_algorithm
+from orbital_rebalancer.training.algorithms.registry import WHITENING_SETTINGS, load_algorithm
 from orbital_rebalancer.training.class_balance import compute_class_weights
 from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -20,7 +20,9 @@ DEFAULT_BITS = 8
 BITS_PER_WEIGHT_OCTAVE = 1.75
 """For each doubling of the largest class weight (journal/update-quantization.md)."""
 MAX_AUTO_UPDATE_BITS = 18
-AUTO_ALGORITHMS = ("kfac", "soap", "local_soap", "local_kfac")
+AUTO_ALGORITHMS = ("shampoo", "kfac", "soap", "local_soap", "local_kfac")
+TALLY_FIELDS = ("has_recovery", "whitening_power", "critical_sample_count")
+"""The settings that read the tally."""
 MIN_UPLINK_ASYMMETRY = 6
 """From this ratio of one downlink's rate to that of all uplinks, NARROW_SETTINGS are faster."""
 NARROW_BITS = {"broadcast_bits": 3.0, "update_bits": 14}
@@ -53,6 +55,9 @@ def build_recipe(
             values[name] = getattr(training, name)
     if training.logit_adjustment is not None:
         values["logit_adjustment"] = adjustment_weight * training.logit_adjustment
+    if training.whitening is not None:
+        values |= {name: value * training.whitening for name, value in WHITENING_SETTINGS.items()}
+    values["has_tally"] = any(map(values.get, TALLY_FIELDS))
     try:
         return msgspec.convert(values | {"algorithm": algorithm}, Recipe)
     except msgspec.ValidationError as error:
@@ -82,7 +87,10 @@ def list_recipes(
         candidates = list_deep_settings(scenario, layout, is_narrow)
     else:
         candidates = {name: tuned.get(name, {}) for name in AUTO_ALGORITHMS}
-    common: dict[str, Any] = {} if named_algorithm else {"has_recovery": True, "has_tally": True}
+    common: dict[str, Any] = {
+        "has_recovery": not named_algorithm,
+        "augments": not scenario.data.has_orientation,
+    }
     common |= NARROW_BITS if is_narrow else {}
     recipes = [build_recipe(name, training, common | values) for name, values in candidates.items()]
     if label_counts is None or training.update_bits != "auto":

@@ -21,9 +21,9 @@ from orbital_rebalancer.training.algorithms.interface import (
     ClientAlgorithm,
     LocalTask,
     ServerOptimizer,
-    ServerTask,
 )
 from orbital_rebalancer.training.algorithms.registry import load_algorithm
+from orbital_rebalancer.training.augmentation import orient_randomly
 from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -31,14 +31,15 @@ from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.model_codec import GridCodec, ModelCodec
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.recovery import get_backoff, supervise_round
+from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
     ServerState,
     add_prefix,
-    build_scalars,
     get_published_parameters,
     get_scalar,
     select_prefix,
 )
+from orbital_rebalancer.training.server_step import BUFFER_UNIT, take_server_step
 from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
 from orbital_rebalancer.training.tally import (
     append_tally,
@@ -55,14 +56,10 @@ from orbital_rebalancer.training.update_codec import (
     build_update_codec,
     compute_weight_unit,
 )
+from orbital_rebalancer.training.whitening import MomentEstimator, needs_moments
 
 MIN_GRID_BITS = 6
 """Narrower broadcasts use ShapedCodec."""
-AVERAGE_RAMP_ROUNDS = 9
-"""The published average spans at most about the last tenth of an optimizer's steps."""
-
-BUFFER_UNIT = 2**10
-"""Changes of buffers are sent in this unit, since a BatchNorm variance can exceed MAX_MAGNITUDE."""
 
 
 class ClientResult(NamedTuple):
@@ -70,6 +67,8 @@ class ClientResult(NamedTuple):
     checksum: int
     client_state: Tensors
     """For this satellite's next compute_update. It need not be durable."""
+    errors: Float32Array
+    """For each tile, 1 minus the probability that the model gave its label."""
 
 
 class RoundResult(NamedTuple):
@@ -129,11 +128,13 @@ def build_broadcast(
     parameters = state["parameters"]
     if "last_step" in optimizer_state:
         parameters = parameters + recipe.lookahead * optimizer_state["last_step"]
-    schedule = 1.0 if components.server.is_normalized else _compute_schedule(state, recipe)
+    schedule = compute_schedule(state, recipe, sample_counts.sum(axis=0))
+    rate_factor = 1.0 if components.server.is_normalized else schedule.rate_factor
     class_mix = sample_counts.sum(axis=0) / max(sample_counts.sum(), 1)
     broadcast = Broadcast(
         source_hash=xxh3_64_intdigest(state["parameters"].data),
-        rate_factor=get_backoff(state) * schedule,
+        rate_factor=get_backoff(state) * rate_factor,
+        needs_moments=needs_moments(select_prefix(state, "whitening")),
         class_mix=class_mix,
         grid=UpdateGrid(
             compute_weight_unit(sample_counts, compute_class_weights(recipe, class_mix)),
@@ -150,6 +151,11 @@ def build_broadcast(
     return components.broadcast_codec.encode(broadcast, factors)
 
 
+def read_class_mix(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray) -> Float32Array:
+    """Return Broadcast.class_mix, without decoding the model."""
+    return get_components(layout, recipe).broadcast_codec.decode_class_mix(broadcast)
+
+
 def compute_update(
     model: Model,
     recipe: Recipe,
@@ -164,17 +170,19 @@ def compute_update(
     components = get_components(layout, recipe)
     received = components.broadcast_codec.decode(broadcast)
     class_weights, logit_offsets = compute_class_balance(recipe, labels, received.class_mix)
+    estimator = MomentEstimator(layout, recipe, rng)
     task = LocalTask(
         model=model,
         start_parameters=received.parameters,
         server_vectors=received.server_vectors,
         state=select_prefix(client_state or {}, recipe.algorithm),
         learning_rate=recipe.learning_rate * received.rate_factor,
-        tiles=tiles,
+        tiles=orient_randomly(model.spec, tiles, rng) if recipe.augments else tiles,
         labels=labels,
         order=rng.permutation(len(labels)),
         logit_offsets=logit_offsets,
         class_weights=class_weights,
+        observe=estimator.observe if received.needs_moments and len(estimator.moments) else None,
     )
     model.start_training(
         rng, components.client.get_batch_size(len(labels)), recipe.freezes_statistics
@@ -199,9 +207,11 @@ def compute_update(
         update, task.state = Update(np.zeros_like(change), statistics, MAX_MAGNITUDE), {}
     packed = components.update_codec.encode(update, len(labels), received.grid, rng)
     if recipe.has_tally:
-        packed = append_tally(packed, compute_tally(labels, class_weights, logit_offsets))
+        tally = compute_tally(labels, class_weights, logit_offsets)
+        packed = append_tally(packed, tally._replace(input_moments=estimator.moments))
     model.release_buffers()
-    return ClientResult(packed, compute_checksum(packed), add_prefix(task.state, recipe.algorithm))
+    client_state = add_prefix(task.state, recipe.algorithm)
+    return ClientResult(packed, compute_checksum(packed), client_state, np.fmin(task.errors, 1))
 
 
 def count_exact_values(layout: ParameterLayout, recipe: Recipe) -> int:
@@ -214,17 +224,17 @@ def apply_update(
     layout: ParameterLayout, state: ServerState, recipe: Recipe, update_sum: PackedUpdate
 ) -> RoundResult:
     """Take the server's step. The result depends only on the arguments, which are not modified."""
+    checksum = np.array([compute_checksum(update_sum)], np.uint64)
     update_sum, tally = split_tally(layout, recipe, update_sum)
     components = get_components(layout, recipe)
     mean, peaks = components.update_codec.decode(update_sum)
     with np.errstate(all="ignore"):
-        next_state = _take_server_step(layout, state, recipe, mean)
-    next_state[f"{recipe.algorithm}/ranges"] = components.update_codec.predict_ranges(
-        _get_ranges(components.update_codec, state, recipe),
-        peaks,
-        recipe.range_headroom,
-        int(get_scalar(next_state, f"{recipe.algorithm}/step_count")),
-    )
+        next_state = take_server_step(components.server, state, mean, tally)
+    if step_count := int(get_scalar(next_state, f"{recipe.algorithm}/step_count")):
+        ranges = _get_ranges(components.update_codec, state, recipe)
+        next_state[f"{recipe.algorithm}/ranges"] = components.update_codec.predict_ranges(
+            ranges, peaks, recipe.range_headroom, step_count
+        )
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
     is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())
@@ -237,56 +247,10 @@ def apply_update(
             f"the server step of {recipe.algorithm} is not finite; lower "
             "training.server_learning_rate or training.learning_rate"
         )
+    next_state["checksum_sum"] = state.get("checksum_sum", 0) + checksum  # for the checker
     return RoundResult(next_state, get_published_parameters(next_state), mean.loss, is_recovery)
 
 
 def _get_ranges(codec: UpdateCodec, state: ServerState, recipe: Recipe) -> Float32Array:
     ranges = state.get(f"{recipe.algorithm}/ranges", codec.initial_ranges)
     return ranges if len(ranges) == len(codec.initial_ranges) else codec.initial_ranges
-
-
-def _compute_schedule(state: ServerState, recipe: Recipe) -> float:
-    """Return the factor of warm-up and decay on the next round's step size."""
-    step_count = get_scalar(state, f"{recipe.algorithm}/step_count") + 1
-    warmup = min(step_count / (recipe.warmup_rounds + 1), 1.0)
-    divisor = 1 + recipe.rate_decay * get_scalar(state, "round_count")
-    return warmup / math.pow(divisor, recipe.rate_decay_power)
-
-
-def _take_server_step(
-    layout: ParameterLayout, state: ServerState, recipe: Recipe, mean: Update
-) -> ServerState:
-    """Return the next state, without the tensors of the codec and of recovery."""
-    server, previous = get_components(layout, recipe).server, state["parameters"]
-    parameters = previous.copy()
-    for buffer in layout.buffers:
-        buffer.read(parameters)[:] += BUFFER_UNIT * buffer.read(mean.change)
-        buffer.read(mean.change).fill(0)
-    optimizer_state = select_prefix(state, recipe.algorithm)
-    step_count = int(get_scalar(optimizer_state, "step_count")) + 1
-    rate = recipe.server_learning_rate
-    scheduled_rate = rate * get_backoff(state) * _compute_schedule(state, recipe)
-    task = ServerTask(
-        parameters=previous,
-        change=mean.change,
-        statistics=mean.statistics,
-        state=optimizer_state,
-        step_count=step_count,
-        learning_rate=scheduled_rate if server.is_normalized else rate,
-        loss=mean.loss,
-    )
-    proposed_step, step = server.compute_step(task), np.zeros_like(previous)
-    for part in layout.trainable:
-        part.write(step, part.read(proposed_step))
-    for matrix in layout.matrices if recipe.weight_decay else ():
-        shrinkage = scheduled_rate * recipe.weight_decay * matrix.read(previous)
-        matrix.write(step, matrix.read(step) - shrinkage)
-    parameters += step
-
-    optimizer_state = task.state | build_scalars(step_count=step_count)
-    if recipe.lookahead:
-        optimizer_state["last_step"] = step
-    next_state = {"parameters": parameters} | add_prefix(optimizer_state, recipe.algorithm)
-    if decay := min(recipe.average_decay, (step_count - 1) / (step_count + AVERAGE_RAMP_ROUNDS)):
-        next_state["average"] = parameters + decay * (get_published_parameters(state) - parameters)
-    return next_state | build_scalars(round_count=get_scalar(state, "round_count") + 1)

@@ -1,8 +1,8 @@
 """How many tiles of each class a satellite trains on in one round.
 
 All samplers draw without replacement. "quota" draws the most class-uniform sample that the held
-tiles allow; "uniform" gives every held tile the same probability. "pooled" applies the quota to
-the sum over the satellites instead of to each one; the planner may substitute it for "quota".
+tiles allow; "uniform" gives every held tile the same probability. "pooled" balances the
+classes of the whole round, and within that keeps each satellite's sample as uniform as it can.
 """
 
 import numpy as np
@@ -11,7 +11,9 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray
 
 SAMPLERS = ("quota", "uniform", "pooled")
 
-SCALING_ITERATION_COUNT = 8
+SCALING_ITERATION_COUNT = 12
+MIN_FULL_SUPPORT = 32
+"""A satellite with fewer tiles of a class draws it less often, to limit their reuse."""
 MAX_POOLED_SHARE = 0.25
 """Share of a class's held tiles that "pooled" aims to draw at most, to limit their reuse."""
 
@@ -69,32 +71,69 @@ def _compute_quotas(held: FloatArray, totals: FloatArray) -> FloatArray:
 
 
 def _compute_pooled_samples(held: FloatArray, totals: FloatArray) -> FloatArray:
-    """Scale held[N, C] to row sums of totals and nearly equal column sums (Sinkhorn iteration)."""
-    result, is_trainer = np.zeros_like(held), totals > 0
-    if not is_trainer.any():
-        return result
-    held, totals = held[is_trainer], totals[is_trainer]
+    """Return samples[..., N, C] with row sums of totals and nearly equal column sums."""
+    held = np.broadcast_to(held, (*totals.shape, held.shape[-1]))
+    if held.ndim == 1:
+        return np.asarray(_compute_pooled_samples(held[None], totals[None])[0])
+    if held.ndim > 2:
+        return np.stack(list(map(_compute_pooled_samples, held, totals)))
+    result, is_trainer = np.zeros(held.shape), totals > 0
+    if is_trainer.any():
+        held, totals = held[is_trainer], totals[is_trainer]
+        result[is_trainer] = _fill_rows(held, totals, _compute_preferences(held, totals))
+    return result
+
+
+def _compute_preferences(held: FloatArray, totals: FloatArray) -> FloatArray:
+    """Scale the columns of each satellite's support until they are balanced (Sinkhorn)."""
+    support = np.minimum(held, np.maximum(totals, MIN_FULL_SUPPORT)[:, None])
     limits = MAX_POOLED_SHARE * held.sum(0)
     targets = np.minimum(limits, _compute_quotas(limits, np.asarray(totals.sum())))
     weights = np.ones_like(targets)
     for _ in range(SCALING_ITERATION_COUNT):
-        scales = totals / (held * weights).sum(1)
-        weights = targets / np.maximum((held * scales[:, None]).sum(0), np.finfo(float).tiny)
-    # A satellite that exhausts a class draws the remainder from the classes of lower weight.
-    order = np.argsort(-weights, kind="stable")
-    exhausted_totals = held[:, order].cumsum(1) - held[:, order]
-    slopes = (held * weights)[:, order[::-1]].cumsum(1)[:, ::-1]
-    scales = ((totals[:, None] - exhausted_totals) / np.where(slopes > 0, slopes, np.inf)).max(1)
-    result[is_trainer] = held * np.minimum(scales[:, None] * weights, 1)
-    return result
+        scales = totals / np.einsum("nc,c->n", support, weights)
+        weights = targets / np.maximum(np.einsum("n,nc->c", scales, support), np.finfo(float).tiny)
+    return np.asarray(support * weights)
+
+
+def _fill_rows(held: FloatArray, totals: FloatArray, preferences: FloatArray) -> FloatArray:
+    """Return min(held, scale * preferences), with the scale that gives each row its total."""
+    samples = preferences * (totals / preferences.sum(1))[:, None]
+    rows = np.flatnonzero((samples > held).any(1))
+    if len(rows):
+        held, preferences = held[rows], preferences[rows]
+        order = (held / np.where(preferences > 0, preferences, 1)).argsort(1, kind="stable")
+        ordered_held = np.take_along_axis(held, order, 1)
+        remainders = totals[rows, None] - ordered_held.cumsum(1) + ordered_held
+        slopes = np.take_along_axis(preferences, order[:, ::-1], 1).cumsum(1)[:, ::-1]
+        scales = (remainders / np.where(slopes > 0, slopes, np.inf)).max(1)
+        samples[rows] = np.minimum(held, scales[:, None] * preferences)
+    return np.asarray(samples)
+
+
+def _round_systematically(values: FloatArray, rng: np.random.Generator) -> IntArray:
+    """Round each value up or down, which keeps its mean and the sums along the last axis."""
+    # The margin keeps floating-point error from changing a sum or an integer.
+    offsets = rng.uniform(1e-6, 1 - 1e-6, (*values.shape[:-1], 1))
+    return np.asarray(np.diff(np.floor(values.cumsum(-1) + offsets), prepend=0), np.int64)
 
 
 def _draw_pooled_counts(held: IntArray, totals: IntArray, rng: np.random.Generator) -> IntArray:
-    """Round the expected samples by systematic sampling, which preserves their means."""
+    """Round each satellite's expected samples, and exchange roundings until the classes add up."""
     expected = _compute_pooled_samples(held.astype(np.float64), totals.astype(np.float64))
-    # The margin keeps floating-point error from changing a row sum or exceeding held.
-    offsets = rng.uniform(1e-6, 1 - 1e-6, (len(held), 1))
-    return np.asarray(np.diff(np.floor(expected.cumsum(1) + offsets), prepend=0), np.int64)
+    counts = _round_systematically(expected, rng)
+    surpluses = counts.sum(0) - _round_systematically(expected.sum(0), rng)
+    for class_index in np.flatnonzero(surpluses < 0):
+        shortfalls = expected[:, class_index] - counts[:, class_index]
+        rows = np.flatnonzero(shortfalls > 1e-6)
+        for row in rows[(rng.exponential(size=len(rows)) / shortfalls[rows]).argsort()]:
+            removable = surpluses * (counts[row] > expected[row] + 1e-6)
+            if removable[source := removable.argmax()] > 0:
+                counts[row, [source, class_index]] += (-1, 1)
+                surpluses[[source, class_index]] += (-1, 1)
+                if not surpluses[class_index]:
+                    break
+    return counts
 
 
 def _draw_quota_counts(held: IntArray, totals: IntArray, rng: np.random.Generator) -> IntArray:

@@ -9,6 +9,7 @@ from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.whitening import count_moment_values
 
 LOSS_SCALE = 2**24
 
@@ -18,6 +19,8 @@ class Tally(NamedTuple):
     """The samples of each class."""
     prior_loss_sum: float
     """Their summed loss under logits of 0, which is that of a model that has learned nothing."""
+    input_moments: IntArray = np.empty(0, np.int64)
+    """See training.whitening."""
 
     @property
     def sample_count(self) -> int:
@@ -26,7 +29,7 @@ class Tally(NamedTuple):
 
 def count_tally_values(layout: ParameterLayout, recipe: Recipe) -> int:
     """Return how many values at the end of PackedUpdate.exact are the tally."""
-    return layout.class_count + 1 if recipe.has_tally else 0
+    return count_moment_values(layout, recipe) + layout.class_count + 1 if recipe.has_tally else 0
 
 
 def compute_tally(
@@ -42,7 +45,7 @@ def compute_tally(
 
 def append_tally(update: PackedUpdate, tally: Tally) -> PackedUpdate:
     values = np.append(tally.class_counts, round(tally.prior_loss_sum * LOSS_SCALE))
-    return replace(update, exact=np.concatenate([update.exact, values]))
+    return replace(update, exact=np.concatenate([update.exact, tally.input_moments, values]))
 
 
 def split_tally(
@@ -51,5 +54,6 @@ def split_tally(
     """Return the part of total that the UpdateCodec decodes, and the tally if recipe has one."""
     if not (count := count_tally_values(layout, recipe)):
         return total, None
-    tally = Tally(total.exact[-count:-1], float(total.exact[-1]) / LOSS_SCALE)
+    moments, class_counts = np.split(total.exact[-count:-1], [-layout.class_count])
+    tally = Tally(class_counts, float(total.exact[-1]) / LOSS_SCALE, moments)
     return replace(total, exact=total.exact[:-count]), tally

@@ -7,10 +7,11 @@ distribution of a real run's. It reads only the training and validation splits.
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property, partial
+from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, Float32Array, FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
@@ -20,6 +21,7 @@ from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.packing import add_updates
+from orbital_rebalancer.training.replay import ReplayTable
 from orbital_rebalancer.training.round import (
     apply_update,
     build_broadcast,
@@ -33,6 +35,8 @@ POOL_BYTES = 256_000_000
 """Size of the tile pool that stands in for the satellites' stores."""
 MAX_POOL_TILES_PER_CLASS = 32_768
 MAX_PENDING_UPDATES = 16
+CLASS_ID_COUNT = 2**40
+"""In a trial, the tile ids of class c start at c times this."""
 
 
 def render_tile_pool(scenario: Scenario, dataset: Dataset, world: World) -> ByteArray:
@@ -81,14 +85,26 @@ class Trial:
         sample_counts = compute_sample_counts(held_counts, totals, scenario.training.sampler, rng)
         broadcast = build_broadcast(model.layout, self.state, recipe, sample_counts)
         first_ids = held_counts.cumsum(axis=0) - held_counts
+        first_ids += CLASS_ID_COUNT * np.arange(held_counts.shape[1])
+        is_planned = sample_counts.sum(axis=0) > 0
         updates: list[PackedUpdate] = []
         for satellite in np.flatnonzero(sample_counts.any(axis=1)).tolist():
-            labels, offsets = _draw_windows(held_counts[satellite], sample_counts[satellite], rng)
-            indices = (first_ids[satellite, labels] + offsets) % self._pool.shape[1]
-            client_state = self._client_states.get(satellite)
-            update, _, self._client_states[satellite] = compute_update(
-                model, recipe, broadcast, self._pool[labels, indices], labels, rng, client_state
+            held = _HeldTiles(first_ids[satellite], held_counts[satellite])
+            client_state = self._client_states.get(satellite, {})
+            tile_ids = held.draw_windows(sample_counts[satellite], rng)
+            table = ReplayTable.from_state(client_state)
+            if recipe.replay_share:
+                is_held = held.contains_tiles(table.tile_ids)
+                is_held &= is_planned[table.tile_ids // CLASS_ID_COUNT]
+                tile_ids = table.substitute_tiles(tile_ids, is_held, recipe.replay_share, rng)
+            labels, indices = np.divmod(tile_ids, CLASS_ID_COUNT)
+            tiles = self._pool[labels, indices % self._pool.shape[1]]
+            update, _, client_state, errors = compute_update(
+                model, recipe, broadcast, tiles, labels, rng, client_state
             )
+            if recipe.replay_share:
+                client_state |= table.add_round(tile_ids, errors).to_state()
+            self._client_states[satellite] = client_state
             updates.append(update)
             if len(updates) == MAX_PENDING_UPDATES:
                 updates = [add_updates(updates)]
@@ -100,10 +116,19 @@ class Trial:
         return TrialRound(result.parameters, result.loss, result.is_recovery, evaluate)
 
 
-def _draw_windows(
-    held_counts: IntArray, sample_counts: IntArray, rng: np.random.Generator
-) -> tuple[IntArray, IntArray]:
-    """Return each sample's class and its offset in a random cyclic window of the held tiles."""
-    labels = np.repeat(np.arange(len(held_counts)), sample_counts)
-    starts = rng.integers(np.maximum(held_counts, 1))
-    return labels, (starts[labels] + np.arange(len(labels))) % held_counts[labels]
+class _HeldTiles(NamedTuple):
+    """A satellite's consecutive tile ids of each class."""
+
+    first_ids: IntArray
+    counts: IntArray
+
+    def draw_windows(self, sample_counts: IntArray, rng: np.random.Generator) -> IntArray:
+        """Return the ids of a random cyclic window of each class."""
+        labels = np.repeat(np.arange(len(self.counts)), sample_counts)
+        offsets = rng.integers(np.maximum(self.counts, 1))[labels] + np.arange(len(labels))
+        return np.asarray(self.first_ids[labels] + offsets % self.counts[labels])
+
+    def contains_tiles(self, tile_ids: IntArray) -> BoolArray:
+        labels = tile_ids // CLASS_ID_COUNT
+        offsets = tile_ids - self.first_ids[labels]
+        return np.asarray((offsets >= 0) & (offsets < self.counts[labels]))

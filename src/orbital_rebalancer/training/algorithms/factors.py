@@ -29,18 +29,26 @@ class Block(NamedTuple):
 
 
 @cache
+def split_axis(matrix: Matrix, axis: int, max_size: int) -> tuple[Block, ...]:
+    """Return the fewest blocks of nearly equal size that cover the axis."""
+    length = matrix.shape[axis]
+    block_count = -(-length // max_size)
+    edges = [index * length // block_count for index in range(block_count + 1)]
+    return tuple(
+        Block(f"{matrix.name}/{axis}/{start}", axis, slice(start, stop), stop - start)
+        for start, stop in itertools.pairwise(edges)
+    )
+
+
+@cache
 def list_blocks(matrix: Matrix, recipe: Recipe) -> tuple[Block, ...]:
     """An output_damping of 0 turns the output factor off."""
     axes = (INPUT_AXIS, OUTPUT_AXIS) if recipe.output_damping else (INPUT_AXIS,)
-    blocks = []
-    for axis in axes if matrix.rows_per_tile else ():
-        length = matrix.shape[axis]
-        block_count = -(-length // recipe.max_factor_size)
-        edges = [index * length // block_count for index in range(block_count + 1)]
-        for start, stop in itertools.pairwise(edges):
-            name = f"{matrix.name}/{axis}/{start}"
-            blocks.append(Block(name, axis, slice(start, stop), stop - start))
-    return tuple(blocks)
+    return tuple(
+        block
+        for axis in (axes if matrix.rows_per_tile else ())
+        for block in split_axis(matrix, axis, recipe.max_factor_size)
+    )
 
 
 def get_factor_shapes(layout: ParameterLayout, recipe: Recipe) -> TensorShapes:
@@ -55,6 +63,11 @@ def get_factor_shapes(layout: ParameterLayout, recipe: Recipe) -> TensorShapes:
 @cache
 def _get_triangle(size: int) -> BoolArray:
     return np.tri(size, dtype=np.bool_)
+
+
+def pack_factor(factor: Float32Array) -> Float32Array:
+    """Return the lower triangle."""
+    return factor[_get_triangle(len(factor))]
 
 
 def unpack_factor(triangle: Float32Array, size: int) -> Float32Array:
@@ -116,7 +129,7 @@ class FactorEstimator:
 
     def pack_factors(self) -> Tensors:
         """Return the lower triangle of each factor."""
-        return {name: factor[_get_triangle(len(factor))] for name, factor in self.factors.items()}
+        return {name: pack_factor(factor) for name, factor in self.factors.items()}
 
     def _build_input_rows(self, matrix: Matrix, inputs: Float32Array) -> Float32Array:
         """Append the bias input, and for a convolution each tile's mean row.

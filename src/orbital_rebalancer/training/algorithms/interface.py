@@ -1,16 +1,27 @@
 """What a training algorithm consists of. The built-in ones use nothing else."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.model import LayerObserver, Model, Tensors, TensorShapes
+
+
+def _call_observers(
+    observers: Iterable[LayerObserver | None],
+    matrix: Matrix,
+    inputs: Float32Array,
+    gradients: Float32Array,
+) -> None:
+    for observe in filter(None, observers):
+        observe(matrix, inputs, gradients)
 
 
 @dataclass
@@ -34,6 +45,13 @@ class LocalTask:
     statistics: Tensors = field(default_factory=dict)
     """Output: the tensors that ClientAlgorithm.get_statistic_shapes declares."""
     loss_sum: float = 0.0
+    observe: LayerObserver | None = None
+    """Called during the first gradient, beside the algorithm's own observer."""
+    errors: Float32Array = field(init=False)
+    """Output: Model.errors of each tile."""
+
+    def __post_init__(self) -> None:
+        self.errors = np.zeros(len(self.labels), np.float32)
 
     def iterate_batches(self, batch_size: int, start: int = 0) -> Iterator[IntArray]:
         """Yield the indices of order[start:] in batches."""
@@ -44,10 +62,13 @@ class LocalTask:
         self, batch: IntArray, observe: LayerObserver | None = None
     ) -> Float32Array:
         """Return the batch's mean gradient at model.parameters, valid until the next call."""
+        if self.observe is not None:
+            observe, self.observe = partial(_call_observers, (self.observe, observe)), None
         gradient = self.model.compute_gradient(
             self.tiles[batch], self.labels[batch], self.logit_offsets, self.class_weights, observe
         )
         self.loss_sum += self.model.loss * len(batch)
+        self.errors[batch] = self.model.errors
         return gradient
 
 
@@ -66,6 +87,10 @@ class ServerTask:
     learning_rate: float
     """Recipe.server_learning_rate after warm-up, decay and recovery."""
     loss: float
+    weight: float = 1.0
+    """The share of a noise-free step that the round's samples support."""
+    whitening: Float32Array | None = None
+    """The symmetric matrix that whitens the inputs of the first matrix, if it was measured."""
 
     def update_average(self, name: str, value: Float32Array, decay: float) -> Float32Array:
         """Add value to the moving average state[name], and return that without its initial bias."""
@@ -102,7 +127,7 @@ class ClientAlgorithm(ABC):
 
 @dataclass
 class ServerOptimizer(ABC):
-    """What the ground computes."""
+    """What the leader computes."""
 
     layout: ParameterLayout
     recipe: Recipe

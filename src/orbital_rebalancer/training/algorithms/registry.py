@@ -11,7 +11,11 @@ from orbital_rebalancer.training.algorithms.kfac import KfacClient, KfacServer
 from orbital_rebalancer.training.algorithms.local_kfac import LocalKfac
 from orbital_rebalancer.training.algorithms.local_muon import LocalMuon
 from orbital_rebalancer.training.algorithms.scaffold import ScaffoldClient, ScaffoldServer
+from orbital_rebalancer.training.algorithms.shampoo import ServerShampoo
 from orbital_rebalancer.training.algorithms.soap import ServerSoap
+
+WHITENING_SETTINGS = {"whitening_power": 0.4, "initial_scale": 0.45, "identity_weight": 0.7}
+"""What training.whitening turns on or off."""
 
 ALGORITHMS = {
     "fedavg": Algorithm(LocalSgd, ServerMomentum, {"server_momentum": 0.0}),
@@ -47,6 +51,40 @@ ALGORITHMS = {
             "input_damping": 0.0005,
             "output_damping": 0.2,
             "max_relative_step": 0.65,
+        },
+    ),
+    "shampoo": Algorithm(
+        OneGradient,
+        ServerShampoo,
+        {
+            **WHITENING_SETTINGS,
+            "update_bits": 14,
+            "range_headroom": 3.0,
+            "freezes_statistics": True,
+            "replay_share": 0.6,
+            "logit_adjustment": 0.0,
+            "max_class_weight": 10.0,
+            "server_learning_rate": 0.48,
+            "critical_sample_count": 1000,
+            "server_momentum": 0.5,
+            "nesterov_weight": 0.4,
+            "second_moment_decay": 0.6,
+            "weight_decay": 0.05,
+            "warmup_rounds": 1.4,
+            "rate_decay": 0.08,
+            "rate_decay_power": 0.8,
+            "average_decay": 0.98,
+            "average_ramp": 14,
+            "first_layer_ratio": 0.75,
+            "last_layer_ratio": 0.7,
+            "vector_ratio": 0.3,
+            "max_factor_size": 320,
+            "refresh_rounds": 2,
+            "input_power": 0.65,
+            "output_power": 0.45,
+            "input_damping": 0.006,
+            "output_damping": 0.01,
+            "max_relative_step": 0.2,
         },
     ),
     "soap": Algorithm(
@@ -128,6 +166,11 @@ ALGORITHMS = {
         },
     ),
 }
+
+
+def sends_one_gradient(name: str) -> bool:
+    """Return whether the algorithm takes no local steps, so that one tile a satellite suffices."""
+    return issubclass(load_algorithm(name).client, OneGradient)
 
 
 def load_algorithm(name: str) -> Algorithm:

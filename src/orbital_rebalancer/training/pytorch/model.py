@@ -34,11 +34,12 @@ class TorchModel:
     def __init__(self, name: str, factory: Callable[..., object], spec: TileSpec) -> None:
         """name is the value of training.model, for error messages."""
         _limit_threads()
-        self._spec, self._factory = spec, factory
+        self.spec, self._factory = spec, factory
         self._means = torch.tensor(spec.pixel_mean, dtype=torch.float32)[:, None, None]
         self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
         self._step_index = 0
         self.loss = 0.0
+        self.errors: Float32Array = np.empty(0, np.float32)
         try:
             # A fixed seed makes the constant buffers equal in every process.
             self._module = self._build_module(0)
@@ -93,7 +94,7 @@ class TorchModel:
         _limit_threads()
         self._module.eval()
         self._statistics.clamp_variances()
-        logits = np.empty((len(tiles), self._spec.class_count), np.float32)
+        logits = np.empty((len(tiles), self.spec.class_count), np.float32)
         with torch.no_grad(), seed_torch(0):
             for start in range(0, len(tiles), EVALUATION_BATCH_SIZE):
                 part = slice(start, start + EVALUATION_BATCH_SIZE)
@@ -115,10 +116,12 @@ class TorchModel:
         hooks = nullcontext() if observe is None else observe_layers(layers, len(tiles), observe)
         with torch.enable_grad(), hooks:
             logits = self._module(self._convert_tiles(tiles)).float() + torch.tensor(logit_offsets)
-            weights = None if class_weights is None else torch.tensor(class_weights).float()
-            loss = torch.nn.functional.cross_entropy(
-                logits, torch.tensor(labels).long(), weights, reduction="sum"
-            ) / len(tiles)
+            targets = torch.tensor(labels).long()
+            losses = torch.nn.functional.cross_entropy(logits, targets, reduction="none")
+            self.errors = -np.expm1(-losses.detach().numpy())
+            if class_weights is not None:
+                losses = losses * torch.tensor(class_weights[labels]).float()
+            loss = losses.mean()
             torch.autograd.backward(loss)
         self.loss = loss.item()
         self._bind_buffers()
@@ -153,17 +156,17 @@ class TorchModel:
 
     def _convert_tiles(self, tiles: ByteArray) -> torch.Tensor:
         """Return normalized images[n, band, row, column] in PyTorch's aligned memory."""
-        pixels = np.ascontiguousarray(self._spec.to_images(tiles).transpose(0, 3, 1, 2))
+        pixels = np.ascontiguousarray(self.spec.to_images(tiles).transpose(0, 3, 1, 2))
         return torch.tensor(pixels, dtype=torch.float32).sub_(self._means).div_(self._scales)
 
     def _draw_probe_images(self) -> torch.Tensor:
-        shape = (PROBE_TILE_COUNT, self._spec.pixel_byte_count)
+        shape = (PROBE_TILE_COUNT, self.spec.pixel_byte_count)
         return self._convert_tiles(np.random.default_rng(0).integers(0, 256, shape, np.uint8))
 
     def _build_module(self, seed: int) -> torch.nn.Module:
         accepted_names = inspect.signature(self._factory).parameters
         arguments = {
-            name: getattr(self._spec, name) for name in FACTORY_ARGUMENTS if name in accepted_names
+            name: getattr(self.spec, name) for name in FACTORY_ARGUMENTS if name in accepted_names
         }
         try:
             inspect.signature(self._factory).bind(**arguments)
@@ -198,12 +201,12 @@ class TorchModel:
         initial = self._build_module(0)
         checks.check_factory(self._module, initial)
         self._module.train()
-        checks.check_logits(self._module, images, self._spec.class_count)
+        checks.check_logits(self._module, images, self.spec.class_count)
         return checks.find_mutable_buffers(self._module, initial)
 
     def _check_forward_passes(self, images: torch.Tensor) -> None:
         """Check the module, which is in training mode, on one tile and in evaluation mode."""
-        module, class_count = self._module, self._spec.class_count
+        module, class_count = self._module, self.spec.class_count
         checks.check_reproducibility(module, images)
         self._statistics.prepare_step(0, tile_count=1)
         checks.check_logits(module, images[:1], class_count)

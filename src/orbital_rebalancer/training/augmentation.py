@@ -1,0 +1,24 @@
+"""Random flips and rotations, which make a repeated tile a new sample."""
+
+from functools import cache
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import ByteArray, IntArray
+from orbital_rebalancer.datasets.spec import TileSpec
+
+
+@cache
+def _get_permutations(spec: TileSpec) -> IntArray:
+    """Return indices[orientation, byte] that gather each orientation from a tile."""
+    return spec.list_orientations(spec.to_images(np.arange(spec.pixel_byte_count)[None])[0])
+
+
+def orient_randomly(spec: TileSpec, tiles: ByteArray, rng: np.random.Generator) -> ByteArray:
+    """Return each of tiles in one of its eight orientations."""
+    permutations, result = _get_permutations(spec), np.empty(tiles.shape, np.uint8)
+    choices = rng.integers(len(permutations), size=len(tiles))
+    for choice in set(choices.tolist()):
+        is_chosen = choices == choice
+        result[is_chosen] = tiles[is_chosen].take(permutations[choice], axis=1)
+    return result
