@@ -59,9 +59,10 @@ def test_keys_apply_to_every_candidate(load_recipes):
 
 
 def test_slow_uplink_narrows_the_broadcast(load_recipes):
-    assert (
-        max(recipe.broadcast_bits for recipe in load_recipes("ground.uplink_rate_bps=250e3")) == 3
-    )
+    recipes = load_recipes("ground.uplink_rate_bps=250e3")
+    assert [recipe.algorithm for recipe in recipes if recipe.broadcast_bits > 3] == ["shampoo"]
+    recipes = load_recipes("ground.uplink_rate_bps=250e3", "training.aggregator=orbit")
+    assert {recipe.broadcast_bits for recipe in recipes} == {8}
     assert min(recipe.broadcast_bits for recipe in load_recipes("ground.uplink_rate_bps=1e8")) == 8
 
 

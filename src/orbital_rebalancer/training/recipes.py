@@ -69,13 +69,16 @@ def list_recipes(
     layout: ParameterLayout,
     world: World | None = None,
     label_counts: IntArray | None = None,
+    is_led_from_orbit: bool = False,
 ) -> list[Recipe]:
     """Return the candidates of algorithm = "auto", or the one recipe that the scenario names.
 
     world supplies the link rates of a contact table, and label_counts[N, C] the class weights.
+    A leader in orbit broadcasts over no uplink, so its broadcasts are never narrowed.
     """
     training = scenario.training
-    is_narrow = compute_uplink_asymmetry(scenario, world) >= MIN_UPLINK_ASYMMETRY
+    uses_uplink = not (is_led_from_orbit or training.aggregator == "orbit")
+    is_narrow = uses_uplink and compute_uplink_asymmetry(scenario, world) >= MIN_UPLINK_ASYMMETRY
     tuned = DEEP_SETTINGS if is_deep(layout) else NARROW_SETTINGS if is_narrow else {}
     named_algorithm = training.get_named_algorithm()
     if named_algorithm:
@@ -91,8 +94,11 @@ def list_recipes(
         "has_recovery": not named_algorithm,
         "augments": not scenario.data.has_orientation,
     }
-    common |= NARROW_BITS if is_narrow else {}
-    recipes = [build_recipe(name, training, common | values) for name, values in candidates.items()]
+    recipes = []
+    for name, values in candidates.items():
+        # A narrow broadcast needs factors from the satellites, which is what Shampoo saves.
+        bits = NARROW_BITS if is_narrow and name != "shampoo" else {}
+        recipes.append(build_recipe(name, training, common | bits | values))
     if label_counts is None or training.update_bits != "auto":
         return recipes
     return [widen_updates(recipe, label_counts) for recipe in recipes]
