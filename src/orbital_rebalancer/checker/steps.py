@@ -94,7 +94,7 @@ class StepCheck:
         for before, after in sorted((step.before, step.after) for step in steps):
             step_count = after.step_count - before.step_count
             applied = (after.checksum_sum - before.checksum_sum) % 2**64
-            if step_count != 1 or applied not in (0, checksum):
+            if step_count != 1 or applied != checksum:
                 self._findings.add_violation(
                     code,
                     f"epoch {epoch.number}: the server took {step_count} steps with a total "
