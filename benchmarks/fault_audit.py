@@ -119,9 +119,11 @@ class Audit:
         journal, offset = read_file(directory / "journal-v1"), 0
         while offset + 8 <= len(journal):
             length, checksum = struct.unpack_from("<II", journal, offset)
-            payload, offset = journal[offset + 8 : offset + 8 + length], offset + 8 + length
-            if not payload or zlib.crc32(payload) != checksum:
-                break
+            payload = memoryview(journal)[offset + 8 : offset + 8 + length]
+            if not 0 < length == len(payload) or zlib.crc32(payload) != checksum:
+                offset += 1
+                continue
+            offset += 8 + length
             record = msgspec.msgpack.decode(payload)
             ids = list_ids(record.get("ranges", ()))
             segments[ids], positions[ids] = record.get("segment", -1), np.arange(len(ids))

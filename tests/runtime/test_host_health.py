@@ -91,3 +91,12 @@ def test_cpu_load_does_not_hide_a_slow_disk(blocked_s, expected):
         }
         health.begin_attempt(statuses, [1, 1, 1])
     assert health.problems.keys() == expected
+
+
+def test_suspended_host_rejoins_only_after_its_self_test():
+    health, statuses = HostHealth(3, 0, TIMEOUT_S), dict.fromkeys(range(3), build_status())
+    health.begin_attempt(statuses, [1, 1, 1])
+    for suspended in ([7, 8], []):
+        statuses[2] = HostStatus(1, {}, 0, False, 3.0, suspended, None, [], 3.0)
+        health.update_problems(statuses, 0.1)
+    assert health.problems == {2: HostProblem.STRAGGLER}

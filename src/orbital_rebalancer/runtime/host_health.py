@@ -91,9 +91,11 @@ class HostHealth:
         problems |= dict.fromkeys(self._find_partitioned(usable), HostProblem.PARTITIONED)
         self._readmit_stragglers(statuses, elapsed_s)
         expected_s = self._find_slow(statuses)
-        for index in expected_s.keys() - problems.keys() - self._stragglers.keys():
+        for index in expected_s.keys() - self._stragglers.keys():
             blocked_s = statuses[index].blocked_s - self._initial_statuses[index].blocked_s
-            if blocked_s > MAX_BLOCKED_TIMEOUT_FACTOR * self._timeout_s:
+            # Without a self-test, a host would rejoin each time that one slow sync completes.
+            is_suspended = problems.get(index) == HostProblem.SUSPENDED
+            if is_suspended or blocked_s > MAX_BLOCKED_TIMEOUT_FACTOR * self._timeout_s:
                 self._add_straggler(index, expected_s[index])
                 del self._loads[index]
         for index in self._stragglers:
