@@ -146,9 +146,9 @@ class LeaderPlanner:
         count, class_count = snapshot.held_counts.shape
         training, cost = self._scenario.training, demand.cost
         overhead_s = compute_step_duration(self._scenario, cost) + self._budget.hop_s
-        totals = [training.samples_per_round]
-        if training.samples_per_round == "auto":
-            totals = (demand.min_sample_count * 3 ** np.arange(7)).tolist()
+        totals = [demand.min_sample_count * 3**power for power in range(7)]
+        if training.samples_per_round != "auto":
+            totals = [training.samples_per_round]
         tiles_per_s, columns = float(np.median(self._world.tiles_per_s)), []
         for size in np.unique(np.geomspace(1, count, 6).round().astype(int)).tolist():
             options = []

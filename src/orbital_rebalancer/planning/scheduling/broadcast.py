@@ -9,9 +9,14 @@ from orbital_rebalancer.planning.scheduling.control_size import (
     ControlSize,
 )
 from orbital_rebalancer.planning.scheduling.links import Links, search_arrivals
-from orbital_rebalancer.planning.scheduling.stripes import Stripes, plan_stripes
+from orbital_rebalancer.planning.scheduling.stripes import (
+    PASS_STRIPE_COUNT,
+    Stripes,
+    plan_passes,
+    plan_stripes,
+)
 from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 
 SLOW_UPLINK_RATIO = 4.0
 """Stripes are tried if the median crosslink is this much faster than the median uplink."""
@@ -139,6 +144,26 @@ class StripedBroadcast(Broadcast):
         return np.asarray(np.maximum(plans_s, ready_s))
 
 
+class MultiPassBroadcast(Broadcast):
+    """Plans first, then all stripes to each satellite directly from the stations that it passes."""
+
+    stripe_bounds = tuple(range(0, CHUNK_COUNT + 1, CHUNK_COUNT // PASS_STRIPE_COUNT))
+
+    def __init__(self, plans: Delivery, uplinks: Links, model_bits: float) -> None:
+        self.plans, plans_s = plans, plans.arrivals_s
+        self._hops, models_s = plan_passes(uplinks.delay_until(plans_s), model_bits, len(plans_s))
+        self.model_arrivals_s = models_s
+        self.ready_s = np.where(np.isfinite(models_s), models_s, plans_s)
+
+    def build_hops(
+        self, members: BoolArray, receivers: BoolArray
+    ) -> tuple[RecordArray, FloatArray, FloatArray]:
+        plan_hops, arrivals_s = self.plans.build_hops(members, receivers)
+        hops, ready_s = self._hops[receivers[self._hops["target"]]], arrivals_s.copy()
+        ready_s[hops["target"]] = self.ready_s[hops["target"]]
+        return np.concatenate([plan_hops, hops]), arrivals_s, ready_s
+
+
 def search_broadcast(
     links: Links,
     is_station: BoolArray,
@@ -147,30 +172,36 @@ def search_broadcast(
     control: ControlSize,
     epoch: int,
 ) -> Broadcast:
-    """Return the direct or the striped broadcast, whichever delivers sooner to more satellites."""
-    direct = Broadcast(Delivery(HopKind.BROADCAST, is_station, start_s, links, model_bits, control))
+    """Return the broadcast that delivers the model sooner to more satellites than the others."""
+    best = Broadcast(Delivery(HopKind.BROADCAST, is_station, start_s, links, model_bits, control))
     is_uplink = is_station[links.source]
     if not model_bits or not is_uplink.any():
-        return direct
-    uplink_bps = np.median(links.rate_bps[is_uplink])
-    crosslink_bps = 0.0 if is_uplink.all() else np.median(links.rate_bps[~is_uplink])
-    if len(direct.plans.links.contact) and crosslink_bps < SLOW_UPLINK_RATIO * uplink_bps:
-        return direct
-    open_count = np.count_nonzero(is_uplink & (links.start_s <= start_s))
-    control = ControlSize(
-        control.satellite_bits + MODEL_HOP_COUNT * HOP_BITS,
-        control.shared_bits + STRIPE_HOP_COUNT * HOP_BITS * int(open_count),
-    )
-    plans = Delivery(HopKind.BROADCAST, is_station, start_s, links, 0.0, control)
-    links = links.delay_until(plans.arrivals_s)
-    is_uplink = is_station[links.source]
-    crosslinks = links.select(~is_uplink)
-    stripes = plan_stripes(links.select(is_uplink), crosslinks, model_bits, len(is_station), epoch)
-    if stripes is None:
-        return direct
-    striped = StripedBroadcast(plans, stripes, crosslinks, model_bits)
-    sooner_count = np.count_nonzero(striped.model_arrivals_s < direct.model_arrivals_s)
-    later_count = np.count_nonzero(
-        (striped.model_arrivals_s > direct.model_arrivals_s) & ~is_station
-    )
-    return striped if sooner_count > later_count else direct
+        return best
+
+    def deliver_plans(own_hop_count: int, shared_hop_count: int) -> Delivery:
+        size = ControlSize(
+            control.satellite_bits + own_hop_count * HOP_BITS,
+            control.shared_bits + shared_hop_count * HOP_BITS,
+        )
+        return Delivery(HopKind.BROADCAST, is_station, start_s, links, 0.0, size)
+
+    others: list[Broadcast] = []
+    uplinks, crosslinks = links.select(is_uplink), links.select(~is_uplink)
+    if not is_uplink.all() and (
+        len(best.plans.links.contact) == 0
+        or np.median(crosslinks.rate_bps) >= SLOW_UPLINK_RATIO * np.median(uplinks.rate_bps)
+    ):
+        open_count = int(np.count_nonzero(uplinks.start_s <= start_s))
+        plans = deliver_plans(MODEL_HOP_COUNT, STRIPE_HOP_COUNT * open_count)
+        feeders, mesh = (rows.delay_until(plans.arrivals_s) for rows in (uplinks, crosslinks))
+        if stripes := plan_stripes(feeders, mesh, model_bits, len(is_station), epoch):
+            others.append(StripedBroadcast(plans, stripes, mesh, model_bits))
+    if all(
+        np.isinf(other.model_arrivals_s[uplinks.target]).mean() > 0.5 for other in (best, *others)
+    ):
+        others.append(MultiPassBroadcast(deliver_plans(PASS_STRIPE_COUNT, 0), uplinks, model_bits))
+    for other in others:
+        other_s, best_s = other.model_arrivals_s[~is_station], best.model_arrivals_s[~is_station]
+        if np.count_nonzero(other_s < best_s) > np.count_nonzero(other_s > best_s):
+            best = other
+    return best

@@ -1,5 +1,6 @@
 """Drafts an epoch without its transfers: a training round, or control traffic only."""
 
+import math
 from typing import NamedTuple
 
 import msgspec
@@ -45,7 +46,8 @@ MAX_REROUTE_COUNT = 12
 
 
 MIN_LOOKAHEAD_S = 10.0
-LOOKAHEAD_ROUND_COUNT = 2
+WAIT_RATIO = 4
+LOOKAHEAD_ROUND_COUNT = 3
 """The model is first offered the contacts of this many rounds, and later ones only if needed."""
 
 PARTICIPANT_STREAM = 0x9A27
@@ -107,6 +109,8 @@ def draft_round(
         held_counts[list(standbys)] = 0
         snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh, held_counts=held_counts)
     waits_s = _list_waits(training, world, snapshot, previous_s)
+    best, best_time_s, reached_count = None, math.inf, 0
+    is_auto = training.min_participation == "auto"
     for wait_s in waits_s:
         links = get_leader_links(world, snapshot, snapshot.time_s, snapshot.time_s + wait_s)
         roles = assign_roles(world, snapshot, links, (cost.broadcast_bits + cost.update_bits) / 2)
@@ -116,14 +120,32 @@ def draft_round(
             is_depleted &= snapshot.missing_counts.any(1)
             roles = roles.restrict_roles(is_depleted & roles.may_relay)
         search = ForestSearch(world, snapshot, roles, sizes, wait_s)
-        if wait_s == waits_s[-1] or _reaches_enough(training, world, snapshot, search):
-            draft = _draft_from_search(
-                scenario, predictor, budget, search, demand, previous_s, reservation
-            )
-            if draft is not None:
-                standbys = tuple(node for node in standbys if node in draft.forest.members)
-                return draft._replace(step_s=step_s, standbys=standbys)
-    return None
+        is_reached = np.isfinite(search.arrivals_s)
+        is_last = wait_s == waits_s[-1] or (not is_auto and _reaches_all(search))
+        if not is_last and not (is_auto and is_reached.sum() > reached_count):
+            continue
+        draft = _draft_from_search(
+            scenario, predictor, budget, search, demand, previous_s, reservation
+        )
+        if draft is None:
+            continue
+        duration_s = draft.forest.deadline_s - snapshot.time_s
+        if duration_s * draft.predicted_rounds < best_time_s:
+            members = tuple(node for node in standbys if node in draft.forest.members)
+            best = draft._replace(step_s=step_s, standbys=members)
+            best_time_s = duration_s * draft.predicted_rounds
+        reached_count = len(draft.forest.members)
+        is_covered = snapshot.held_counts[draft.forest.members].any(0) >= snapshot.held_counts.any(
+            0
+        )
+        is_prompt = (
+            duration_s < wait_s / 2 or reached_count >= CONNECTED_SHARE * roles.may_join.sum()
+        )
+        if is_last or (is_covered.all() and is_prompt):
+            break
+        if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
+            break  # No longer round can be better, even if it samples every tile.
+    return best
 
 
 def _draft_from_search(
@@ -198,28 +220,18 @@ def _list_waits(
     max_wait_s = min(
         training.max_contact_wait_s, max(training.horizon_s - snapshot.time_s, short_s)
     )
-    orbit_s = float(world.energy.period_s.max())
-    light_s = world.contacts.max_table_light_s
-    return sorted({min(wait_s, max_wait_s) + light_s for wait_s in (short_s, orbit_s, max_wait_s)})
+    step_count = max(math.ceil(math.log(max_wait_s / short_s, WAIT_RATIO)), 0)
+    waits_s = [*(short_s * WAIT_RATIO**step for step in range(step_count)), max_wait_s]
+    return [wait_s + world.contacts.max_table_light_s for wait_s in waits_s]
 
 
-def _reaches_enough(
-    training: TrainingSettings,
-    world: World,
-    snapshot: PlannerInput,
-    search: ForestSearch,
-) -> bool:
-    """Return whether a round need not wait for satellites that search does not reach."""
-    is_reached, holds_class = np.isfinite(search.arrivals_s), snapshot.held_counts > 0
-    if search.max_wait_s >= world.energy.period_s.max():
-        return bool(holds_class[is_reached].any())
+def _reaches_all(search: ForestSearch) -> bool:
+    """Return whether all satellites can receive the model and report within search.max_wait_s."""
+    satellites = search.roles.may_join.nonzero()[0]
+    if np.isinf(search.arrivals_s[satellites]).any():
+        return False
     forest = search.build_forest(search.start_s + search.max_wait_s)
-    is_reached = np.isfinite(forest.model_arrivals_s[: len(is_reached)])
-    if training.min_participation == "auto":
-        return np.array_equal(
-            holds_class[is_reached].any(0), holds_class[search.roles.may_join].any(0)
-        )
-    return bool(is_reached[search.roles.may_join].all())
+    return bool(np.isfinite(forest.model_arrivals_s[satellites]).all())
 
 
 def _find_energy_deficits(draft: RoundDraft) -> BoolArray:

@@ -61,14 +61,18 @@ class Forest(NamedTuple):
             self.broadcast, links, self.sizes, self.deadline_s, is_member, receivers, senders
         )
 
-    def shorten_windows(self, training_s: FloatArray) -> "Forest":
-        """Move all reports and the deadline forward as far as training_s[N] and contacts allow."""
-        hops, links = self.hops.copy(), self.reduce_links.reverse_time()
-        is_report = hops["kind"] == HopKind.REDUCE
-        start_s = hops["start_s"][is_report]
+    def compute_slack(self, training_s: FloatArray) -> float:
+        """Return how much earlier training_s[N] and the contacts allow all reports to start."""
+        links = self.reduce_links.reverse_time()
+        start_s = self.departures_s[links.source]
         ready_s = self.model_arrivals_s[links.source] + training_s[links.source]
         slack_s = start_s - np.maximum(ready_s, links.start_s)
-        shift_s = max(float(slack_s.min()) - ROUNDING_MARGIN_S, 0.0)
+        return max(float(slack_s.min()) - ROUNDING_MARGIN_S, 0.0)
+
+    def shorten_windows(self, training_s: FloatArray) -> "Forest":
+        """Move all reports and the deadline forward by compute_slack."""
+        hops, shift_s = self.hops.copy(), self.compute_slack(training_s)
+        is_report = hops["kind"] == HopKind.REDUCE
         hops["start_s"][is_report] -= shift_s
         hops["end_s"][is_report] -= shift_s
         return self._replace(

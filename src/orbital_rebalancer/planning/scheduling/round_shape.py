@@ -1,5 +1,6 @@
 """Chooses a round's deadline, and with it every satellite's samples."""
 
+import math
 from functools import cache
 from typing import NamedTuple
 
@@ -55,6 +56,7 @@ class DeadlineSearch:
             training_s = min(training_s, max(training.horizon_s - snapshot.time_s, 0))
         self._highest_s = 2 * builder.max_wait_s + training_s + min_training_s
         self._highest_s += builder.demand.ground_s
+        self._sample_s = builder.demand.cost.sample_cost / builder.median_tiles_per_s
         self._evaluate = cache(self._evaluate_duration)
 
     def choose_shape(self, is_connected: bool, previous_s: float) -> RoundShape | None:
@@ -68,7 +70,7 @@ class DeadlineSearch:
             return None
         is_auto = self._training.samples_per_round == "auto"
         if is_connected and is_auto and previous_s > 0:
-            shape = self._evaluate(min(previous_s, self._highest_s))
+            shape = self._evaluate(min(previous_s + self._sample_s / 2, self._highest_s))
             if shape.candidate.has_min_participation:
                 return self._search_local_minimum(shape)
         if (
@@ -96,13 +98,20 @@ class DeadlineSearch:
         samples = compute_expected_samples(
             self._snapshot.held_counts, candidate.sample_totals, self._training.sampler
         )
+        training_s = self._builder.compute_training_times(candidate.sample_totals)
+        duration_s -= candidate.forest.compute_slack(training_s)
         return RoundShape(duration_s, candidate, self._predictor.predict_rounds(samples))
 
+    def _step_duration(self, duration_s: float, step_count: int) -> float:
+        """Change duration_s by STEP_RATIO ** step_count, and at least by one sample."""
+        change_s = max(abs(STEP_RATIO**step_count - 1) * duration_s, self._sample_s)
+        return duration_s + math.copysign(change_s, step_count)
+
     def _search_local_minimum(self, best: RoundShape) -> RoundShape:
-        for ratio in 1 / STEP_RATIO, STEP_RATIO:
-            start = best
-            while best.duration_s * ratio <= self._highest_s:
-                trial = self._evaluate(best.duration_s * ratio)
+        for direction in -1, 1:
+            start, duration_s = best, best.duration_s + self._sample_s / 2
+            while 0 < (duration_s := self._step_duration(duration_s, direction)) <= self._highest_s:
+                trial = self._evaluate(duration_s)
                 if trial.mission_time_s >= best.mission_time_s:
                     break
                 best = trial
@@ -123,7 +132,7 @@ class DeadlineSearch:
 
     def _scan_upwards(self, duration_s: float) -> RoundShape:
         best = self._evaluate(duration_s)
-        while (duration_s := duration_s * STEP_RATIO) <= self._highest_s:
+        while (duration_s := self._step_duration(duration_s, 2)) <= self._highest_s:
             trial = self._evaluate(duration_s)
             if trial.mission_time_s < best.mission_time_s:
                 best = trial

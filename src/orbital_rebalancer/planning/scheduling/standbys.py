@@ -43,6 +43,7 @@ def choose_standbys(
     world: World, snapshot: PlannerInput, deadline_s: float, can_afford: BoolArray
 ) -> tuple[int, ...]:
     """Return the nearest satellites of can_afford[N] whose classes other peers hold too."""
+    assert snapshot.leader is not None
     count, end_s = world.satellite_count, deadline_s + REPLICATION_S
     links = get_links(world, deadline_s, end_s, snapshot.failed_links)
     links = links.select(np.maximum(links.source, links.target) < count)

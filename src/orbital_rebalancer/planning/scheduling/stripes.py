@@ -16,6 +16,9 @@ from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 GATHER_MODEL_COUNT = 8
 """Links of the gathering tree stay open for the time of this many models at the median rate."""
 
+PASS_STRIPE_COUNT = 16
+"""Equal stripes of a model that a satellite receives over several passes."""
+
 MAX_PLACEMENT_COUNT = 4
 """Attempts to place the stripes, each without the uplinks that could not reach the last hub."""
 
@@ -65,6 +68,29 @@ def plan_stripes(
             return Stripes(np.concatenate([hops, gathered[0]]), bounds, hub, gathered[1])
         gather_s *= 4
     return None
+
+
+def plan_passes(
+    uplinks: Links, model_bits: float, node_count: int
+) -> tuple[RecordArray, FloatArray]:
+    """Send every stripe to each satellite on its own uplinks. Return the hops and arrival times."""
+    bits = model_bits / PASS_STRIPE_COUNT + HEADER_BITS
+    rows = np.arange(len(uplinks.contact)).repeat(PASS_STRIPE_COUNT)
+    uplinks = uplinks.select(rows)
+    durations_s = uplinks.compute_durations(bits)
+    end_s = uplinks.start_s + durations_s * (np.arange(len(rows)) % PASS_STRIPE_COUNT + 1)
+    rows = np.lexsort((end_s, uplinks.target))
+    rows = rows[end_s[rows] <= uplinks.end_s[rows]]
+    targets = uplinks.target[rows]
+    stripes = np.arange(len(rows)) - targets.searchsorted(targets)
+    is_complete = np.bincount(targets, minlength=node_count) >= PASS_STRIPE_COUNT
+    is_used = is_complete[targets] & (stripes < PASS_STRIPE_COUNT)
+    rows, arrivals_s = rows[is_used], np.where(is_complete, 0.0, np.inf)
+    hops = uplinks.select(rows).build_hops(HopKind.MODEL, (end_s - durations_s)[rows], bits, True)
+    hops["start_s"] = np.maximum(hops["start_s"], uplinks.start_s[rows])
+    hops["transfer"] = stripes[is_used]
+    np.maximum.at(arrivals_s, hops["target"], (end_s + uplinks.light_s)[rows])
+    return hops, arrivals_s
 
 
 def _assign_chunks(uplinks: Links, chunk_bits: float) -> IntArray:
