@@ -7,7 +7,13 @@ from itertools import pairwise
 import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.records.arrays import CHUNK_COUNT, FRAGMENT_COUNT, HopKind
+from orbital_rebalancer.records.arrays import (
+    CHUNK_COUNT,
+    FRAGMENT_COUNT,
+    LOOPBACK_CONTACT,
+    TRAINING,
+    HopKind,
+)
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.trainer import build_trainer
@@ -28,17 +34,43 @@ def validate_schedule(scenario, world, snapshot, schedule, collected=None):
     validate_round(scenario, world, snapshot, schedule, down, up)
     for satellite in collected or ():
         assert all(hop["has_model"] for hop in get_path(world, up, satellite, "target"))
-    loads = world.energy.build_loads(schedule.hops, schedule.training)
+    validate_leadership(world, snapshot, schedule, down)
+    step = (schedule.leader, schedule.deadline_s - schedule.step_s, schedule.deadline_s)
+    steps = np.array([step] if schedule.step_s else [], TRAINING)
+    loads = world.energy.build_loads(schedule.hops, np.concatenate([schedule.training, steps]))
     trajectory = world.energy.integrate(
         snapshot.levels_wh, schedule.start_s, loads["end_s"].max(initial=schedule.deadline_s), loads
     )
     assert (trajectory.margins_wh[list(down)] > 1e-8).all()
 
 
+def get_contact(world, hop):
+    if hop["contact"] != LOOPBACK_CONTACT:
+        return world.contacts.rows[hop["contact"]]
+    ends = {"source": hop["source"], "target": hop["target"]}
+    return ends | {"start_s": 0, "end_s": math.inf, "rate_bps": math.inf, "light_s": 0}
+
+
+def validate_leadership(world, snapshot, schedule, members):
+    hops, count = schedule.hops, world.satellite_count
+    is_loopback = hops["contact"] == LOOPBACK_CONTACT
+    assert schedule.leader == snapshot.leader
+    if schedule.leader is None:
+        assert not (is_loopback.any() or schedule.standbys or schedule.step_s)
+        return
+    assert np.array_equal(is_loopback, np.maximum(hops["source"], hops["target"]) >= count)
+    expected_pairs = [(count, schedule.leader), (schedule.leader, count)] if len(hops) else []
+    assert hops[is_loopback][["source", "target"]].tolist() == expected_pairs
+    assert (schedule.step_s > 0) == (len(schedule.training) > 0)
+    assert (hops["end_s"][is_loopback] <= schedule.deadline_s - schedule.step_s + 1e-9).all()
+    for standby in schedule.standbys:
+        assert standby in members.keys() - {schedule.leader, *schedule.training["satellite"]}
+
+
 def validate_hops(scenario, world, schedule):
     intervals = defaultdict(list)
     for hop in schedule.hops:
-        contact = world.contacts.rows[hop["contact"]]
+        contact = get_contact(world, hop)
         assert (contact["source"], contact["target"]) == (hop["source"], hop["target"])
         assert max(contact["start_s"], schedule.start_s) <= hop["start_s"]
         assert hop["end_s"] <= contact["end_s"]
@@ -79,11 +111,11 @@ def validate_forests(world, schedule):
 
 
 def get_arrival_s(world, hop):
-    return hop["end_s"] + world.contacts.rows[hop["contact"]]["light_s"] - TOLERANCE_S
+    return hop["end_s"] + get_contact(world, hop)["light_s"] - TOLERANCE_S
 
 
 def get_chunk_s(world, hop):
-    return hop["bits"] / CHUNK_COUNT / world.contacts.rows[hop["contact"]]["rate_bps"]
+    return hop["bits"] / CHUNK_COUNT / get_contact(world, hop)["rate_bps"]
 
 
 def validate_forwarding(world, inbound, outbound):
@@ -171,6 +203,8 @@ def validate_probes(world, snapshot, schedule):
             assert not hop["has_model"]
             child = source if hop["kind"] == HopKind.REDUCE else target
             assert child in silent, "only a suspect may depend on a suspect"
+        elif hop["contact"] == LOOPBACK_CONTACT:
+            continue
         elif hop["kind"] == HopKind.TILES or not may_retry_links:
             assert frozenset((source, target)) not in failed
     assert not (schedule.eligible & snapshot.silent).any()
@@ -241,6 +275,9 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
         assert model_arrivals_s[satellite] <= start_s
         assert all(hop["has_model"] for hop in get_path(world, up, satellite, "target"))
         arrival_s = get_arrival_s(world, get_path(world, up, satellite, "target")[-1])
-        assert arrival_s + scenario.ground.round_overhead_s <= schedule.deadline_s
+        assert (
+            arrival_s + scenario.ground.round_overhead_s * (schedule.leader is None)
+            <= schedule.deadline_s
+        )
         wait_s = model_arrivals_s[satellite] - schedule.start_s
         assert wait_s <= training.max_contact_wait_s + solve_s + world.contacts.max_table_light_s

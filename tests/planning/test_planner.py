@@ -91,12 +91,14 @@ def test_relay_reserve_keeps_the_mesh_connected_through_eclipses():
     scenario, world, label_counts = build_walker_case(LOW_ENERGY)
     planner = build_planner(scenario, world, label_counts)
     snapshot = planner.build_initial_snapshot()
+    member_counts = []
     while snapshot.time_s < 3000:
         schedule = planner.schedule_epoch(snapshot)
+        member_counts.append((schedule.hops["kind"] == HopKind.BROADCAST).sum())
         snapshot = advance_snapshot(snapshot, schedule, world)
     assert schedule.paused_satellite_s > 0
     assert 10 < len(schedule.training) < 60
-    assert (schedule.hops["kind"] == HopKind.BROADCAST).sum() >= 55
+    assert np.mean(member_counts) >= 55
 
 
 def test_profitable_moves_take_energy_from_training():

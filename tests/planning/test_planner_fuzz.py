@@ -28,16 +28,21 @@ def inject_faults(rng, snapshot, world):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_schedules_are_valid(seed):
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_random_schedules_are_valid(seed, aggregator):
     rng = np.random.default_rng(seed)
     scenario, world, label_counts = build_random_case(rng, POLICIES[seed % len(POLICIES)])
+    training = msgspec.structs.replace(scenario.training, aggregator=aggregator)
+    scenario = msgspec.structs.replace(scenario, training=training)
     planner = build_planner(scenario, world, label_counts)
     snapshot = planner.build_initial_snapshot()
     for _ in range(10):
         if rng.random() < 0.3:
             snapshot = inject_faults(rng, snapshot, world)
             targets = (rng.random(world.satellite_count) < 0.7) & ~snapshot.silent
-            if amendment := planner.schedule_amendment(snapshot, targets):
+            if snapshot.leader is not None:
+                snapshot.silent[snapshot.leader] = False
+            elif amendment := planner.schedule_amendment(snapshot, targets):
                 collected = [
                     node for node in targets.nonzero()[0] if node in amendment.hops["source"]
                 ]

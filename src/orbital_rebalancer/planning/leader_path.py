@@ -38,6 +38,17 @@ class LeaderPath(msgspec.Struct, frozen=True):
         """Return the leader at each of times_s, or -1 before the lease can arrive."""
         return np.take((-1, *self.leaders), np.searchsorted(self.starts_s, times_s, "right"))
 
+    def get_next_handover(self, leader: int | None, time_s: float) -> tuple[float, int | None]:
+        """Return when and to whom leader hands over next. Their link is open half a slot later."""
+        for index in range(1, len(self.leaders)):
+            if self.leaders[index - 1] == leader and time_s < self.starts_s[index] + self.slot_s:
+                return self.starts_s[index], self.leaders[index]
+        return np.inf, None
+
+    def get_latest_deadline(self, leader: int | None, time_s: float) -> float:
+        """Return the time by which an epoch that starts at time_s ends, to keep to the path."""
+        return max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
+
 
 class PathModel(NamedTuple):
     """What the search assumes about the job. Progress is a share of the whole job."""

@@ -1,7 +1,5 @@
 """Grants the lease, and moves it along the leader's path."""
 
-from bisect import bisect_right
-
 import msgspec
 import numpy as np
 
@@ -129,8 +127,8 @@ class LeaderPlanner:
         """Return the next leader of path, if it is due by deadline_s and connected then."""
         if snapshot.leader is None or deadline_s < path.ready_s:
             return None
-        index = bisect_right(path.starts_s, deadline_s + min(round_s, 2 * path.slot_s) / 2) - 1
-        if index < 0 or (successor := path.leaders[index]) == snapshot.leader:
+        due_s, successor = path.get_next_handover(snapshot.leader, snapshot.time_s)
+        if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
             return None
         later = msgspec.structs.replace(snapshot, time_s=deadline_s)
         limit_s = MAX_HANDOVER_HOP_COUNT * STATE_MODEL_COUNT * self._budget.hop_s + path.slot_s / 2

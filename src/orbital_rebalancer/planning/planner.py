@@ -261,7 +261,10 @@ class Planner:
         if draft is not None:
             return draft
         wait_s = choose_wait(training, world, snapshot, snapshot.time_s - state.busy_until_s)
-        return draft_control_epoch(world, self.budget, snapshot, wait_s)
+        end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
+        return draft_control_epoch(
+            world, self.budget, snapshot, min(wait_s, end_s - snapshot.time_s)
+        )
 
     def estimate_remaining_work(
         self, snapshot: PlannerInput, state: PlannerState

@@ -237,7 +237,9 @@ class StrategySelector:
                 predictor,
                 self._budget,
                 msgspec.structs.replace(snapshot, held_counts=held_counts),
-                self.demands[choice.option_index],
+                self.demands[choice.option_index]._replace(
+                    end_s=state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
+                ),
                 state.round_s if choice.option_index == state.trained_index else 0.0,
                 reservation,
             )

@@ -187,10 +187,9 @@ def search_broadcast(
 
     others: list[Broadcast] = []
     uplinks, crosslinks = links.select(is_uplink), links.select(~is_uplink)
-    if not is_uplink.all() and (
-        len(best.plans.links.contact) == 0
-        or np.median(crosslinks.rate_bps) >= SLOW_UPLINK_RATIO * np.median(uplinks.rate_bps)
-    ):
+    crosslink_bps = 0.0 if is_uplink.all() else np.median(crosslinks.rate_bps)
+    is_slow = crosslink_bps >= SLOW_UPLINK_RATIO * np.median(uplinks.rate_bps)
+    if is_slow or len(best.plans.links.contact) == 0:
         open_count = int(np.count_nonzero(uplinks.start_s <= start_s))
         plans = deliver_plans(MODEL_HOP_COUNT, STRIPE_HOP_COUNT * open_count)
         feeders, mesh = (rows.delay_until(plans.arrivals_s) for rows in (uplinks, crosslinks))

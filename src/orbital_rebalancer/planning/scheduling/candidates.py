@@ -38,6 +38,8 @@ class RoundDemand(NamedTuple):
     """A satellite of median speed that can draw fewer does not train."""
     ground_s: float
     """From the last report's arrival to the commit."""
+    end_s: float = math.inf
+    """The latest deadline, if the planner chooses the participants."""
 
 
 class Candidate(NamedTuple):

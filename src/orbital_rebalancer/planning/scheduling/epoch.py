@@ -141,7 +141,7 @@ def draft_round(
         is_prompt = (
             duration_s < wait_s / 2 or reached_count >= CONNECTED_SHARE * roles.may_join.sum()
         )
-        if is_last or (is_covered.all() and is_prompt):
+        if is_last or snapshot.time_s + wait_s >= demand.end_s or (is_covered.all() and is_prompt):
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.

@@ -56,6 +56,8 @@ class DeadlineSearch:
             training_s = min(training_s, max(training.horizon_s - snapshot.time_s, 0))
         self._highest_s = 2 * builder.max_wait_s + training_s + min_training_s
         self._highest_s += builder.demand.ground_s
+        if training.min_participation == "auto":
+            self._highest_s = min(self._highest_s, builder.demand.end_s - snapshot.time_s)
         self._sample_s = builder.demand.cost.sample_cost / builder.median_tiles_per_s
         self._evaluate = cache(self._evaluate_duration)
 

@@ -50,7 +50,7 @@ def choose_standbys(
     is_open = (links.start_s <= deadline_s) & (links.end_s >= end_s)
     links = links.select(is_open & ~snapshot.silent[links.target])
     mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
-    hop_counts = dijkstra(mesh, indices=snapshot.leader, unweighted=True)
+    hop_counts = dijkstra(mesh, indices=[snapshot.leader], unweighted=True)[0]
     is_peer = np.isfinite(hop_counts)
     if is_peer.sum() < min(MIN_COHORT_COUNT, max(count // 2, MIN_SMALL_COHORT_COUNT)):
         return ()

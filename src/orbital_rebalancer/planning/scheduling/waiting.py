@@ -1,11 +1,10 @@
 """How long an epoch without a round lasts, and when waiting cannot help."""
 
-import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.links import get_leader_links
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 
@@ -64,14 +63,16 @@ def choose_wait(
 ) -> float:
     """Return the duration of an idle epoch that follows idle_s seconds without progress."""
     start_s = snapshot.time_s
-    healed = msgspec.structs.replace(snapshot, failed_links=())
-    links = get_leader_links(world, healed, start_s, start_s + UPLINK_LOOKAHEAD_S)
+    backoff_s = min(max(BACKOFF_SHARE * idle_s, MIN_WAIT_S), MAX_WAIT_S)
+    if snapshot.leader is not None:
+        return max(min(backoff_s, training.horizon_s - start_s), MIN_WAIT_S)
+    links = get_links(world, start_s, start_s + UPLINK_LOOKAHEAD_S)
     is_uplink = (links.source >= world.satellite_count) & (links.target < world.satellite_count)
     uplink_waits_s = links.start_s[is_uplink] - start_s
     next_uplink_s = float(uplink_waits_s[uplink_waits_s > 0].min(initial=UPLINK_LOOKAHEAD_S))
     wait_s = next_uplink_s
     if (uplink_waits_s <= 0).any():
-        wait_s = min(max(BACKOFF_SHARE * idle_s, MIN_WAIT_S), MAX_WAIT_S)
+        wait_s = backoff_s
         if wait_s > training.max_contact_wait_s:
             wait_s = min(wait_s, next_uplink_s)
     return max(min(wait_s, training.horizon_s - start_s), MIN_WAIT_S)
