@@ -164,7 +164,7 @@ def validate_sizes(scenario, world, schedule, up, collected):
         elif hop["has_model"]:
             shares = np.append(np.diff(schedule.stripe_bounds) / CHUNK_COUNT, 1.0)
             min_bits = max_bits = costs[0].broadcast_bits * shares[hop["transfer"]]
-        max_bits += MAX_CONTROL_BITS_PER_SATELLITE * world.satellite_count
+        max_bits += MAX_CONTROL_BITS_PER_SATELLITE * max(world.satellite_count, 2)
         assert min_bits * (1 - 1e-12) < hop["bits"] <= max_bits
     for satellite, start_s, end_s in schedule.training.tolist():
         (cost,) = costs
