@@ -10,6 +10,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.training.export import save_model
+from orbital_rebalancer.training.initial_model import list_warm_start_notices
 from orbital_rebalancer.training.trainer import build_trainer
 
 SPEC = TileSpec(("a", "b", "c"), 8, 2, (90.0, 120.0), (40.0, 60.0))
@@ -86,3 +87,40 @@ def test_a_bfloat16_file_loads_tied_weights_and_all_buffers(tmp_path, monkeypatc
     save_module(module.bfloat16(), tmp_path / "model.safetensors")
     expected = {name: tensor.float().numpy() for name, tensor in module.state_dict().items()}
     np.testing.assert_equal(export_initial_tensors(tmp_path, model="user_models:build"), expected)
+
+
+def test_constant_buffers_load_as_load_state_dict_loads_them(tmp_path, monkeypatch):
+    torch = pytest.importorskip("torch")
+
+    class FrozenScale(torch.nn.Sequential):
+        def __init__(self):
+            super().__init__(torch.nn.Flatten(), torch.nn.Linear(128, 3))
+            self.register_buffer("scale", torch.ones(1))
+
+        def _load_from_state_dict(self, state, *arguments):
+            state.pop("counter", None)
+            super()._load_from_state_dict(state, *arguments)
+
+    monkeypatch.setitem(sys.modules, "user_models", SimpleNamespace(build=FrozenScale))
+    path = tmp_path / "model.safetensors"
+    safetensors.numpy.save_file({"scale": np.float32([9]), "counter": np.array(1)}, path)
+    assert export_initial_tensors(path, model="user_models:build")["scale"] == 9
+    safetensors.numpy.save_file({"1.bias": np.zeros(3, np.float32)}, path)
+    with pytest.raises(InputError, match="'scale' is absent"):
+        export_initial_tensors(path, model="user_models:build")
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"class_names": ("a", "new")}, "no outputs for the classes new"),
+        ({"tile_size": 16}, "data.tile_size = 8"),
+        ({"bands": (1, 0)}, "data.bands = [0, 1]"),
+        ({"pixel_mean": (90.0, 150.0)}, "another mean or deviation"),
+    ],
+)
+def test_warm_start_on_other_inputs_has_a_notice(stored, tmp_path, changes, expected):
+    path = tmp_path / "model.safetensors"
+    assert list_warm_start_notices(path, SPEC) == []
+    (notice,) = list_warm_start_notices(path, msgspec.structs.replace(SPEC, **changes))
+    assert expected in notice

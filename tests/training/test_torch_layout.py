@@ -200,8 +200,13 @@ def test_only_a_factory_that_loads_weights_counts_as_pretrained():
         torch.manual_seed(42)
         return MixedLayers()
 
-    factories = (load_weights, set_seed, MixedLayers)
+    def set_seed_and_load_weights():
+        torch.manual_seed(42)
+        return load_weights()
+
+    factories = (load_weights, set_seed_and_load_weights, set_seed, MixedLayers)
     assert [start_model(factory).layout.is_pretrained for factory in factories] == [
+        True,
         True,
         False,
         False,

@@ -86,6 +86,7 @@ class Inputs:
             *list_unused_key_notices(self.scenario, self.world),
             *self.world.notices,
             *self.dataset.notices,
+            *self.trainer.notices,
             *absent_class_notices,
             *list_prediction_notices(
                 self.scenario, self.dataset, self.label_counts, self.profile.calibration

@@ -104,6 +104,12 @@ class ParameterLayout:
     has_batch_statistics: bool = False
     """Whether a tile's output in training depends on the rest of its batch, as with BatchNorm."""
     is_pretrained: bool = False
+    forward_share: float = 1 / 3
+    """The forward pass's share of sample_flops."""
+
+    @property
+    def forward_flops(self) -> float:
+        return self.forward_share * self.sample_flops
 
     @property
     def trainable(self) -> tuple[Matrix | Segment, ...]:

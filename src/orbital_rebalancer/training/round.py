@@ -22,7 +22,8 @@ from orbital_rebalancer.training.algorithms.interface import (
     LocalTask,
     ServerOptimizer,
 )
-from orbital_rebalancer.training.algorithms.registry import load_algorithm
+from orbital_rebalancer.training.algorithms.metering import MeteredClient
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, load_algorithm
 from orbital_rebalancer.training.augmentation import orient_randomly
 from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
@@ -92,6 +93,8 @@ class RoundComponents(NamedTuple):
 def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     algorithm = load_algorithm(recipe.algorithm)
     client, server = algorithm.client(layout, recipe), algorithm.server(layout, recipe)
+    if recipe.algorithm not in ALGORITHMS:
+        client = MeteredClient(layout, client.recipe, client)
     is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and any(
         matrix.rows_per_tile for matrix in layout.matrices
     )

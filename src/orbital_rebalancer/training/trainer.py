@@ -10,7 +10,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.catalog import build_model
-from orbital_rebalancer.training.initial_model import load_initial_model
+from orbital_rebalancer.training.initial_model import list_warm_start_notices, load_initial_model
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.packing import get_leading_keys
 
@@ -35,6 +35,8 @@ class Trainer:
         # before the satellites are forked.
         self._seed = scenario.seed
         self._initial_parameters = self._build_initial_parameters(scenario.seed)
+        path = self._initial_path
+        self.notices = [] if path is None else list_warm_start_notices(Path(path), spec)
 
     def initialize(self, seed: int) -> Float32Array:
         """Return the parameters of model version 0.

@@ -35,7 +35,7 @@ class FactorReporter(ClientAlgorithm):
         estimator = FactorEstimator(self.recipe, len(batch))
         estimator.compute_gradient(replace(task), batch)
         task.model.parameters[:] = parameters  # restores the buffers
-        task.statistics |= estimator.pack_factors()
+        task.statistics |= estimator.pack_factors(self.layout)
         return change
 
     def get_batch_size(self, sample_count: int) -> int:

@@ -127,9 +127,14 @@ class FactorEstimator:
 
         return task.compute_gradient(batch, observe)
 
-    def pack_factors(self) -> Tensors:
-        """Return the lower triangle of each factor."""
-        return {name: pack_factor(factor) for name, factor in self.factors.items()}
+    def pack_factors(self, layout: ParameterLayout) -> Tensors:
+        """Return the lower triangle of each factor, which is 0 if the model skipped its layer."""
+        return {
+            name: pack_factor(self.factors[name])
+            if name in self.factors
+            else np.zeros(shape, np.float32)
+            for name, shape in get_factor_shapes(layout, self._recipe).items()
+        }
 
     def _build_input_rows(self, matrix: Matrix, inputs: Float32Array) -> Float32Array:
         """Append the bias input, and for a convolution each tile's mean row.

@@ -33,7 +33,7 @@ class KfacClient(OneGradient):
         tile_count = math.ceil(self.recipe.statistics_share * len(task.labels))
         self._estimator = FactorEstimator(self.recipe, tile_count)
         change = super().train(task)
-        task.statistics = self._estimator.pack_factors()
+        task.statistics = self._estimator.pack_factors(self.layout)
         del self._estimator
         return change
 

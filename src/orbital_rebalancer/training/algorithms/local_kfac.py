@@ -62,6 +62,8 @@ class LocalKfac(ClientAlgorithm):
         recipe, inverses = self.recipe, {}
         for matrix in self.layout.matrices:
             for block in list_blocks(matrix, recipe):
+                if block.name not in factors:  # the model skipped the layer
+                    continue
                 factor, identity = factors[block.name], np.eye(block.size, dtype=np.float32)
                 mean_eigenvalue = float(factor.trace()) / block.size + 1e-20
                 if block.axis == INPUT_AXIS:
@@ -77,7 +79,7 @@ class LocalKfac(ClientAlgorithm):
     def _precondition_gradient(self, gradient: Float32Array, inverses: Tensors) -> Float32Array:
         direction = gradient * self.recipe.vector_ratio
         for matrix in self.layout.matrices:
-            if blocks := list_blocks(matrix, self.recipe):
+            if (blocks := list_blocks(matrix, self.recipe)) and blocks[0].name in inverses:
                 matrix.write(direction, apply_inverses(matrix.read(gradient), blocks, inverses))
         return direction
 

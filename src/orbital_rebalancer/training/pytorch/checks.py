@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import torch
+from torch.nn.modules.batchnorm import _NormBase
 
 BATCH_COUNTER_SUFFIX = ".num_batches_tracked"
 """BatchNorm reads this buffer only if its momentum is None, which RunningStatistics replaces."""
@@ -112,7 +113,11 @@ def find_mutable_buffers(trained: torch.nn.Module, initial: torch.nn.Module) -> 
                 "between satellites."
             )
         names.append(name)
-    return names
+    # Stochastic depth may have skipped a normalization layer so far.
+    for layer_name, layer in trained.named_modules():
+        if isinstance(layer, _NormBase) and layer.training and layer.track_running_stats:
+            names += [f"{layer_name}.running_mean", f"{layer_name}.running_var"]
+    return list(dict.fromkeys(names))
 
 
 def _run_without_update(module: torch.nn.Module, images: torch.Tensor) -> torch.Tensor:

@@ -4,6 +4,7 @@ import inspect
 from collections.abc import Callable, Mapping
 from contextlib import nullcontext
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 import torch
@@ -110,6 +111,8 @@ class TorchModel:
         observe: LayerObserver | None = None,
     ) -> Float32Array:
         self._gradient.fill(0)
+        if not self._module.training:  # compute_logits was called after start_training
+            self._module.train()
         self._statistics.prepare_step(self._step_index, len(tiles))
         self._step_index += 1
         layers = self._observed_layers
@@ -140,6 +143,21 @@ class TorchModel:
         state = self._module.state_dict()
         state.update({name: torch.tensor(tensor) for name, tensor in tensors.items()})
         self._module.load_state_dict(state)
+
+    def load_foreign_tensors(self, tensors: Tensors) -> tuple[list[str], list[str]]:
+        """Call load_state_dict with its hooks, and return the absent and the unexpected names.
+
+        A tied tensor needs only one of its names.
+        """
+        state = {name: torch.tensor(tensor) for name, tensor in tensors.items()}
+        absent_names, unexpected_names = self._module.load_state_dict(state, strict=False)
+        addresses = {
+            name: value.data_ptr()
+            for name, value in self._module.state_dict().items()
+            if isinstance(value, torch.Tensor)
+        }
+        loaded = {address for name, address in addresses.items() if name not in absent_names}
+        return [name for name in addresses if addresses[name] not in loaded], unexpected_names
 
     def _bind_buffers(self) -> None:
         """Move into the flat vector each buffer that the module replaced with a new tensor."""
@@ -182,20 +200,22 @@ class TorchModel:
                 )
             _limit_threads()
             checks.check_parameter_types(module)
+            module.register_forward_hook(_extract_logits)
             module.eval()
             module(self._draw_probe_images())  # creates the parameters of lazy layers
             checks.check_parameter_types(module)
-            self._factory_sets_seed = torch.initial_seed() != seed
         return module
 
     def _detect_pretraining(self) -> bool:
         """Return whether the factory loads most weights, instead of drawing them from a seed."""
-        pairs = zip(self._module.parameters(), self._build_module(1).parameters(), strict=True)
+        with _AdvancingGenerators():
+            other_module = self._build_module(1)
+        pairs = zip(self._module.parameters(), other_module.parameters(), strict=True)
         sizes = {False: 0, True: 0}
         for weight, other in pairs:
             if weight.ndim > 1:
                 sizes[torch.equal(weight, other)] += int(weight.count_nonzero())
-        return sizes[True] > sizes[False] and not self._factory_sets_seed
+        return sizes[True] > sizes[False]
 
     def _find_mutable_buffers(self, images: torch.Tensor) -> list[str]:
         initial = self._build_module(0)
@@ -214,6 +234,23 @@ class TorchModel:
         for batch in (images, images[:1]):
             checks.check_logits(module, batch, class_count)
         checks.check_batch_independence(module, images)
+
+
+class _AdvancingGenerators(torch.overrides.TorchFunctionMode):
+    """Draws a number before each operation, so a factory's own seed gives other random weights."""
+
+    def __torch_function__(
+        self, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        torch.rand(1, generator=(kwargs or {}).get("generator"), device="cpu")
+        return function(*args, **(kwargs or {}))
+
+
+def _extract_logits(module: torch.nn.Module, inputs: object, output: Any) -> Any:
+    """A forward hook for the structured outputs of transformers and torchvision."""
+    if isinstance(output, Mapping):
+        return output.get("logits", output)
+    return getattr(output, "logits", output)
 
 
 def convert_state(state: Mapping[str, object]) -> Tensors:

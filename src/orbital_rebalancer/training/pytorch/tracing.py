@@ -23,6 +23,7 @@ class _Call(NamedTuple):
     """Output vectors, over the whole batch."""
     flops: int
     """Of the forward pass, and of the gradients that autograd would compute."""
+    forward_flops: int
 
 
 def trace_layout(
@@ -43,7 +44,9 @@ def trace_layout(
         size += tensor.numel()
     unassigned = {name: tensor for name, tensor in tensors.items() if tensor.requires_grad}
     call_order = {layer: index for index, layer in enumerate(calls)}
-    flops = sum(call.flops for layer_calls in calls.values() for call in layer_calls) / len(images)
+    all_calls = [call for layer_calls in calls.values() for call in layer_calls]
+    flops = sum(call.flops for call in all_calls) / len(images)
+    forward_flops = sum(call.forward_flops for call in all_calls) / len(images)
     matrices, observed_layers = [], []
     for name, weight in list(unassigned.items()):
         layer_name, separator, attribute = name.rpartition(".")
@@ -81,6 +84,7 @@ def trace_layout(
         vectors=tuple(segments[name] for name in unassigned),
         buffers=tuple(segments[name] for name, _ in module.named_buffers() if name in segments),
         has_batch_statistics=depends_on_batch(module, images),
+        forward_share=max(forward_flops / max(flops, 1), 1 / 3),
     )
     return layout, observed_layers
 
@@ -98,8 +102,9 @@ def _record_calls(
         if inputs and isinstance(output, torch.Tensor) and isinstance(weight, torch.Tensor):
             row_count = output.numel() // len(weight)
             gradient_count = output.requires_grad * (weight.requires_grad + inputs[0].requires_grad)
-            flops = 2 * weight.numel() * row_count * (1 + gradient_count)
-            calls[layer].append(_Call(tuple(inputs[0].shape), row_count, flops))
+            forward_flops = 2 * weight.numel() * row_count
+            flops = forward_flops * (1 + gradient_count)
+            calls[layer].append(_Call(tuple(inputs[0].shape), row_count, flops, forward_flops))
 
     with ExitStack() as hooks:
         for layer in module.modules():
