@@ -123,6 +123,8 @@ def _run_round(
 def _explain_failure(model_name: str, stage: str) -> Iterator[None]:
     try:
         yield
+    except InputError:
+        raise
     except DivergenceError:
         pass  # So few samples do not show whether the run will diverge.
     except Exception as error:
