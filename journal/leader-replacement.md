@@ -67,7 +67,7 @@ a trainer slot, so a host with half as many cores would have been left out.
 
 | Rule for a very slow disk (5 or 20 s a sync) | Longest gap | Failures |
 |---|---|---|
-| Only three slow rounds out of five | 40 s, the whole observation | 17 of 360 seeds |
+| Only three slow rounds out of five | 40 s, the whole observation | 16 of 360 seeds |
 | Also at once after 4 timeouts of blocked time | 11.4 s | 64 of 2,400 |
 | The same after 3 timeouts | At most 10 s | 0 of 3,600 |
 
