@@ -6,7 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbital_rebalancer.protocol.leader import ConflictError, Leader
+from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.lookahead import Lookahead
 from orbital_rebalancer.protocol.messages import Conflict, PlanMessage, ReportMessage
 from orbital_rebalancer.protocol.partial_sum import PartialSum

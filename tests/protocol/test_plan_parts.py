@@ -77,4 +77,4 @@ def test_cycle_of_down_hops_is_rejected(prepared):
     plan = msgspec.structs.replace(prepared.plan, schedule=schedule)
     committed = prepared.committed
     with pytest.raises(ValueError, match="forest"):
-        build_parts(plan, committed.ownership, committed.ledger.add_plan(plan), committed.levels_wh)
+        build_parts(plan, committed, committed.ledger.add_plan(plan), committed.levels_wh)

@@ -9,6 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.records.arrays import CONTACT
 
+_GENERATION_STEP_S = 600.0
 _LOCK = threading.Lock()
 """The planner's thread and the coordinator's may extend a plan at once. Not an attribute, so that
 plans can be copied and pickled."""
@@ -57,6 +58,14 @@ class ContactPlan:
             rows = self._buffer[: self._row_count]
         rows.flags.writeable = False
         return rows
+
+    def get_row(self, index: int) -> RecordArray:
+        """Return a row that this or another process has generated."""
+        until_s = float(self.rows["end_s"][-1:].max(initial=0))
+        while len(self.rows) <= index and until_s < self.end_s:
+            until_s += _GENERATION_STEP_S
+            self.get_overlapping(until_s, until_s)
+        return self.rows[index : index + 1]
 
     def get_overlapping(self, start_s: float, end_s: float) -> IntArray:
         """Return the ascending indices of the rows that end after start_s and start before end_s.

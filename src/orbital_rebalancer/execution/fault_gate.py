@@ -25,7 +25,8 @@ class FaultGate:
         self._stop_s = self._full_from_s = math.inf
         self._link_faults: list[tuple[Fault, frozenset[int]]] = []
         self._station_stops_s: dict[int, float] = {}
-        for fault in sorted(faults, key=lambda fault: -fault.time_s):
+        self._faults = sorted(faults, key=lambda fault: -fault.time_s)
+        for fault in self._faults:
             is_own = fault.includes_coordinator if satellite is None else satellite in fault.targets
             if fault.kind in PROCESS_FAULT_KINDS:
                 stations = (node for node in fault.targets if node >= satellite_count)
@@ -53,6 +54,16 @@ class FaultGate:
     def is_disk_full(self, effect: Effect) -> bool:
         """Whether a full_disk fault has begun when effect completes."""
         return self._full_from_s <= _get_time_s(effect)
+
+    def get_recovery_s(self, satellite: int) -> float:
+        """Return the end of the faults that stop satellite, or 0."""
+        faults = (fault for fault in self._faults if fault.kind in PROCESS_FAULT_KINDS)
+        return max((fault.end_s for fault in faults if satellite in fault.targets), default=0.0)
+
+    def is_parcel_blocked(self, source: int, target: int, time_s: float) -> bool:
+        """For the coordinator's gate. Under a lease, its own fault is an outage of all stations."""
+        is_ground_out = max(source, target) >= self._satellite_count and self._stop_s <= time_s
+        return is_ground_out or self.is_link_cut(source, target, time_s)
 
     def is_link_cut(self, source: int, target: int, time_s: float) -> bool:
         """Whether the link between the nodes source and target is down at time_s."""

@@ -56,7 +56,8 @@ class FaultSchedule:
         self._epoch, self._epoch_start_s = 0, 0.0
         self._rows, self._satellites = faults, satellites
         self._future_indices = sorted(
-            range(len(faults)), key=lambda index: (_get_activation_s(faults[index]), index)
+            (index for index, fault in enumerate(faults) if not fault.roles),
+            key=lambda index: (_get_activation_s(faults[index]), index),
         )[::-1]
         self._active: dict[str, Fault] = {}
         self._known_ids: set[str] = set()
@@ -66,9 +67,17 @@ class FaultSchedule:
         self._outages_s: dict[int, float] = defaultdict(float)
 
     def begin_attempt(
-        self, epoch: int, start_s: float, deadline_s: float, random_faults: dict[str, Fault]
+        self,
+        epoch: int,
+        start_s: float,
+        deadline_s: float,
+        random_faults: dict[str, Fault],
+        is_led_by_ground: bool = True,
     ) -> Boundary:
-        """Advance to the attempt of epoch that spans start_s to deadline_s."""
+        """Advance to the attempt of epoch that spans start_s to deadline_s.
+
+        Unless is_led_by_ground, the coordinator's process is the time service, and is spared.
+        """
         random_faults = self.checkpoint.random_faults | random_faults
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
@@ -100,6 +109,8 @@ class FaultSchedule:
         boundary = Boundary([], snapshots, [], set(), set(), [], None, 0.0)
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
+        if not is_led_by_ground:
+            self._arm_ground_outages([key for _, key in due], start_s, boundary)
         leader_fault = self._pop_leader_fault([key for _, key in due])
         if leader_fault is not None:
             boundary.armed.append(msgspec.structs.replace(leader_fault, targets=()))
@@ -144,6 +155,14 @@ class FaultSchedule:
         boundary.armed.append(msgspec.structs.replace(fault, includes_coordinator=False))
         if key in self._fired_ids:
             (boundary.paused if fault.kind == "pause" else boundary.dead).update(satellites)
+
+    def _arm_ground_outages(self, keys: list[str], start_s: float, boundary: Boundary) -> None:
+        for key in keys:
+            fault = self._active[key]
+            if fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS:
+                self._leader_fault_ids.add(key)
+                if fault.end_s > start_s:
+                    boundary.armed.append(msgspec.structs.replace(fault, targets=()))
 
     def _is_leader_fault(self, key: str) -> bool:
         """Whether the fault has yet to stop a leader."""

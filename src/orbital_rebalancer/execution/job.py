@@ -12,16 +12,18 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.protocol.leader import LeaderConfig
+from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.model_server import ModelConfig
 from orbital_rebalancer.protocol.ownership import compute_initial_ranges
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.protocol.satellite import SatelliteConfig
-from orbital_rebalancer.records.arrays import CONTACT
+from orbital_rebalancer.records.arrays import CONTACT, LOOPBACK_CONTACT
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.run_directory import WorldRecord
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.scenario.faults import Fault
@@ -58,6 +60,13 @@ class Job:
     def class_offsets(self) -> list[int]:
         return list(map(int, compute_class_offsets(self.initial_counts)))
 
+    @cached_property
+    def role_faults(self) -> dict[int, Fault]:
+        return {index: fault for index, fault in enumerate(self.faults) if fault.roles}
+
+    def build_initial_gauge(self, satellite: int) -> Gauge:
+        return Gauge(0.0, float(self.world.energy.initial_wh[satellite]))
+
     @property
     def has_faults(self) -> bool:
         return bool(self.faults or self.scenario.faults.random_per_epoch)
@@ -79,6 +88,8 @@ class Job:
         """read_contact returns the CONTACT row with an index, or b"" if there is none."""
 
         def is_link_open(hop: Hop) -> bool:
+            if hop.contact == LOOPBACK_CONTACT:
+                return hop.target == self.world.satellite_count
             row = read_contact(hop.contact)
             if len(row) != CONTACT.itemsize:
                 return False
@@ -144,4 +155,6 @@ class Job:
             ),
             read_archive=self.archive.render_records,
             read_clock_s=time.perf_counter,
+            route_bundle=partial(route_bundle, self.world),
+            read_contact=self.world.contacts.get_row,
         )

@@ -7,6 +7,7 @@ from orbital_rebalancer.execution.satellite_executor import Environment, execute
 from orbital_rebalancer.execution.timeouts import TimeoutService
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.messages import (
+    CallMessage,
     Conflict,
     DeliveryFailure,
     HopTimeout,
@@ -18,9 +19,10 @@ from orbital_rebalancer.protocol.messages import (
     TickDone,
 )
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.storage.commit_log import CommitLog
 
-HarnessEvent = Message | DeliveryFailure | Conflict | NodeDown | TickDone
+HarnessEvent = Message | CallMessage | DeliveryFailure | Conflict | NodeDown | TickDone
 
 
 class LeaderExecutor:
@@ -40,6 +42,11 @@ class LeaderExecutor:
     ) -> None:
         self._environment, self._log = environment, log
         self._satellite_count, self._has_barrier = satellite_count, has_barrier
+        self._call_tag: Tag | None = None
+        self._call_tags: dict[int, Tag] = {}
+        self._expected: effects.ExpectReply | None = None
+        self._replies: dict[int, CallMessage] = {}
+        self._failed_callees: set[int] = set()
         self.begin_attempt(Tag(term, 0, 0))
 
     def begin_attempt(self, tag: Tag) -> None:
@@ -51,8 +58,8 @@ class LeaderExecutor:
         self._used_links: set[int] = set()
         self._timeouts: TimeoutService | None = None
 
-    def execute_effect(self, effect: effects.Effect) -> None:
-        """Carry out an effect that has no result."""
+    def execute_effect(self, effect: effects.Effect) -> effects.ClusterState | None:
+        """Carry out an effect that does not wait."""
         environment = self._environment
         match effect:
             case effects.Send():
@@ -64,12 +71,33 @@ class LeaderExecutor:
                 self._log.append(self.tag.term, effect.index, effect.payload)
             case effects.StartTimeouts():
                 self._start_timeouts(effect)
+            case effects.SendCall():
+                self._begin_call(effect.message.tag)
+                self._call_tags[effect.endpoint] = effect.message.tag
+                environment.send_frame(effect.endpoint, encode(effect.message))
+            case effects.ExpectReply():
+                self._begin_call(effect.tag)
+                self._expected = effect
+            case effects.AbandonAttempt() if self._timeouts is not None:
+                self._timeouts.handle_delivery_failure(
+                    DeliveryFailure(self.tag, effect.leader, None)
+                )
+            case effects.InspectCluster():
+                queries = self.gate.is_parcel_blocked, self.gate.get_recovery_s
+                return effects.ClusterState(self._has_barrier, self.down_satellites, *queries)
             case _:
                 raise TypeError(f"a coordinator cannot execute {type(effect).__name__}")
+        return None
+
+    def _begin_call(self, tag: Tag) -> None:
+        if tag != self._call_tag:
+            self._call_tag, self._replies, self._failed_callees = tag, {}, set()
 
     def _start_timeouts(self, effect: effects.StartTimeouts) -> None:
         hops, send_notification = effect.hops, self._environment.send_notification
         self._timeouts = TimeoutService(self.tag, hops, self._satellite_count, send_notification)
+        if effect.is_led_in_orbit:
+            self._timeouts.awaited_roots.clear()
         busy_satellites = self._timeouts.busy_satellites
         busy_satellites.update(tick.satellite for tick in effect.ticks if not tick.has_plan)
         if self._has_barrier:
@@ -90,28 +118,51 @@ class LeaderExecutor:
         """Note that messages to satellite may have been lost."""
         if satellite in self._used_links:
             self.add_event(DeliveryFailure(self.tag, self._satellite_count, satellite))
+        if call_tag := self._call_tags.pop(satellite, None):
+            self.add_event(DeliveryFailure(call_tag, satellite, None))
 
     def poll_event(self) -> effects.LeaderEvent | None:
         """Return the result of ReceiveEvent, or None if that needs another add_event."""
-        timeouts, is_observed = self._timeouts, not self.gate.has_process_fault
-        assert timeouts is not None, "StartTimeouts precedes ReceiveEvent"
-        while not timeouts.has_deadline_passed:
-            if not self._events:
-                return None
-            event = self._events.popleft()
-            if isinstance(event, NodeDown):
-                timeouts.handle_down(event.satellites)
-            elif event.tag != self.tag:
-                continue
-            elif isinstance(event, Conflict):
+        while (result := self._find_result()) is None and self._events:
+            if (event := self._process_event(self._events.popleft())) is not None:
                 return event
-            elif isinstance(event, TickDone):
-                timeouts.busy_satellites.discard(event.satellite)
+        return result
+
+    def _find_result(self) -> CallMessage | effects.DeadlinePassed | None:
+        """Return the expected reply or the attempt's deadline, once it has come."""
+        if (expected := self._expected) is None:
+            assert self._timeouts is not None, "StartTimeouts precedes ReceiveEvent"
+            if not self._timeouts.has_deadline_passed:
+                return None
+            return effects.DeadlinePassed(not self.gate.has_process_fault)
+        reply, nodes = self._replies.get(expected.source), {expected.source, expected.sender}
+        if reply is None and not (nodes & self._failed_callees or nodes & self.down_satellites):
+            return None
+        self._expected = None
+        return reply or effects.DeadlinePassed(False)
+
+    def _process_event(self, event: HarnessEvent) -> effects.LeaderEvent | None:
+        timeouts = self._timeouts
+        if isinstance(event, NodeDown):
+            self.down_satellites.update(event.satellites)
+            if timeouts is not None:
+                timeouts.handle_down(event.satellites)
+        elif event.tag == self._call_tag:
+            if isinstance(event, CallMessage):
+                self._replies.setdefault(event.source, event)
             elif isinstance(event, DeliveryFailure):
-                timeouts.handle_delivery_failure(event)
-            elif event.source in timeouts.awaited_roots:
-                if isinstance(event, ReportMessage | HopTimeout):
-                    timeouts.awaited_roots.remove(event.source)
-                if is_observed and isinstance(event, ReportMessage | SumChunk):
-                    return event
-        return effects.DeadlinePassed(is_observed)
+                self._failed_callees.add(event.source)
+        elif event.tag != self.tag or timeouts is None:
+            return None
+        elif isinstance(event, Conflict):
+            return event
+        elif isinstance(event, TickDone):
+            timeouts.busy_satellites.discard(event.satellite)
+        elif isinstance(event, DeliveryFailure):
+            timeouts.handle_delivery_failure(event)
+        elif event.source in timeouts.awaited_roots:
+            if isinstance(event, ReportMessage | HopTimeout):
+                timeouts.awaited_roots.remove(event.source)
+            if not self.gate.has_process_fault and isinstance(event, ReportMessage | SumChunk):
+                return event
+        return None

@@ -1,7 +1,10 @@
 """Seeded random faults, aimed at the transfers, partial sums and commits of a plan."""
 
+import msgspec
 import numpy as np
 
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, Fault
 from orbital_rebalancer.scenario.schema import Scenario
@@ -11,6 +14,26 @@ TRANSFER_SHARE = 0.75
 COORDINATOR_SHARE = 0.1
 """Share of crashes and pauses that strike the leader."""
 MAX_PARTITION_SHARE = 0.25
+
+
+def list_attempt_faults(job: Job, effect: BeginAttempt | AdvanceClock) -> dict[str, Fault]:
+    """Return by id the faults that depend on the plan: random ones, and those aimed at a role."""
+    if isinstance(effect, AdvanceClock):
+        return {}
+    schedule = effect.plan.schedule
+    faults = draw_faults(job.scenario, effect.plan, job.world.satellite_count)
+    for index, fault in job.role_faults.items():
+        if effect.earlier_deadline_s < fault.time_s <= schedule.deadline_s:
+            nodes: set[int | None] = {schedule.leader} if "leader" in fault.roles else set()
+            nodes.update(fault.targets, schedule.standbys if "standbys" in fault.roles else ())
+            faults[f"role-{index}"] = msgspec.structs.replace(
+                fault,
+                time_s=max(fault.time_s, schedule.start_s),
+                targets=tuple(sorted(node for node in nodes if node is not None)),
+                includes_coordinator=fault.includes_coordinator or None in nodes,
+                roles=(),
+            )
+    return faults
 
 
 def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[str, Fault]:
@@ -41,7 +64,7 @@ def draw_faults(scenario: Scenario, plan: Plan, satellite_count: int) -> dict[st
         elif kind in OLD_COPY_FAULT_KINDS:
             time_s += duration_s  # the copy is taken now and restored later
         elif kind in ("crash", "pause") and rng.random() < COORDINATOR_SHARE:
-            targets = []
+            targets = [] if schedule.leader is None else [schedule.leader]
             time_s = schedule.deadline_s if rng.random() < 0.5 else time_s
         fault = Fault(time_s, kind, tuple(targets), not targets, duration_s)
         faults[f"random-{plan.epoch}-{index}"] = fault

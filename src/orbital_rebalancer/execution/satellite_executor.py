@@ -5,8 +5,11 @@ from typing import Any, Protocol
 import msgspec
 
 from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
+    CallMessage,
     DeliveryFailure,
     HopTimeout,
     Message,
@@ -25,7 +28,9 @@ from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HistoryEvent, Sent
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
+from orbital_rebalancer.storage.part_store import PartStore
 from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.round import ClientResult
 
@@ -46,6 +51,15 @@ class Environment(Protocol):
 class SatelliteEnvironment(Environment, Protocol):
     def admit_effect(self, effect: effects.Effect) -> bool:
         """Return False if a scheduled fault prevents effect."""
+
+    def read_gauge(self) -> Gauge | None:
+        """Return what write_gauge was last given. Faults of the satellite's disk spare it."""
+
+    def write_gauge(self, gauge: Gauge) -> None:
+        """Store gauge outside the satellite's directory."""
+
+    def build_leader_config(self) -> LeaderConfig:
+        """Return the configuration with which the satellite relays parcels, stands by and leads."""
 
 
 def _count_tensor_bytes(message: Message) -> int:
@@ -114,10 +128,22 @@ class SatelliteExecutor:
         """See LeaderExecutor."""
         self._last_tags: dict[int, Tag] = {}
         """Per endpoint, the tag of the last message to it."""
+        self._call_tags: dict[int, Tag] = {}
+        self._role: RoleExecutor | None = None
 
-    def handle_event(self, event: Message | Timeout | Tick) -> None:
+    def handle_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
         """Process a message or an expired deadline."""
-        self._run_handler(self.machine.handle_event(event))
+        if not isinstance(event, CallMessage):
+            self._run_handler(self.machine.handle_event(event))
+            return
+        self._role = self._role or RoleExecutor(
+            self._environment.build_leader_config(),
+            self.machine,
+            PartStore(self._store.disk),
+            self._environment.admit_effect,
+            self.execute_effect,
+        )
+        self._role.handle_call(event)
 
     def train(self) -> None:
         """Run the machine's pending training step."""
@@ -128,15 +154,15 @@ class SatelliteExecutor:
         if self._last_tags.pop(endpoint, None) == self.machine.tag:
             silence = DeliveryFailure(self.machine.tag, self._satellite, endpoint)
             self._environment.send_notification(silence)
+        if call_tag := self._call_tags.pop(endpoint, None):
+            self._environment.send_notification(
+                DeliveryFailure(call_tag, self._satellite, endpoint)
+            )
 
     def _run_handler(self, handler: effects.Effects[None]) -> None:
-        result = None
-        while True:
-            try:
-                effect = handler.send(result)
-            except StopIteration:
-                return
-            result = self.execute_effect(effect)
+        effects.run_effects(handler, self.execute_effect)
+        if self._role is not None:
+            self._role.poll_reports()
 
     def execute_effect(self, effect: effects.Effect) -> Any:
         """Carry out one effect and return its result."""
@@ -144,13 +170,12 @@ class SatelliteExecutor:
         is_admitted = environment.admit_effect(effect)
         match effect:
             case effects.Send():
-                endpoint = effect.target
-                if endpoint >= self._satellite_count:
-                    endpoint = self._satellite_count + self.machine.coordinator_slot
-                self._last_tags[endpoint] = effect.message.tag
-                execute_send(environment, endpoint, effect, is_admitted)
-                if self._has_barrier and isinstance(effect.message, ReportMessage):
-                    environment.send_notification(TickDone(effect.message.tag, self._satellite))
+                self._send_message(effect, is_admitted)
+            case effects.SendCall():
+                self._call_tags[effect.endpoint] = effect.message.tag
+                environment.send_frame(effect.endpoint, encode(effect.message))
+            case effects.ReadGauge():
+                return environment.read_gauge()
             case effects.AdvanceTime():
                 return is_admitted
             case effects.SaveAccount() | effects.StageTiles() | effects.SyncTiles() if (
@@ -168,7 +193,10 @@ class SatelliteExecutor:
             case effects.Train():
                 return self._compute_update(effect)
             case effects.SaveAccount():
-                return store.save_account(effect.account)
+                if is_saved := store.save_account(effect.account):
+                    values = (getattr(effect.account, name) for name in Gauge._fields)
+                    environment.write_gauge(Gauge(*values))
+                return is_saved
             case effects.ReconcileStore():
                 store.reconcile_ownership(effect.owned, effect.base_epoch)
             case effects.StageTiles():
@@ -182,6 +210,18 @@ class SatelliteExecutor:
             case _:
                 raise TypeError(f"a satellite cannot execute {type(effect).__name__}")
         return None
+
+    def _send_message(self, send: effects.Send, is_admitted: bool) -> None:
+        endpoint, message = send.target, send.message
+        if endpoint >= self._satellite_count and self.machine.is_root and self._role is not None:
+            self._role.add_report(message)
+        else:
+            if endpoint >= self._satellite_count:
+                endpoint = self._satellite_count + self.machine.coordinator_slot
+            self._last_tags[endpoint] = message.tag
+            execute_send(self._environment, endpoint, send, is_admitted)
+        if self._has_barrier and isinstance(message, ReportMessage):
+            self._environment.send_notification(TickDone(message.tag, self._satellite))
 
     def _compute_update(self, effect: effects.Train) -> ClientResult | None:
         disk = self._store.disk

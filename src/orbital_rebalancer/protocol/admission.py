@@ -1,19 +1,26 @@
 """A satellite's decision on which planned actions it can afford (P4)."""
 
+import math
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.messages import PlanHeader, Tag
+from orbital_rebalancer.constellation.income import HOUR_S
+from orbital_rebalancer.protocol.messages import LeaseHeader, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.records.arrays import LOAD, HopKind
 from orbital_rebalancer.records.log import Admission
-from orbital_rebalancer.records.store import Account, Reservation
+from orbital_rebalancer.records.store import Account, Gauge, Reservation
 
 Load = tuple[float, float, float]
 """(start_s, end_s, power_w)"""
+
+
+EMPTY_ACCOUNT = Account(0, 0, b"", 0.0, 0.0, {})
+MAX_LOAD_KEY_COUNT = 12
+"""More than the debits of one call of the time service."""
 
 
 class Debit(NamedTuple):
@@ -53,9 +60,9 @@ def _integrate_loads(
     """Return the level at the end of interval_s, without what loads draw later, and the margin."""
     table = np.array([(0, *load) for load in loads], LOAD)
     reservations = account.reservations if account else []
-    prepaid = np.array(
-        [(0, *load) for reservation in reservations for load in reservation.loads], LOAD
-    )
+    prepaid_loads = [load for reservation in reservations for load in reservation.loads]
+    prepaid_loads += account.prepaid_loads if account else []
+    prepaid = np.array([(0, *load) for load in prepaid_loads], LOAD)
     trajectory = energy.debit_loads(np.array([level_wh]), *interval_s, table, prepaid)
     return trajectory.end_levels_wh.item(), trajectory.margins_wh.item()
 
@@ -86,14 +93,22 @@ def admit_actions(
 
     A plan that was debited before keeps its admission and is not debited again.
     """
+    lease, step_loads = header.lease, []
+    if lease is not None and lease.leader == satellite and lease.step_s:
+        step_loads = [
+            (header.deadline_s - lease.step_s, header.deadline_s, energy.compute_w.item())
+        ]
     debits = account.debits if account is not None and account.epoch == tag.epoch else {}
     if account is not None and header.plan_id in debits:
         level_wh, admission = debits[header.plan_id]
-        loads = _list_loads(energy, satellite, hops, training, admission)
+        loads = _list_loads(energy, satellite, hops, training, admission) + step_loads
         return Debit(msgspec.structs.replace(account, term=tag.term), level_wh, admission, loads)
+    if lease and account and (account.time_s > header.start_s or account.lease > lease.number):
+        return None  # another fork occupies the satellite, or the plan's lease is revoked
     level_wh = get_start_level_wh(energy, account, header.start_s, bound_wh)
-    for admission in Admission:
-        loads = _list_loads(energy, satellite, hops, training, admission)
+    is_processor_busy = lease and account and training and training[0] < account.compute_end_s
+    for admission in [Admission.RELAY_ONLY] if is_processor_busy else Admission:
+        loads = _list_loads(energy, satellite, hops, training, admission) + step_loads
         end_s = header.deadline_s
         end_level_wh, margin_wh = _integrate_loads(
             energy, account, level_wh, (header.start_s, end_s), loads
@@ -103,17 +118,85 @@ def admit_actions(
                 # A later amendment is already debited, from a bound that included this plan.
                 end_s, end_level_wh = account.time_s, account.level_wh
             debits = {**debits, header.plan_id: (level_wh, admission)}
-            account = Account(
-                tag.term,
-                tag.epoch,
-                header.base_hash,
-                end_s,
-                end_level_wh,
-                debits,
-                account.reservations if account else [],
+            previous = account or EMPTY_ACCOUNT
+            compute_ends_s = [previous.compute_end_s, *(load[1] for load in step_loads)]
+            if training is not None and admission != Admission.RELAY_ONLY:
+                compute_ends_s.append(training[1])
+            account = msgspec.structs.replace(
+                _apply_lease_header(previous, lease, satellite) if lease else previous,
+                term=tag.term,
+                epoch=tag.epoch,
+                base_hash=header.base_hash,
+                time_s=end_s,
+                level_wh=end_level_wh,
+                debits=debits,
+                margin_wh=margin_wh,
+                margin_start_s=header.start_s,
+                compute_end_s=max(compute_ends_s),
             )
             return Debit(account, level_wh, admission, loads)
     return None
+
+
+def _apply_lease_header(account: Account, lease: LeaseHeader, satellite: int) -> Account:
+    delivered_epoch = max(account.delivered_epoch, lease.delivered_epoch)
+    return msgspec.structs.replace(
+        account,
+        lease=lease.number,
+        delivered_epoch=delivered_epoch,
+        takeover_s=lease.takeovers_s.get(satellite, math.inf),
+        pinned=account.pinned if account.pin_epoch > delivered_epoch else [],
+    )
+
+
+def apply_gauge(
+    energy: EnergyModel, account: Account | None, gauge: Gauge | None, time_s: float
+) -> Account:
+    """Return account with the debits that a disk fault has undone. No leader knows all of them.
+
+    Without an account or a gauge, the satellite assumes that it has nothing to spare at time_s.
+    """
+    if account and (
+        not gauge or (gauge.time_s, -gauge.level_wh) <= (account.time_s, -account.level_wh)
+    ):
+        return account
+    gauge = gauge or Gauge(time_s, energy.get_floors(time_s).item(), 0.0, time_s)
+    return msgspec.structs.replace(account or EMPTY_ACCOUNT, **gauge._asdict())
+
+
+def admit_loads(
+    energy: EnergyModel, account: Account, key: str, loads: list[Load], time_s: float
+) -> Account | None:
+    """At time_s, debit loads that belong to no plan. Return None if they are unaffordable."""
+    if key in account.load_starts_s:
+        return account
+    first_s = min(loads[0][0], time_s)
+    if account.time_s <= first_s:
+        level_wh = get_start_level_wh(energy, account, first_s, math.inf)
+        account = msgspec.structs.replace(
+            account, time_s=first_s, level_wh=level_wh, margin_wh=math.inf, margin_start_s=first_s
+        )
+    # What the loads draw before account.time_s comes out of the margin of the earlier debits.
+    # Before that margin began, the level was lower by at most the income since.
+    start_s, end_s = account.time_s, max(account.time_s, time_s)
+    earlier_j = sum(max(min(end, start_s) - start, 0) * power_w for start, end, power_w in loads)
+    income_j = energy.sunlit_income_w.item() * max(account.margin_start_s - first_s, 0)
+    level_wh, margin_wh = _integrate_loads(
+        energy, account, account.level_wh - earlier_j / HOUR_S, (start_s, end_s), loads
+    )
+    margin_wh = min(margin_wh, account.margin_wh - earlier_j / HOUR_S)
+    if margin_wh < income_j / HOUR_S:
+        return None
+    return msgspec.structs.replace(
+        account,
+        time_s=end_s,
+        level_wh=level_wh,
+        margin_wh=margin_wh,
+        load_starts_s=dict(
+            [*account.load_starts_s.items(), (key, loads[0][0])][-MAX_LOAD_KEY_COUNT:]
+        ),
+        prepaid_loads=[load for load in account.prepaid_loads + loads if load[1] > end_s],
+    )
 
 
 def add_reservation(account: Account, reservation: Reservation, header: PlanHeader) -> Account:

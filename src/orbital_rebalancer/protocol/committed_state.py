@@ -5,9 +5,20 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.protocol.retention import build_retained, list_kept_ranges, release_copies
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
-from orbital_rebalancer.records.log import Commit, Genesis, Plan
+from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
+from orbital_rebalancer.records.log import (
+    Commit,
+    Delivery,
+    Genesis,
+    Lease,
+    ModelVersion,
+    Plan,
+    Succession,
+)
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.tensor_files import TensorFiles
 
@@ -32,6 +43,17 @@ class CommittedState:
     planner_state: bytes = b""
     ledger: TransferLedger = field(default_factory=TransferLedger)
     has_archive: bool = True
+    round_count: int = 0
+    version_rounds: tuple[int, ...] = ()
+    """The round count of each of accuracies."""
+    version_s: float = 0.0
+    """When the ground committed the newest version."""
+    lease: int = 0
+    lease_holder: int | None = None
+    """The number and holder of the last Lease."""
+    successor: int | None = None
+    """Of the last plan, until the leader has changed."""
+    retained: IntArray = field(default_factory=lambda: build_retained([]))
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -64,38 +86,81 @@ class CommittedState:
         ownership = self.ownership.assign_ranges(commit.lost, commit.lost["satellite"], True)
         sizes = commit.handoffs["stop"] - commit.handoffs["first"]
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
+        is_verified = commit.reported.copy()
+        is_verified[commit.lost["satellite"]] = False
+        retained = release_copies(self.retained, ownership, is_verified, plan.get_delivered_epoch())
+        if commit.leader is not None:
+            columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
+            added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))
+            retained = np.concatenate((retained, added))
+        ownership = ownership.assign_ranges(commit.handoffs, transfers["target"], False)
+        returns = np.array(list(commit.returns), OWNED_RANGE)
         committed = replace(
             self,
+            round_count=self.round_count + (commit.get_round() is not None),
+            successor=plan.schedule.successor,
+            retained=retained,
             epoch=commit.epoch,
             time_s=commit.time_s,
-            ownership=ownership.assign_ranges(commit.handoffs, transfers["target"], False),
+            ownership=ownership.assign_ranges(returns, returns["satellite"], False),
             ledger=ledger.apply_commit(commit),
             levels_wh=commit.levels_wh,
             silent=commit.silent,
             suspects=commit.get_suspects(),
             failed_links=commit.failed_links,
             moved_tile_count=self.moved_tile_count + moved_tile_count,
-            spent_wh=self.spent_wh + commit.energy_wh,
+            spent_wh=self.spent_wh + commit.energy_wh + commit.bundle_energy_wh,
             planner_state=plan.schedule.planner_state,
         )
-        if commit.model is None:
-            return committed
+        return committed._add_version(commit.model, commit.time_s) if commit.model else committed
+
+    def _add_version(self, model: ModelVersion, time_s: float) -> "CommittedState":
         return replace(
-            committed,
-            files=commit.model.files,
-            accuracies=(*self.accuracies, commit.model.accuracy),
-            min_recalls=(*self.min_recalls, float(commit.model.recalls.min())),
+            self,
+            files=model.files,
+            accuracies=(*self.accuracies, model.accuracy),
+            min_recalls=(*self.min_recalls, float(model.recalls.min())),
+            version_rounds=(*self.version_rounds, self.round_count),
+            version_s=time_s,
         )
+
+    def apply_delivery(self, delivery: Delivery) -> "CommittedState":
+        """Return the state with the versions of delivery, whose entries are already applied."""
+        state = self
+        for checkpoint in delivery.checkpoints:
+            state = state._add_version(checkpoint.model, delivery.time_s)
+        return state
+
+    def apply_change_of_leader(self, record: Lease | Succession) -> "CommittedState":
+        state = replace(self, time_s=record.time_s, levels_wh=record.levels_wh, successor=None)
+        if isinstance(record, Lease):
+            state = replace(state, lease=record.number, lease_holder=record.holder)
+        elif record.cause == "handover":
+            return state
+        return replace(state, ledger=TransferLedger())
+
+    def predict_idle_levels(self, energy: EnergyModel, time_s: float) -> FloatArray:
+        """Return the levels at time_s if no further plan is executed."""
+        prepaid = energy.build_loads(self.ledger.transfers.hops, np.empty(0, TRAINING))
+        trajectory = energy.debit_loads(self.levels_wh, self.time_s, time_s, prepaid[:0], prepaid)
+        return trajectory.end_levels_wh
 
     def build_snapshot(self) -> PlannerInput:
         """Return the planner's view of this state."""
+        ranges, range_counts = list_kept_ranges(self.ownership, self.retained)
+        retained_counts = None
+        if len(self.retained):
+            firsts, stops, satellites, _ = self.retained.T
+            retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
+            retained_counts=retained_counts,
+            version_rounds=self.version_rounds[:-1] if self.lease else None,
             epoch=self.epoch + 1,
             time_s=self.time_s,
-            round_count=self.model_version,
+            round_count=self.round_count,
             held_counts=self.ownership.counts[0],
             missing_counts=self.restorable_counts,
-            range_counts=self.ownership.ranges_by_owner[1],
+            range_counts=(ranges.shape[1] * range_counts + 1) // 2,
             levels_wh=self.levels_wh,
             silent=self.suspects,
             unconfirmed=tuple(np.flatnonzero(self.silent & ~self.suspects).tolist()),

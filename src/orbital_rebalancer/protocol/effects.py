@@ -6,12 +6,13 @@ that the node has reached when the effect completes.
 """
 
 from collections.abc import Callable, Generator
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.protocol.messages import (
+    CallMessage,
     Conflict,
     Message,
     Notification,
@@ -34,6 +35,16 @@ class Effect(msgspec.Struct, frozen=True, gc=False):
 
 _Result = TypeVar("_Result")
 Effects: TypeAlias = Generator[Effect, Any, _Result]
+
+
+def run_effects(handler: Effects[None], execute_effect: Callable[[Effect], Any]) -> None:
+    result = None
+    while True:
+        try:
+            effect = handler.send(result)
+        except StopIteration:
+            return
+        result = execute_effect(effect)
 
 
 class Send(Effect, frozen=True):
@@ -69,6 +80,10 @@ class SaveAccount(Effect, frozen=True):
 
     account: Account
     time_s: float
+
+
+class ReadGauge(Effect, frozen=True):
+    """Result: the satellite's Gauge, or None if its host has lost it."""
 
 
 class ReconcileStore(Effect, frozen=True):
@@ -153,6 +168,64 @@ class BeginAttempt(Effect, frozen=True):
 
     tag: Tag
     plan: Plan
+    earlier_deadline_s: float = -1.0
+    """Faults aimed at a role up to this time have struck under an earlier plan."""
+
+    @property
+    def interval_s(self) -> tuple[float, float]:
+        return self.plan.schedule.start_s, self.plan.schedule.deadline_s
+
+    @property
+    def is_led_by_ground(self) -> bool:
+        return self.plan.schedule.leader is None
+
+
+class AdvanceClock(Effect, frozen=True):
+    """Begin and end the hosts' scheduled faults up to time_s, as an attempt without a plan."""
+
+    tag: Tag
+    time_s: float
+    is_led_by_ground: bool = False
+
+    @property
+    def interval_s(self) -> tuple[float, float]:
+        return self.time_s, self.time_s
+
+
+class InspectCluster(Effect, frozen=True):
+    """Result: the ClusterState."""
+
+
+class ClusterState(NamedTuple):
+    """What the harness knows since the last BeginAttempt or AdvanceClock."""
+
+    has_faults: bool
+    down_satellites: set[int]
+    is_link_cut: Callable[[int, int, float], bool]
+    get_recovery_s: Callable[[int], float]
+    """Returns the end of the scheduled faults that have stopped a satellite, or 0."""
+
+
+class SendCall(Effect, frozen=True):
+    endpoint: int
+    message: CallMessage
+
+
+class ExpectReply(Effect, frozen=True):
+    """The next ReceiveEvent gives the reply of source to the call tag.
+
+    It gives DeadlinePassed instead if source fails, or sender, which passes the call on.
+    """
+
+    tag: Tag
+    source: int
+    sender: int
+
+
+class AbandonAttempt(Effect, frozen=True):
+    """End the waits on the satellite leader, which no longer answers the time service."""
+
+    leader: int
 
 
 class AttemptConditions(msgspec.Struct, frozen=True):
@@ -169,6 +242,7 @@ class StartTimeouts(Effect, frozen=True):
 
     hops: RecordArray
     ticks: list[Tick]
+    is_led_in_orbit: bool = False
 
 
 class DeadlinePassed(msgspec.Struct, frozen=True):
@@ -178,7 +252,7 @@ class DeadlinePassed(msgspec.Struct, frozen=True):
     """False if the leader was paused, and so has no reports."""
 
 
-LeaderEvent = ReportMessage | SumChunk | Conflict | DeadlinePassed
+LeaderEvent = ReportMessage | SumChunk | CallMessage | Conflict | DeadlinePassed
 
 
 class ReceiveEvent(Effect, frozen=True):

@@ -12,6 +12,7 @@ from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.protocol.retention import list_returns
 from orbital_rebalancer.protocol.suspicion import KnownFailures, infer_failures
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger, convert_to_handoffs
 from orbital_rebalancer.records.arrays import (
@@ -163,9 +164,20 @@ class EpochOutcome:
         ]
         return np.array(rows, CONTRIBUTION)
 
+    def count_diverged(self) -> int:
+        return sum(report.has_diverged for report in self.total.reports.values())
+
+    def _list_returns(self) -> tuple[tuple[int, int, int], ...]:
+        reports = self.total.reports
+        reclaimed = {key: report.reclaimed for key, report in reports.items() if report.reclaimed}
+        if not reclaimed:
+            return ()
+        locked = merge_ranges(self.ledger.list_locked_ranges()[["first", "stop"]].tolist())
+        return list_returns(self._committed.ownership, reclaimed, locked)
+
     def build_commit(self, previous_hash: bytes, model: ModelVersion | None) -> Commit:
         """Return the epoch's commit."""
-        committed, time_s = self._committed, self.deadline_s + self.outage_s
+        time_s = self.deadline_s + self.outage_s
         reported = self.get_reported()
         lost = sorted(
             (report.satellite, *lost)
@@ -178,7 +190,8 @@ class EpochOutcome:
         handoffs, handoff_epochs = convert_to_handoffs(tiles)
         return Commit(
             previous_hash=previous_hash,
-            epoch=committed.epoch + 1,
+            epoch=self.plans[0].epoch,
+            returns=self._list_returns(),
             time_s=time_s,
             outage_s=self.outage_s,
             model=model,

@@ -47,23 +47,24 @@ def prepare_epoch(
     planner: EpochPlanner, committed: CommittedState, read_clock_s: Callable[[], float]
 ) -> SpeculativePlan:
     """Plan the epoch after committed. The clock is read for the statistics only."""
-    started_s, ledger = read_clock_s(), committed.ledger
+    started_s = read_clock_s()
     schedule = planner.schedule_epoch(committed.build_snapshot())
-    plan = Plan(
+    plan = build_plan(committed, schedule, read_clock_s() - started_s)
+    parts = build_parts(plan, committed, committed.ledger.add_plan(plan), committed.levels_wh)
+    return SpeculativePlan(committed, plan, parts)
+
+
+def build_plan(committed: CommittedState, schedule: Schedule, planning_wall_s: float) -> Plan:
+    """Choose the tiles of schedule, which follows committed."""
+    locked = committed.ledger.list_locked_ranges()
+    return Plan(
         previous_hash=b"",
         epoch=committed.epoch + 1,
         attempt=0,
         schedule=schedule,
-        shipments=committed.ownership.select_shipments(
-            schedule.transfers, ledger.list_locked_ranges()
-        ),
+        shipments=committed.ownership.select_shipments(schedule.transfers, locked),
         targets=np.ones(len(committed.silent), bool),
-        planning_wall_s=read_clock_s() - started_s,
-    )
-    return SpeculativePlan(
-        committed,
-        plan,
-        build_parts(plan, committed.ownership, ledger.add_plan(plan), committed.levels_wh),
+        planning_wall_s=planning_wall_s,
     )
 
 
@@ -75,6 +76,26 @@ def prepare_feasible_epoch(
         return prepare_epoch(planner, committed, read_clock_s)
     except InfeasibleError:
         return None
+
+
+def predict_commit(energy: EnergyModel, committed: CommittedState, plan: Plan) -> Commit:
+    """Assume that the suspects miss their probes, and that all others complete their parts."""
+    hops = plan.schedule.hops
+    outcome = EpochOutcome(committed, energy)
+    outcome.plans.append(plan)
+    answers = np.zeros_like(committed.silent)
+    answers[hops["target"][hops["kind"] == HopKind.BROADCAST]] = True
+    answers &= ~committed.suspects
+    probes = hops[hops["kind"] == HopKind.REDUCE]
+    probes = probes[committed.suspects[probes["source"]]]
+    outcome.add_missed_hops(probes[["kind", "source", "target"]].tolist())
+    handoffs, epochs = convert_to_handoffs(outcome.ledger.list_due_tiles(answers))
+    return msgspec.structs.replace(
+        outcome.build_commit(b"", None),
+        handoffs=handoffs,
+        handoff_epochs=epochs,
+        reported=answers,
+    )
 
 
 class Lookahead:
@@ -98,7 +119,9 @@ class Lookahead:
     def prepare_next_epoch(self, read_clock_s: Callable[[], float]) -> None:
         """Predict the state after plan and, if is_speculative, plan from it."""
         has_model = len(self._plan.schedule.training) > 0
-        self._predicted = self._apply_commit(self._predict_commit(), has_model)
+        self._predicted = self._apply_commit(
+            predict_commit(self._energy, self._committed, self._plan), has_model
+        )
         if self._is_speculative:
             self._prepared = prepare_feasible_epoch(self._planner, self._predicted, read_clock_s)
 
@@ -117,30 +140,12 @@ class Lookahead:
             self._prepared if self._prepared and self._prepared.follows_state(committed) else None
         )
 
-    def _predict_commit(self) -> Commit:
-        """Assume that the suspects miss their probes, and that all others complete their parts."""
-        committed, plan, hops = self._committed, self._plan, self._plan.schedule.hops
-        outcome = EpochOutcome(committed, self._energy)
-        outcome.plans.append(plan)
-        answers = np.zeros_like(committed.silent)
-        answers[hops["target"][hops["kind"] == HopKind.BROADCAST]] = True
-        answers &= ~committed.suspects
-        probes = hops[hops["kind"] == HopKind.REDUCE]
-        probes = probes[committed.suspects[probes["source"]]]
-        outcome.add_missed_hops(probes[["kind", "source", "target"]].tolist())
-        handoffs, epochs = convert_to_handoffs(outcome.ledger.list_due_tiles(answers))
-        return msgspec.structs.replace(
-            outcome.build_commit(b"", None),
-            handoffs=handoffs,
-            handoff_epochs=epochs,
-            reported=answers,
-        )
-
     def _apply_commit(self, commit: Commit, has_model: bool) -> CommittedState:
         committed = self._committed.apply_commit(self._plan, commit)
         if has_model:
             # A snapshot leaves out the newest accuracy, so any value will do.
             committed = replace(committed, accuracies=(*committed.accuracies, 0.0))
+            committed = replace(committed, round_count=committed.round_count + 1)
         return committed
 
 

@@ -13,6 +13,9 @@ from orbital_rebalancer.records.store import Fragments
 from orbital_rebalancer.records.updates import PackedUpdate
 
 HASH_PREFIX_BYTES = 8
+MAX_AMENDMENT_COUNT = 2
+CALL_EPOCH = -1
+"""The epoch in the tag of a CallMessage, whose attempt counts the calls of its term."""
 
 
 class Tag(NamedTuple):
@@ -43,6 +46,20 @@ class RoundHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The charged size of a tensor over its real size."""
 
 
+class LeaseHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a plan adds once the job has had a lease, and so may have forks."""
+
+    number: int
+    leader: int | None
+    step_s: float
+    delivered_epoch: int
+    """See Schedule and Plan."""
+    reserved_epochs: Ranges
+    """The plans whose reservations this fork executes."""
+    takeovers_s: dict[int, float]
+    """By standby, when it takes over unless a later plan has arrived."""
+
+
 class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The fields that all parts of a plan share."""
 
@@ -51,8 +68,10 @@ class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     start_s: float
     deadline_s: float
     model_version: int
+    """The rounds before this plan."""
     coordinator_slot: int
     round: RoundHeader = RoundHeader()
+    lease: LeaseHeader | None = None
 
 
 class PlanParts(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -106,7 +125,7 @@ class TileChunk(LinkMessage, frozen=True):
     fragments: Fragments | None
 
 
-class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """One satellite's outcome of an epoch."""
 
     satellite: int
@@ -124,6 +143,11 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_diverged: bool = False
     is_update_pending: bool = False
     """Whether its update was in a sum that broke off. sample_counts is then empty."""
+    shortfall_wh: float = 0.0
+    """By how much the plan overestimated its level, which parcels and other forks also drain."""
+    lacks_replica: bool = False
+    reclaimed: Ranges = []
+    """Its intact copies of tiles that their owners have lost."""
 
 
 class ReportMessage(LinkMessage, frozen=True):
@@ -146,9 +170,18 @@ class HopTimeout(LinkMessage, frozen=True):
     """A chunk without data, which identifies the stream. None for a plan or a report."""
 
 
+class CallMessage(LinkMessage, frozen=True):
+    """Between the time service in the coordinator slot and a node. See orbit/calls.py."""
+
+    slot: int
+    payload: bytes
+
+
 StreamMessage = TileChunk | ModelChunk | SumChunk | ReportMessage | HopTimeout
 Message = PlanMessage | StreamMessage
-MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = build_decoder(Message)
+MESSAGE_DECODER: msgspec.msgpack.Decoder[Message | CallMessage] = build_decoder(
+    Message | CallMessage
+)
 
 
 class DeliveryFailure(msgspec.Struct, frozen=True, tag=True):
@@ -179,6 +212,8 @@ class Tick(msgspec.Struct, frozen=True, tag=True):
     """If so, the satellite's clock advances with that plan instead."""
     receivers: list[tuple[int, int]]
     """(peer, epoch of the plan) of the reservations. A peer times out if the sender lacks one."""
+    reserved_epochs: Ranges | None = None
+    """As in LeaseHeader."""
 
 
 class TickDone(msgspec.Struct, frozen=True, tag=True):

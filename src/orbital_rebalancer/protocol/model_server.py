@@ -1,39 +1,33 @@
-"""The leader's model and optimizer state, and the files that make them durable (P2)."""
+"""The model and optimizer state: its broadcast, its step and its checkpoints."""
 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
-from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, StoreTensors
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, RecordArray
+from orbital_rebalancer.protocol.effects import Effects, Record
 from orbital_rebalancer.protocol.messages import RoundHeader
-from orbital_rebalancer.protocol.model_evidence import describe_broadcast
+from orbital_rebalancer.protocol.model_evidence import describe_broadcast, describe_encoding
 from orbital_rebalancer.records.arrays import CHUNK_COUNT
-from orbital_rebalancer.records.history import StateStored, Stepped
-from orbital_rebalancer.records.log import ModelVersion, RoundSpec
+from orbital_rebalancer.records.history import Stepped
+from orbital_rebalancer.records.log import RoundOutcome, RoundSpec
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.state_digest import compute_state_digest
-from orbital_rebalancer.records.tensor_files import (
-    TensorFiles,
-    build_file_name,
-    convert_tensors_to_update,
-    convert_update_to_tensors,
-    decode_tensors,
-    encode_tensors,
-    is_intact,
-    list_retained_files,
-)
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.checkpoint import (
+    CHECKPOINT_BITS,
+    decode_checkpoint,
+    encode_checkpoint,
+)
 from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.round import (
-    RoundResult,
     apply_update,
     build_broadcast,
     count_exact_values,
@@ -41,6 +35,7 @@ from orbital_rebalancer.training.round import (
 )
 from orbital_rebalancer.training.server_state import (
     ServerState,
+    build_scalars,
     get_published_parameters,
     initialize_state,
 )
@@ -68,27 +63,13 @@ def verify_sum(checksum: int, term_count: int, contributions: RecordArray) -> No
 
 
 class ModelServer:
-    """Replaying the log reads no tensor. recover_state then loads the newest state alone."""
+    """The server's state on the ground, on a leading satellite or on a standby."""
 
-    def __init__(self, config: ModelConfig, evaluate: Callable[[Float32Array], FloatArray]) -> None:
+    def __init__(self, config: ModelConfig) -> None:
         self._config = config
         self._layout = config.layout
-        self._evaluate = evaluate
         self._broadcast: tuple[Schedule, ByteArray] | None = None
-        self._versions: list[TensorFiles] = []
-        self._last_recipe: Recipe | None = None
         self.state: ServerState = {}
-
-    def add_initial_version(self, files: TensorFiles) -> None:
-        self._versions = [files]
-
-    def add_version(self, model: ModelVersion, recipe: Recipe) -> None:
-        """Take note of a committed version."""
-        previous = self._versions[-2:]
-        if len(previous) == 2:  # frees the tensors of an entry of format version 1
-            self._versions[-2] = TensorFiles(previous[0].model)
-        self._versions.append(model.files)
-        self._last_recipe = recipe
 
     def build_broadcast(self, schedule: Schedule) -> ByteArray:
         """Return what the trainers of schedule receive. The last result is cached."""
@@ -134,90 +115,57 @@ class ModelServer:
         chunks_per_piece = math.ceil(CHUNK_COUNT / broadcast_piece_count)
         return RoundHeader(recipe, schedule.stripe_bounds, chunks_per_piece, sum_piece_count, ratio)
 
-    def store_initial_state(self) -> Effects[TensorFiles]:
-        """Make version 0 durable, and return its files."""
-        self.state = initialize_state(self._config.initialize())
-        return (yield from self._store_version(0, {}))
-
     def take_step(
-        self, recipe: Recipe, update_sum: PackedUpdate, checksum: int
-    ) -> Effects[RoundResult]:
-        """Advance state, and record the step. checksum is the round's update_checksum."""
-        before = compute_state_digest(self.state)
+        self, recipe: Recipe, update_sum: PackedUpdate, contributions: RecordArray
+    ) -> Effects[RoundOutcome]:
+        """Advance state, and record the step."""
+        checksum, before = compute_checksum(update_sum), compute_state_digest(self.state)
+        verify_sum(checksum, update_sum.term_count, contributions)
         result = apply_update(self._layout, self.state, recipe, update_sum)
         self.state = result.state
         yield Record(Stepped(checksum, before, compute_state_digest(self.state)))
-        return result
-
-    def apply_round(
-        self, recipe: Recipe, update_sum: PackedUpdate, contributions: RecordArray
-    ) -> Effects[ModelVersion]:
-        """Advance state and make it durable. The caller commits the result, or ends its term."""
-        checksum, version = compute_checksum(update_sum), len(self._versions)
-        verify_sum(checksum, update_sum.term_count, contributions)
-        result = yield from self.take_step(recipe, update_sum, checksum)
-        recalls = self._evaluate(result.parameters)
-        data = encode_tensors(convert_update_to_tensors(update_sum))
-        files = {build_file_name(version, "update", data): data}
-        return ModelVersion(
-            version=version,
-            files=(yield from self._store_version(version, files)),
+        return RoundOutcome(
             update_checksum=checksum,
             contributions=contributions,
-            recalls=recalls,
-            accuracy=float(recalls.mean()),
             loss=result.loss,
             is_recovery=result.is_recovery,
         )
 
-    def recover_state(self) -> Effects[None]:
-        """Load the newest version's state, and rewrite its files if they are lost."""
-        files = self._versions[-1]
-        stored_state = yield from self._load_state(files)
-        self.state = stored_state or (yield from self._recompute_state())
-        if not stored_state and not is_intact(files.state, encode_tensors(self.state)):
-            raise InputError(
-                f"tensors/{files.state} is missing or damaged on every reachable host, and the "
-                "files of the previous version do not reproduce it. The run cannot continue "
-                f"from version {len(self._versions) - 1} until a copy of that file is restored."
-            )
-        if files.model and not (stored_state and (yield LoadTensors(files.model))):
-            yield from self._store_version(len(self._versions) - 1, {})
+    def encode_checkpoint(self) -> bytes:
+        parameters = get_published_parameters(self.state)
+        return encode_checkpoint(self._layout, parameters, CHECKPOINT_BITS).tobytes()
 
-    def complete_storage(self) -> Effects[None]:
-        """Before the job ends: rewrite the newest files, and wait for every reachable host."""
-        files = self._encode_version(len(self._versions) - 1) if self._versions[-1].model else {}
-        yield StoreTensors(files, list_retained_files(self._versions), is_final=True)
+    def publish_checkpoint(self, checkpoint: bytes) -> Effects[None]:
+        """Record what checkpoint, which is about to be sent, decodes to."""
+        data, digest = np.frombuffer(checkpoint, np.uint8), compute_state_digest(self.state)
+        models = get_published_parameters(self.state), self._decode_checkpoint(checkpoint)
+        yield Record(
+            describe_encoding(self._layout, data, CHECKPOINT_BITS, digest.published_hash, *models)
+        )
 
-    def _load_state(self, files: TensorFiles) -> Effects[ServerState]:
-        """Return an empty state if the file is lost."""
-        if files.inline_state is not None:
-            return files.inline_state
-        data = yield LoadTensors(files.state)
-        return {} if data is None else decode_tensors(data)
+    def _decode_checkpoint(self, checkpoint: bytes) -> Float32Array:
+        data = np.frombuffer(checkpoint, np.uint8)
+        return decode_checkpoint(self._layout, data, CHECKPOINT_BITS, self._config.initialize())
 
-    def _recompute_state(self) -> Effects[ServerState]:
-        """Repeat the last server step. Return an empty state if an input of it is lost."""
-        if self._last_recipe is None:
-            return initialize_state(self._config.initialize())
-        previous = yield from self._load_state(self._versions[-2])
-        data = yield LoadTensors(self._versions[-1].update)
-        if not previous or data is None:
-            return {}
-        update_sum = convert_tensors_to_update(decode_tensors(data))
-        return apply_update(self._layout, previous, self._last_recipe, update_sum).state
+    def encode_weights(self, round_count: int) -> bytes:
+        """Return the model for a lease's holder. An untrained one follows from the seed."""
+        if self._layout.is_pretrained:
+            return get_published_parameters(self.state).tobytes()
+        return self.encode_checkpoint() if round_count else b""
 
-    def _encode_version(self, version: int) -> dict[str, bytes]:
-        model = self._config.export(get_published_parameters(self.state))
-        state = encode_tensors(self.state)
-        return {
-            build_file_name(version, "model", model): model,
-            build_file_name(version, "state", state): state,
-        }
+    def restart_from_weights(self, weights: bytes, round_count: int) -> None:
+        """Start with an empty optimizer from the result of encode_weights."""
+        if self._layout.is_pretrained:
+            self._restart_optimizer(np.frombuffer(weights, np.float32).copy(), round_count)
+        elif round_count:
+            self.restart_from_checkpoint(weights, round_count)
+        else:
+            self._restart_optimizer(self._config.initialize(), 0)
 
-    def _store_version(self, version: int, update_file: dict[str, bytes]) -> Effects[TensorFiles]:
-        files = self._encode_version(version)
-        model_name, state_name = files
-        yield Record(StateStored(state_name, compute_state_digest(self.state)))
-        yield StoreTensors(files | update_file, list_retained_files(self._versions))
-        return TensorFiles(model_name, state_name, next(iter(update_file), ""))
+    def restart_from_checkpoint(self, checkpoint: bytes, round_count: int) -> None:
+        self._restart_optimizer(self._decode_checkpoint(checkpoint), round_count)
+
+    def _restart_optimizer(self, parameters: Float32Array, round_count: int) -> None:
+        self.state = initialize_state(parameters)
+        if round_count:
+            self.state |= build_scalars(round_count=round_count)

@@ -13,9 +13,10 @@ from orbital_rebalancer.base.arrays import (
     RecordArray,
 )
 from orbital_rebalancer.base.segments import expand_ranges
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Send
 from orbital_rebalancer.protocol.messages import PlanHeader, PlanMessage, PlanParts, Tag
-from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.protocol.retention import list_kept_ranges
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import CHUNK_COUNT, PLAN_NODE, HopKind
 from orbital_rebalancer.records.log import Plan
@@ -84,10 +85,10 @@ def _narrow_integers(values: IntArray) -> RecordArray:
 
 
 def build_parts(
-    plan: Plan, ownership: Ownership, ledger: TransferLedger, levels_wh: FloatArray
+    plan: Plan, committed: CommittedState, ledger: TransferLedger, levels_wh: FloatArray
 ) -> PlanParts:
     """Return the parts of every satellite in the BROADCAST forest. ledger has the epoch's plan."""
-    schedule, satellite_count = plan.schedule, ownership.satellite_count
+    schedule, satellite_count = plan.schedule, len(levels_wh)
     hops = schedule.hops
     order, subtree_sizes = _order_forest(hops[hops["kind"] == HopKind.BROADCAST], satellite_count)
     node_count = len(order)
@@ -115,7 +116,7 @@ def build_parts(
     requests, request_counts = _group_rows(
         ledger.build_receipt_requests(), positions[ledger.transfers.rows["target"]], node_count
     )
-    ranges, range_counts = ownership.ranges_by_owner
+    ranges, range_counts = list_kept_ranges(committed.ownership, committed.retained)
     range_firsts = range_counts.cumsum() - range_counts
     owned = ranges[expand_ranges(range_firsts[satellites], range_counts[satellites])]
     offsets = np.zeros((node_count + 1, 4), np.int64)

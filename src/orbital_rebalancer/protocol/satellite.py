@@ -1,22 +1,32 @@
 """The satellite's state machine."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
-from orbital_rebalancer.protocol.admission import add_reservation, admit_actions
+from orbital_rebalancer.protocol.admission import (
+    Load,
+    add_reservation,
+    admit_actions,
+    admit_loads,
+    apply_gauge,
+    get_start_level_wh,
+)
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
     Effects,
     GetHeldRanges,
     GetTransferBuffer,
     Notify,
+    ReadGauge,
     ReconcileStore,
     Record,
     SaveAccount,
@@ -40,15 +50,19 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.model_stream import ModelRelay
 from orbital_rebalancer.protocol.plan_parts import Hop, forward_plan, list_hops, slice_parts
+from orbital_rebalancer.protocol.retention import OWNED, RECLAIMABLE, RETAINED, select_ranges
 from orbital_rebalancer.protocol.sum_relay import SumRelay
 from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
 from orbital_rebalancer.protocol.tile_relay import RelayScope, TileRelay
 from orbital_rebalancer.protocol.tile_stream import ALL_TRANSFERS, send_stream_end
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.history import Debited, ReceiptIssued, Trained
+from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssued, Trained
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account, Reservation, TransferBuffer
 from orbital_rebalancer.training.model import Model
+
+SHORTFALL_DIGITS = 9
+"""A smaller difference between a plan's level and the satellite's own is a rounding error."""
 
 
 @dataclass(frozen=True)
@@ -90,6 +104,8 @@ class Execution:
     tile_relay: TileRelay
     model_relay: ModelRelay
     sum_relay: SumRelay
+    shortfall_wh: float
+    reclaimable: Ranges
 
 
 class SatelliteMachine:
@@ -104,12 +120,24 @@ class SatelliteMachine:
         """The newest tag that was executed, refused or missed."""
         self.coordinator_slot = 0
         """The coordinator behind the ground stations under tag."""
+        self.satellite = config.satellite
+        self.is_root = False
+        """Whether the leader of tag runs on this satellite."""
+        self.has_replica = False
+        """Whether it could take over. The satellite's OrbitRole sets this."""
+        self._reserved_epochs: Ranges | None = None
+        """See LeaseHeader. None stands for all."""
+        self._tick_end_s = 0.0
         self._execution: Execution | None = None
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
         self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
+
+    @property
+    def account(self) -> Account | None:
+        return self._account
 
     @property
     def is_executing(self) -> bool:
@@ -185,6 +213,40 @@ class SatelliteMachine:
             )
         yield from self._report_if_complete()
 
+    def read_account(self, time_s: float) -> Effects[Account]:
+        """Return the account, corrected by the battery's gauge."""
+        return apply_gauge(self._config.energy, self._account, (yield ReadGauge()), time_s)
+
+    def read_level_wh(self, time_s: float) -> Effects[float]:
+        account = yield from self.read_account(time_s)
+        return get_start_level_wh(self._config.energy, account, time_s, math.inf)
+
+    def _save_account(self, account: Account | None, time_s: float) -> Effects[bool]:
+        if account is None or not (yield SaveAccount(account, time_s)):
+            return False
+        self._account = account
+        return True
+
+    def debit_loads(
+        self, key: str, loads: list[Load], time_s: float, compute_end_s: float = 0.0
+    ) -> Effects[bool]:
+        """Durably debit loads outside any plan, and return whether the satellite may draw them."""
+        account = yield from self.read_account(time_s)
+        account = replace(account, compute_end_s=max(account.compute_end_s, compute_end_s))
+        debited = admit_loads(self._config.energy, account, key, loads, time_s)
+        if is_saved := (yield from self._save_account(debited, time_s)):
+            yield Record(LoadDebited(self.satellite, key, loads))
+        return is_saved
+
+    def debit_step(
+        self, key: str, duration_s: float, time_s: float
+    ) -> Effects[tuple[float, float] | None]:
+        """Return when a standby repeats a step: as soon as its processor is free."""
+        account = yield from self.read_account(time_s)
+        start_s = account.load_starts_s.get(key, max(time_s, account.compute_end_s))
+        load = start_s, start_s + duration_s, self._config.energy.compute_w.item()
+        return load[:2] if (yield from self.debit_loads(key, [load], time_s, load[1])) else None
+
     def _buffer_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         is_plan_timeout = isinstance(event, HopTimeout) and event.kind == HopKind.BROADCAST
         if is_plan_timeout or (isinstance(event, Timeout) and event.is_parent):
@@ -215,7 +277,9 @@ class SatelliteMachine:
         if plan.tag <= self.tag:
             return
         self._advance_tag(plan.tag)
-        self.coordinator_slot = plan.header.coordinator_slot
+        self.coordinator_slot, lease = plan.header.coordinator_slot, plan.header.lease
+        self.is_root = lease is not None and lease.leader == satellite
+        self._reserved_epochs = lease.reserved_epochs if lease else None
         if plan.tag.attempt == 0 or self._result.epoch != plan.tag.epoch:
             self._result = EpochResult(plan.tag.epoch)
         execution = yield from self._start_execution(plan)
@@ -227,6 +291,11 @@ class SatelliteMachine:
 
     def _handle_tick(self, tick: Tick) -> Effects[None]:
         self._advance_tag(tick.tag)
+        self._reserved_epochs = None
+        if self._account is not None and self._account.lease:
+            is_free = self._account.time_s <= tick.start_s
+            self._reserved_epochs = tick.reserved_epochs if is_free else []
+            self._tick_end_s = tick.end_s
         buffer, interval_s = (yield GetTransferBuffer()), (tick.start_s, tick.end_s)
         self._unplanned_relay = self._build_tile_relay(interval_s, [], [], buffer)
         yield from self._unplanned_relay.start_streams()
@@ -245,7 +314,12 @@ class SatelliteMachine:
 
     def _list_earlier_reservations(self) -> list[Reservation]:
         reservations = self._account.reservations if self._account else []
-        return [reservation for reservation in reservations if reservation.epoch < self.tag.epoch]
+        epochs = [(0, self.tag.epoch)] if self._reserved_epochs is None else self._reserved_epochs
+        return [
+            reservation
+            for reservation in reservations
+            if clip_ranges(epochs, reservation.epoch, reservation.epoch + 1)
+        ]
 
     def _build_tile_relay(
         self,
@@ -272,7 +346,11 @@ class SatelliteMachine:
         inbound = [hop for hop in hops if hop.target == satellite]
         if not all(map(config.is_link_open, outbound)):
             return None
-        previous_account = self._account
+        previous_account, lease = self._account, plan.header.lease
+        if lease is not None:
+            if plan.header.start_s < self._tick_end_s:
+                return None  # its links serve the reservations of another fork
+            self._account = previous_account = yield from self.read_account(plan.header.start_s)
         debit = admit_actions(
             config.energy, previous_account, satellite, tag, plan.header, bound_wh, hops, training
         )
@@ -285,9 +363,8 @@ class SatelliteMachine:
         )
         if tag.attempt == 0:
             account = add_reservation(account, reservation, plan.header)
-        if not (yield SaveAccount(account, plan.time_s)):
+        if not (yield from self._save_account(account, plan.time_s)):
             return None
-        self._account = account
         yield Record(Debited(satellite, tag.epoch, tag.attempt, level_wh, admission, loads))
         if admission != Admission.ALL:
             self._result.refusals[tag.attempt] = admission
@@ -298,10 +375,13 @@ class SatelliteMachine:
         model_relay = ModelRelay(tag, plan.header.round, satellite, hops, training is not None)
         if plan.first_piece is not None:
             yield from model_relay.receive_first_piece(plan.first_piece)
-        owned = merge_ranges(map(tuple, part.owned.tolist()))
+        owned = select_ranges(part.owned, OWNED)
         buffer = drop_settled((yield GetTransferBuffer()), part.receipt_requests)
         unsettled = [receipt[2:] for receipt in buffer.received]
-        yield ReconcileStore(merge_ranges(owned + unsettled), tag.epoch - 1)
+        base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
+        if base_epoch >= account.delivered_epoch:
+            retained = select_ranges(part.owned, RETAINED) + account.pinned if lease else []
+            yield ReconcileStore(merge_ranges(owned + unsettled + retained), base_epoch)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
         tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
@@ -322,6 +402,8 @@ class SatelliteMachine:
             tile_relay=tile_relay,
             model_relay=model_relay,
             sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
+            shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
+            reclaimable=select_ranges(part.owned, RECLAIMABLE) if lease else [],
         )
 
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
@@ -391,11 +473,15 @@ class SatelliteMachine:
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite
+        is_pinned = yield from self._pin_tiles(execution)
         buffer, held = (yield GetTransferBuffer()), (yield GetHeldRanges())
-        receipts, tiles = list_receipts(buffer, execution.receipt_requests, held)
-        if tiles:
+        pinned, reclaimable = held if is_pinned else [], execution.reclaimable
+        receipts, tiles = list_receipts(buffer, execution.receipt_requests, pinned)
+        reclaimed = subtract_ranges(reclaimable, subtract_ranges(reclaimable, pinned))
+        if tiles := merge_ranges(tiles + reclaimed):
             yield Record(ReceiptIssued(satellite, result.epoch, tiles))
         previous, contribution = execution.previous_account, result.contribution
+        lease = execution.plan.header.lease
         return NodeReport(
             satellite=satellite,
             previous_epoch=previous.epoch if previous else 0,
@@ -406,4 +492,18 @@ class SatelliteMachine:
             receipts=receipts,
             lost=subtract_ranges(execution.owned, held),
             has_diverged=result.has_diverged,
+            shortfall_wh=execution.shortfall_wh,
+            lacks_replica=bool(lease and satellite in lease.takeovers_s and not self.has_replica),
+            reclaimed=reclaimed,
         )
+
+    def _pin_tiles(self, execution: Execution) -> Effects[bool]:
+        """Before a receipt: keep the plans of other forks from deleting the tiles."""
+        if execution.plan.header.lease is None or self._account is None:
+            return True
+        buffer = drop_settled((yield GetTransferBuffer()), execution.receipt_requests)
+        if not (tiles := [receipt[2:] for receipt in buffer.received] + execution.reclaimable):
+            return True
+        pinned = merge_ranges(self._account.pinned + tiles)
+        account = replace(self._account, pin_epoch=self.tag.epoch, pinned=pinned)
+        return (yield from self._save_account(account, execution.reduce_hop.start_s))

@@ -6,7 +6,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.records.log import Commit, FinishStatus, Plan
+from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
 from orbital_rebalancer.training.plateau import PlateauDetector, VersionResult
@@ -35,19 +35,40 @@ class StoppingRule:
     def is_restoring(self) -> bool:
         return self.target_epoch is not None
 
+    @property
+    def has_result(self) -> bool:
+        """Whether the versions so far end the training."""
+        return self.is_restoring or self._plateau is not None
+
     def add_commit(self, plan: Plan, commit: Commit, committed: CommittedState) -> None:
         """committed is the state after commit, which ends the epoch of plan."""
         self._committed, self._plateau = committed, None
         self._has_failures |= bool(commit.silent.any() or len(commit.lost))
         self._unreported &= ~commit.reported
-        if commit.model is None or self.is_restoring:
-            return
+        if commit.get_round() is not None and not self.is_restoring:
+            self._add_round(plan)
+            if commit.model is not None:
+                self._add_version(commit.model)
+
+    def add_delivery(self, delivery: Delivery, committed: CommittedState) -> None:
+        """committed is the state after delivery."""
+        self._committed = committed
+        if delivery.checkpoints and not self.is_restoring:
+            self._add_version(delivery.checkpoints[-1].model)
+
+    def add_change_of_leader(self, committed: CommittedState) -> None:
+        """committed is the state after a Lease or a Succession."""
+        self._committed = committed
+        if self._unreported.any():  # the polling starts once the ground leads
+            self.poll_satellites()
+
+    def _add_version(self, model: ModelVersion) -> None:
+        committed = self._committed
         margins = self._list_margins(TARGET_STREAK)
         if not find_target_round(margin >= 0 for margin in margins):
-            self._add_round(plan)
-            self._plateau = self._find_plateau(margins[-1], commit.model.loss or 0.0)
-        elif committed.time_s <= self._settings.horizon_s:
-            self.target_epoch = commit.epoch
+            self._plateau = self._find_plateau(margins[-1], model.loss or 0.0)
+        elif committed.version_s <= self._settings.horizon_s:
+            self.target_epoch = committed.epoch
             if self._has_failures and committed.has_archive:
                 self.poll_satellites()
 
@@ -127,7 +148,7 @@ class StoppingRule:
             margin=margin,
             loss=loss,
             moved_tile_count=committed.moved_tile_count,
-            time_s=committed.time_s,
+            time_s=committed.version_s,
         )
         if not (
             self._settings.stop_on_plateau and (plateau := self._detector.add_version(version))

@@ -2,11 +2,16 @@
 
 from collections import defaultdict
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.protocol.messages import Tag, Tick
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.transfers import OpenTransfers
+
+
+def list_reserved_epochs(transfers: OpenTransfers) -> Ranges:
+    return merge_ranges((epoch, epoch + 1) for epoch in set(transfers.hop_epochs.tolist()))
 
 
 def build_ticks(
@@ -28,7 +33,8 @@ def build_ticks(
         receivers.setdefault(target, set())
     members = set(schedule.hops["target"][schedule.hops["kind"] == HopKind.BROADCAST].tolist())
     interval_s = (schedule.start_s, schedule.deadline_s)
+    reserved_epochs = list_reserved_epochs(transfers)
     return hops, [
-        Tick(tag, satellite, *interval_s, satellite in members, sorted(items))
+        Tick(tag, satellite, *interval_s, satellite in members, sorted(items), reserved_epochs)
         for satellite, items in receivers.items()
     ]

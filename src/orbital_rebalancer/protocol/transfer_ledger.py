@@ -15,12 +15,10 @@ from orbital_rebalancer.records.arrays import (
     FRAGMENT_COUNT,
     RECEIPT_REQUEST,
     SHIPMENT,
+    STREAM_RANGE,
 )
 from orbital_rebalancer.records.log import Commit, Plan
 from orbital_rebalancer.records.transfers import ROW_BITS, OpenTransfers, get_spans
-
-STREAM_RANGE = np.dtype([("id", "<i8"), ("offset", "<i8"), ("first", "<i8"), ("stop", "<i8")])
-"""Tile ids [first, stop) of the transfer id, which has offset tiles before them."""
 
 
 @dataclass(frozen=True, eq=False)

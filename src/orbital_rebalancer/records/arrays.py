@@ -70,6 +70,20 @@ TRANSFER = np.dtype(
 )
 """Tiles of one class on one route. A ground source restores tiles that the target has lost."""
 
+OPEN_TRANSFER = np.dtype(
+    [
+        *TRANSFER.descr,
+        ("id", "<i8"),
+        ("settled_tile_count", "<i8"),  # leading tiles that were handed off or released
+        ("reserved_count", "<i8"),  # leading fragments that have a route
+        ("expiry_s", "<f8"),
+    ]
+)
+"""A transfer that is open between two epochs."""
+
+STREAM_RANGE = np.dtype([("id", "<i8"), ("offset", "<i8"), ("first", "<i8"), ("stop", "<i8")])
+"""Tile ids [first, stop) of the transfer id, which has offset tiles before them."""
+
 SHIPMENT = np.dtype([("transfer", "<i4"), ("first", "<i8"), ("stop", "<i8")])
 """Tile ids [first, stop) of one transfer."""
 

@@ -38,6 +38,8 @@ class ChainResolver:
     def __init__(self) -> None:
         self.provisional: dict[bytes, Plan | Commit | Succession] = {}
         """By digest and in log order, the entries that no Delivery has committed."""
+        self.head_hash = b""
+        """The digest of the last link of the committed chain."""
 
     def add_entry(self, entry: ChainEntry) -> list[ChainEntry]:
         """Return what entry commits, in chain order. A Delivery follows its entries."""
@@ -45,9 +47,9 @@ class ChainResolver:
         if isinstance(record, Plan | Commit | Succession) and get_author(record) is not None:
             self.provisional[entry.digest] = record
             return []
-        entries = [entry]
+        entries, self.head_hash = [entry], entry.digest
         if isinstance(record, Delivery):
-            digest = record.previous_hash
+            digest = self.head_hash = record.previous_hash
             while (ancestor := self.provisional.pop(digest, None)) is not None:
                 entries.append(ChainEntry(ancestor, digest))
                 digest = ancestor.previous_hash

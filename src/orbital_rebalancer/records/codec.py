@@ -36,6 +36,8 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
     np.dtype("<u2"),
     np.dtype("<u4"),
     np.dtype("<u8"),
+    arrays.OPEN_TRANSFER,
+    arrays.STREAM_RANGE,
 )
 """An element type's index is its stored type code, so only append to this tuple."""
 

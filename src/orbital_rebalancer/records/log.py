@@ -89,6 +89,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     planning_wall_s: float
     round: RoundSpec | None = None
     """Set in the first plan of an epoch that trains."""
+    delivered_epoch: int | None = None
+    """Set by a leader in orbit. Read it with get_delivered_epoch."""
+
+    def get_delivered_epoch(self) -> int:
+        """Return the last epoch that the leader knows to be committed or abandoned for good."""
+        return self.epoch - 1 if self.delivered_epoch is None else self.delivered_epoch
 
 
 class ModelVersion(msgspec.Struct, frozen=True, kw_only=True):
@@ -164,6 +170,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     leader: int | None = None
     """The satellite that wrote this entry. Its levels are estimates, and its model is None."""
     round: RoundOutcome | None = None
+    bundle_energy_wh: float = 0.0
+    """What the leader planned for bundles since the last commit. It counts against the budget."""
     returns: tuple[tuple[int, int, int], ...] = ()
     """(satellite, first, stop) of missing tiles that pass back to a former owner with a copy."""
 

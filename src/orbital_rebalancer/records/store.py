@@ -6,10 +6,12 @@ payload length (u32), CRC-32 of the payload (u32), MessagePack payload. A reader
 bytes up to the next valid frame. The records change the index in order.
 """
 
+import math
 import re
 import struct
 import zlib
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -18,6 +20,7 @@ from orbital_rebalancer.records.log import Admission
 
 JOURNAL_NAME = "journal-v1"
 CLIENT_STATE_PREFIX = "client-state-"
+PART_PREFIX = "part-"
 FRAME_HEADER = struct.Struct("<II")
 _PAYLOAD_START = re.compile(rb"[\x81-\x8f]\xa4type")
 """Every record is a MessagePack map of at most 15 keys, and the first one is "type"."""
@@ -106,6 +109,33 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     """Per plan id of epoch: the level at its start and the admission."""
     reservations: list[Reservation] = []
     """The debited hops that reach into the epoch from earlier ones, or beyond it."""
+    margin_wh: float = 0.0
+    margin_start_s: float = 0.0
+    """From margin_start_s on, the level stays margin_wh above what the reserve needs."""
+    compute_end_s: float = 0.0
+    """The processor is busy until then."""
+    load_starts_s: dict[str, float] = {}
+    """By key, the last debits outside plans, so that a rewind does not repeat them."""
+    prepaid_loads: list[tuple[float, float, float]] = []
+    """The loads of such debits that end after time_s."""
+    lease: int = 0
+    delivered_epoch: int = 0
+    """The highest of each in any plan."""
+    takeover_s: float = math.inf
+    """What the last plan says, if it names this satellite as a standby."""
+    pin_epoch: int = 0
+    pinned: Ranges = []
+    """Tiles with a receipt, kept until the ground has decided all epochs up to pin_epoch."""
+
+
+class Gauge(NamedTuple):
+    """The battery as its gauge shows it, even after a disk fault. The fields are Account's."""
+
+    time_s: float
+    level_wh: float
+    margin_wh: float = 0.0
+    margin_start_s: float = 0.0
+    compute_end_s: float = 0.0
 
 
 JournalRecord = SegmentAdded | TilesRemoved | TransferBuffer | Account

@@ -11,23 +11,20 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HOP, SPAN, TRANSFER, HopKind
+from orbital_rebalancer.records.arrays import (
+    FRAGMENT_COUNT,
+    HOP,
+    OPEN_TRANSFER,
+    SPAN,
+    TRANSFER,
+    HopKind,
+)
 
 if TYPE_CHECKING:
     from orbital_rebalancer.records.schedule import Schedule
 
 ROW_BITS = 32
 """A transfer's id is (epoch << ROW_BITS) + row of the schedule that opened it."""
-
-OPEN_TRANSFER = np.dtype(
-    [
-        *TRANSFER.descr,
-        ("id", "<i8"),
-        ("settled_tile_count", "<i8"),  # leading tiles that were handed off or released
-        ("reserved_count", "<i8"),  # leading fragments that have a route
-        ("expiry_s", "<f8"),
-    ]
-)
 
 
 def get_spans(schedule: "Schedule", epoch: int) -> RecordArray:

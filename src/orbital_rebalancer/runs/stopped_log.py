@@ -1,7 +1,6 @@
 """Access to the commit log of a run whose cluster is not running."""
 
 import contextlib
-import hashlib
 import secrets
 import time
 from collections.abc import Callable
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
 from orbital_rebalancer.records.history import Appended, Elected, HostStarted, HostStopped
 from orbital_rebalancer.records.log import (
@@ -138,7 +138,10 @@ class StoppedLog:
         term = log.acquire_term(log.get_leadership().term, f"0-{secrets.token_hex(8)}")
         if term is None:
             raise InputError(f"{self.directory.root}: another host still leads this run.")
-        record = replace(record, previous_hash=hashlib.sha256(last.payload).digest())
+        resolver = ChainResolver()
+        for entry in log.read_entries():
+            resolver.add_entry(decode_entry(entry.payload))
+        record = replace(record, previous_hash=resolver.head_hash)
         path = self.directory.history / f"host-0-{time.time_ns()}.jsonl"
         with contextlib.closing(HistoryWriter(path)) as history:
             first, stop = self.satellites.start, self.satellites.stop

@@ -34,6 +34,9 @@ class Progress(msgspec.Struct, frozen=True):
     missing_tile_count: int = 0
     warnings: tuple[str, ...] = ()
     """The hosts that are slow or absent, and any error of the commit log."""
+    model_version: int = 0
+    leader: str | None = None
+    """The satellite that leads. round_count then includes its provisional rounds."""
 
 
 class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
@@ -50,6 +53,7 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     excluded_hosts: list[int]
     self_test_limits_s: dict[int, float] = {}
     """Per host that is left out for being slow, the longest self-test that counts as a recovery."""
+    is_led_by_ground: bool = True
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):

@@ -10,12 +10,15 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import numpy as np
+
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
-from orbital_rebalancer.execution.random_faults import draw_faults
+from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.leader import ConflictError, Leader
+from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.lookahead import SpeculativePlan, prepare_feasible_epoch
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
@@ -171,7 +174,7 @@ class CoordinatorProcess:
                 if data is None and self._log.get_leadership().term != self._tag.term:
                     raise ConflictError(f"a later leader has deleted {effect.name}")
                 return data
-            case effects.BeginAttempt():
+            case effects.BeginAttempt() | effects.AdvanceClock():
                 return await self._begin_attempt(effect)
             case effects.ReceiveEvent():
                 return await self._receive_event()
@@ -182,7 +185,7 @@ class CoordinatorProcess:
             case effects.JoinBackground():
                 await self._join_background()
             case _:
-                self._executor.execute_effect(effect)
+                return self._executor.execute_effect(effect)
         return None
 
     def _inject_fault(self) -> None:
@@ -224,11 +227,15 @@ class CoordinatorProcess:
         self._hosts.verify_term(self._tag.term)
         return list(self._hosts.get_statuses())
 
-    async def _begin_attempt(self, effect: effects.BeginAttempt) -> effects.AttemptConditions:
+    async def _begin_attempt(
+        self, effect: effects.BeginAttempt | effects.AdvanceClock
+    ) -> effects.AttemptConditions:
         assert self._leader is not None
         job, hosts, committed = self._host.job, self._hosts, self._leader.committed
-        schedule, topology = effect.plan.schedule, self._host.topology
-        sample_counts = schedule.sample_counts.sum(axis=1)
+        topology, journal = self._host.topology, self._leader.journal
+        sample_counts = np.zeros(topology.satellite_count, np.int64)
+        if isinstance(effect, effects.BeginAttempt):
+            sample_counts = effect.plan.schedule.sample_counts.sum(axis=1)
         host_satellites = map(topology.get_satellites, range(topology.host_count))
         loads = [
             float(sample_counts[indices.start : indices.stop].sum()) for indices in host_satellites
@@ -236,13 +243,15 @@ class CoordinatorProcess:
         await hosts.select_members(effect.tag, loads)
         self._executor.begin_attempt(effect.tag)
         self._links.close_idle()
-        job.world.contacts.get_overlapping(schedule.start_s, schedule.deadline_s)
+        job.world.contacts.get_overlapping(*effect.interval_s)
         contacts = job.world.contacts.rows
-        faults = draw_faults(job.scenario, effect.plan, topology.satellite_count)
+        faults = list_attempt_faults(job, effect)
         progress = Progress(
-            epoch=committed.epoch,
-            mission_time_s=committed.time_s,
-            round_count=committed.model_version,
+            epoch=journal.epoch - 1,
+            mission_time_s=effect.interval_s[0],
+            round_count=journal.round_count,
+            model_version=committed.model_version,
+            leader=None if journal.leader is None else job.world.node_names[journal.leader],
             accuracy=committed.accuracies[-1] if committed.accuracies else None,
             moved_tile_count=committed.moved_tile_count,
             silent_count=int(committed.silent.sum()),
@@ -250,11 +259,19 @@ class CoordinatorProcess:
             warnings=tuple(hosts.warnings),
         )
         excluded = [index for index in range(topology.host_count) if index not in hosts.members]
-        interval, limits_s = (schedule.start_s, schedule.deadline_s), hosts.get_self_test_limits_s()
+        interval, limits_s = effect.interval_s, hosts.get_self_test_limits_s()
         for link in (link for link in hosts.links if link.status is not None):
             first = min(link.contact_count, len(contacts))
             message = BeginEpoch(
-                effect.tag, *interval, first, contacts[first:], faults, progress, excluded, limits_s
+                effect.tag,
+                *interval,
+                first,
+                contacts[first:],
+                faults,
+                progress,
+                excluded,
+                limits_s,
+                effect.is_led_by_ground,
             )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)

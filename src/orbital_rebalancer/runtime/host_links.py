@@ -5,7 +5,7 @@ import signal
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from orbital_rebalancer.protocol.leader import ConflictError
+from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,

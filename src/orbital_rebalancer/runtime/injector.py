@@ -90,7 +90,11 @@ class Injector:
         if self._paused_term is not None and begin.tag.term > self._paused_term:
             self.resume_coordinators()
         boundary = self._schedule.begin_attempt(
-            begin.tag.epoch, begin.start_s, begin.deadline_s, begin.random_faults
+            begin.tag.epoch,
+            begin.start_s,
+            begin.deadline_s,
+            begin.random_faults,
+            begin.is_led_by_ground,
         )
         for event in boundary.begun:
             self._history.write(event)

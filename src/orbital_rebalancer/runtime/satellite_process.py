@@ -15,6 +15,7 @@ from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
+    CallMessage,
     Message,
     Notification,
     PlanMessage,
@@ -29,6 +30,7 @@ from orbital_rebalancer.records.history import DiskDamaged, UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
+from orbital_rebalancer.runtime.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.trainer_slots import (
@@ -66,6 +68,11 @@ class SatelliteProcess:
         config = job.build_satellite_config(
             satellite, lambda index: os.pread(contacts, CONTACT.itemsize, index * CONTACT.itemsize)
         )
+        gauge = GaugeFile(host.directory.root, satellite)
+        self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
+        self.build_leader_config = partial(job.build_leader_config, 0)
+        if is_fresh:
+            gauge.write_gauge(job.build_initial_gauge(satellite))
         machine = SatelliteMachine(config, self._store.account)
         self._executor = SatelliteExecutor(
             machine, self._store, self, satellite, topology.satellite_count, job.has_faults
@@ -166,10 +173,11 @@ class SatelliteProcess:
         self._gate = FaultGate(armed.faults, self._satellite, host.topology.satellite_count)
         self._armed_tag = armed.tag
 
-    def _process_event(self, event: Message | Timeout | Tick) -> None:
-        if event.tag > self._armed_tag and self._host.job.has_faults:
+    def _process_event(self, event: Message | CallMessage | Timeout | Tick) -> None:
+        is_call = isinstance(event, CallMessage)
+        if (is_call or event.tag > self._armed_tag) and self._host.job.has_faults:
             self._load_faults()
-        if event.tag < self._armed_tag:
+        if event.tag < self._armed_tag and not is_call:
             return  # it waited in the socket while this satellite was down
         was_executing = self._executor.machine.is_executing
         self._executor.handle_event(event)

@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING, cast
 import msgspec
 
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.effects import StoreTensors
-from orbital_rebalancer.protocol.leader import ConflictError
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.control import FetchTensors

@@ -23,6 +23,9 @@ INSTANT_FAULT_KINDS = ("crash", "wipe_disk", "corrupt_disk", "wipe_live_disk")
 """Kinds for which an empty duration_s means 0."""
 
 
+ROLES = ("leader", "standbys")
+
+
 class Fault(msgspec.Struct, frozen=True):
     """One row of faults.csv. Times are mission times."""
 
@@ -33,6 +36,8 @@ class Fault(msgspec.Struct, frozen=True):
     includes_coordinator: bool
     duration_s: float
     """For OLD_COPY_FAULT_KINDS, the age of the restored copy."""
+    roles: tuple[str, ...] = ()
+    """Further targets from ROLES, which stand for the nodes that have them at time_s."""
 
     @property
     def end_s(self) -> float:
@@ -54,7 +59,7 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
     target_names = {
         cell: [name.strip() for name in cell.split(";") if name.strip()] for cell in set(cells)
     }
-    names = (*node_names, "coordinator", "all")
+    names = (*node_names, "coordinator", "all", *ROLES)
     all_names = sorted({name for row in target_names.values() for name in row})
     indices = dict(zip(all_names, find_names(all_names, names).tolist(), strict=True))
     coordinator_index, all_index = len(node_names), len(node_names) + 1
@@ -68,8 +73,9 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
             targets |= set(range(satellite_count))
             if kind not in DISK_FAULT_KINDS:
                 targets.add(coordinator_index)
-        nodes = tuple(sorted(targets - {coordinator_index, all_index}))
-        template = Fault(0.0, kind, nodes, coordinator_index in targets, 0.0)
+        nodes = tuple(sorted(target for target in targets if target < coordinator_index))
+        roles = tuple(names[target] for target in sorted(targets) if target > all_index)
+        template = Fault(0.0, kind, nodes, coordinator_index in targets, 0.0, roles)
         _validate_targets(table, row_index, template, satellite_count)
         return template
 
@@ -87,9 +93,9 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
 
 def _validate_targets(table: CsvTable, row_index: int, fault: Fault, satellite_count: int) -> None:
     target_count = len(fault.targets) + fault.includes_coordinator
-    if target_count == 0:
+    if target_count == 0 and not fault.roles:
         table.reject_row(row_index, "target is empty.")
-    if fault.kind == "link_drop" and target_count != 2:
+    if fault.kind == "link_drop" and (target_count != 2 or fault.roles):
         table.reject_row(row_index, "link_drop needs the two ends of a link, such as sat0;sat1.")
     if fault.kind in DISK_FAULT_KINDS and fault.includes_coordinator:
         table.reject_row(row_index, f"{fault.kind} applies to satellites, not to the coordinator.")

@@ -14,12 +14,13 @@ from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
-from orbital_rebalancer.execution.random_faults import draw_faults
+from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
+    CallMessage,
     Message,
     Notification,
     Tick,
@@ -40,15 +41,18 @@ from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 from orbital_rebalancer.simulation.jobs import render_initial_segments
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
 from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.tile_store import TileStore
 
 
-class _Satellite:
+class _Satellite(MemoryGauge):
     """The SatelliteEnvironment of one satellite."""
 
-    def __init__(self, cluster: "InProcessCluster", segment: bytes) -> None:
+    def __init__(self, cluster: "InProcessCluster", satellite: int, segment: bytes) -> None:
+        super().__init__(cluster.job.build_initial_gauge(satellite))
+        self.build_leader_config = lambda: cluster.leader_config
         self.send_frame, self.record_event = cluster.send_frame, cluster.record_event
         self.send_notification = cluster.send_notification
         self.gate = FaultGate((), None, 0)
@@ -71,7 +75,7 @@ class InProcessCluster:
 
     def __init__(self, job: Job, **leader_overrides: Any) -> None:
         self.job, self.log, self.tensors = job, MemoryLog(), MemoryTensors()
-        self._leader_config = replace(job.build_leader_config(0), **leader_overrides)
+        self.leader_config = replace(job.build_leader_config(0), **leader_overrides)
         segments, checksum_sums = render_initial_segments(job)
         self.events: list[HistoryEvent] = [
             HostStarted(FORMAT_VERSION, 0, 0, len(segments), checksum_sums)
@@ -85,7 +89,7 @@ class InProcessCluster:
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
         self._killed: set[int] = set()
         self._begun_plans: set[tuple[int, int]] = set()
-        self._nodes = [_Satellite(self, segment) for segment in segments]
+        self._nodes = [_Satellite(self, *item) for item in enumerate(segments)]
         self.disks = [node.disk for node in self._nodes]
         self.satellites = [self.start_satellite(index) for index in range(len(segments))]
         self.start_leader()
@@ -106,7 +110,7 @@ class InProcessCluster:
         """Replace the leader with one of the next term, which replays the log."""
         term = self.log.acquire_term(self.log.get_leadership().term, "driver")
         assert term is not None
-        self.leader = Leader(self._leader_config, term)
+        self.leader = Leader(self.leader_config, term)
         self._executor = LeaderExecutor(self, self.log, term, len(self._nodes), self.job.has_faults)
         self._effect_result: Any = None
         self._leader_fault: Fault | None = None
@@ -149,7 +153,7 @@ class InProcessCluster:
                 self.tensors.store_files(effect)
             case effects.LoadTensors():
                 return self.tensors.files.get(effect.name)
-            case effects.BeginAttempt():
+            case effects.BeginAttempt() | effects.AdvanceClock():
                 return self._begin_attempt(effect)
             case effects.ReceiveEvent():
                 while (event := self._executor.poll_event()) is None:
@@ -158,14 +162,16 @@ class InProcessCluster:
             case effects.RunInBackground() | effects.JoinBackground():
                 pass
             case _:
-                self._executor.execute_effect(effect)
+                return self._executor.execute_effect(effect)
         return None
 
-    def _begin_attempt(self, effect: effects.BeginAttempt) -> effects.AttemptConditions:
-        (term, epoch, attempt), schedule, count = effect.tag, effect.plan.schedule, len(self._nodes)
-        faults = draw_faults(self.job.scenario, effect.plan, count)
+    def _begin_attempt(
+        self, effect: effects.BeginAttempt | effects.AdvanceClock
+    ) -> effects.AttemptConditions:
+        (term, epoch, attempt), count = effect.tag, len(self._nodes)
+        faults = list_attempt_faults(self.job, effect)
         boundary = self._schedule.begin_attempt(
-            epoch, schedule.start_s, schedule.deadline_s, faults
+            epoch, *effect.interval_s, faults, effect.is_led_by_ground
         )
         self.events += [EpochStarted(term, epoch), *boundary.begun]
         for key, satellite in boundary.snapshots:
@@ -204,13 +210,15 @@ class InProcessCluster:
         if not isinstance(delivery, bytes):
             self._deliver_event(endpoint, delivery)
             return
-        message = self.rewrite_message(endpoint, MESSAGE_DECODER.decode(delivery))
+        message = MESSAGE_DECODER.decode(delivery)
+        if not isinstance(message, CallMessage):
+            message = self.rewrite_message(endpoint, message)
         if endpoint < len(self.satellites):
             self._deliver_event(endpoint, message)
         else:
             self._executor.add_event(message)
 
-    def _deliver_event(self, satellite: int, event: Message | Timeout | Tick) -> None:
+    def _deliver_event(self, satellite: int, event: Message | CallMessage | Timeout | Tick) -> None:
         self.satellites[satellite].handle_event(event)
         if self.satellites[satellite].machine.needs_training:
             self.satellites[satellite].train()

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Any
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
-from orbital_rebalancer.protocol.leader import ConflictError, Leader
+from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
     Notification,
@@ -17,6 +18,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.storage.commit_log import FencedError, read_payloads
 from orbital_rebalancer.storage.tile_store import TileStore
 
@@ -68,6 +70,9 @@ class SimulatedSatellite(SimulatedNode):
         self.disk = MemoryDisk(simulation.rng, self.reach_crash_point, self._draw_disk_fault)
         self.old_copies: list[dict[str, bytes]] = []
         self.is_disk_full = False
+        gauge = MemoryGauge(simulation.job.build_initial_gauge(satellite))
+        self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
+        self.build_leader_config = partial(simulation.build_leader_config, 0)
 
     def _draw_disk_fault(self, kind: str) -> bool:
         if kind == "short_write":
@@ -159,7 +164,7 @@ class SimulatedCoordinator(SimulatedNode):
                 result = simulation.tensors.files.get(effect.name)
                 if result is None and simulation.log.get_leadership().term != self._term:
                     raise SimulatedCrashError
-            case effects.BeginAttempt():
+            case effects.BeginAttempt() | effects.AdvanceClock():
                 result = simulation.begin_attempt(effect)
                 self._executor.begin_attempt(effect.tag)
                 self._executor.down_satellites = simulation.find_down_satellites()
@@ -174,7 +179,7 @@ class SimulatedCoordinator(SimulatedNode):
                 return
             case _:
                 try:
-                    self._executor.execute_effect(effect)
+                    result = self._executor.execute_effect(effect)
                 except FencedError:
                     raise SimulatedCrashError from None
         self._resume_handler(result)

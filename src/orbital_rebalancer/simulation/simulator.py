@@ -11,8 +11,8 @@ import msgspec
 
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.random_faults import draw_faults
-from orbital_rebalancer.protocol.effects import AttemptConditions, BeginAttempt
-from orbital_rebalancer.protocol.leader import LeaderConfig
+from orbital_rebalancer.protocol.effects import AdvanceClock, AttemptConditions, BeginAttempt
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -240,14 +240,14 @@ class Simulation:
         scenario = msgspec.structs.replace(scenario, seed=self.rng.getrandbits(32), faults=settings)
         return list(draw_faults(scenario, effect.plan, len(self.satellites)).values())
 
-    def begin_attempt(self, effect: BeginAttempt) -> AttemptConditions:
+    def begin_attempt(self, effect: BeginAttempt | AdvanceClock) -> AttemptConditions:
         """End some faults, as launchers do at a boundary."""
         tag = effect.tag
         is_repeat = tag[1:] in self._begun_plans
         if is_repeat and tag.term < self._announced_term:
             raise SimulatedCrashError  # a launcher lets one term execute a plan
         self._begun_plans.add(tag[1:])
-        if self.draw_fault("scheduled"):
+        if isinstance(effect, BeginAttempt) and self.draw_fault("scheduled"):
             self._scheduled_faults[tag] = self._draw_scheduled_faults(effect)
         if tag.term > self._announced_term > 0:
             self._outages_s[tag.epoch] = self.rng.choice([0, self.rng.uniform(0, MAX_OUTAGE_S)])

@@ -20,6 +20,7 @@ from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEven
 from orbital_rebalancer.records.store import (
     CLIENT_STATE_PREFIX,
     JOURNAL_NAME,
+    PART_PREFIX,
     Account,
     JournalRecord,
     SegmentAdded,
@@ -315,7 +316,7 @@ class TileStore:
         used_names = {JOURNAL_NAME, *map(get_segment_name, segments)}
         with contextlib.suppress(OSError):
             for name in sorted(set(self.disk.list_files()) - used_names):
-                if not name.startswith(CLIENT_STATE_PREFIX):
+                if not name.startswith((CLIENT_STATE_PREFIX, PART_PREFIX)):
                     self.disk.remove(name)
 
     def _read_segment(self, segment: int, position: int, buffer: memoryview) -> int:

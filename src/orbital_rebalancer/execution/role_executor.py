@@ -1,0 +1,98 @@
+"""Executes the time service's calls on a satellite, and joins a leader to its own satellite."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.messages import CallMessage, Message, Tag
+from orbital_rebalancer.protocol.orbit import calls
+from orbital_rebalancer.protocol.orbit.role import OrbitRole
+from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.storage.part_store import PartStore
+
+
+class RoleExecutor:
+    """execute_effect runs the effects that a SatelliteMachine has too."""
+
+    def __init__(
+        self,
+        config: LeaderConfig,
+        machine: SatelliteMachine,
+        store: PartStore,
+        admit_effect: Callable[[effects.Effect], bool],
+        execute_effect: Callable[[effects.Effect], Any],
+    ) -> None:
+        self._config, self._machine, self._store = config, machine, store
+        self._admit_effect, self._execute_effect = admit_effect, execute_effect
+        self._ground = len(config.genesis.levels_wh)
+        self._role: OrbitRole | None = None
+        self._handler: effects.Effects[calls.Status] | None = None
+        self._call = CallMessage(Tag(0, 0, 0), 0, 0.0, 0, b"")
+        self._reports: deque[Message] = deque()
+        self._awaits_report = False
+
+    def handle_call(self, message: CallMessage) -> None:
+        """Start a call, or continue one with the answer to its request."""
+        if message.tag <= self._call.tag or message.tag.term < self._machine.tag.term:
+            return
+        self._call, call = message, calls.CALL_DECODER.decode(message.payload)
+        if isinstance(call, calls.Answer):
+            self._resume_handler(call)
+            return
+        if self._role is None or self._handler is not None:  # an unfinished call is undone
+            self._role = OrbitRole(self._config, self._machine, self._store.load_parts())
+        self._reports.clear()
+        self._handler = self._role.handle_call(call, message.tag.term, message.slot, message.time_s)
+        self._resume_handler(None)
+
+    def add_report(self, message: Message) -> None:
+        """Take what the satellite sends to the leader that it runs."""
+        self._reports.append(message)
+
+    def poll_reports(self) -> None:
+        """Let the leader go on once its satellite has reported or refused the plan."""
+        if self._awaits_report and not self._machine.is_executing:
+            self._resume_handler(self._pop_report())
+
+    def _pop_report(self) -> Message | effects.DeadlinePassed:
+        return self._reports.popleft() if self._reports else effects.DeadlinePassed(True)
+
+    def _resume_handler(self, result: Any) -> None:
+        self._awaits_report, status = False, calls.Status(is_durable=False)
+        while self._handler is not None:
+            try:
+                effect, result = self._handler.send(result), None
+            except StopIteration as stop:
+                self._handler, status = None, stop.value
+                break
+            match effect:
+                case calls.AskService():
+                    self._send_payload(self._ground, self._machine.satellite, effect.request)
+                    return
+                case calls.SendArrival():
+                    self._send_payload(effect.target, effect.target, effect.arrival)
+                case calls.SaveParts():
+                    result = self._admit_effect(effect) and self._store.save_parts(effect.parts)
+                case effects.Send():
+                    effects.run_effects(
+                        self._machine.handle_event(effect.message), self._execute_effect
+                    )
+                case effects.ReceiveEvent() if self._machine.is_executing:
+                    self._awaits_report = True
+                    return
+                case effects.ReceiveEvent():
+                    result = self._pop_report()
+                case _:
+                    result = self._execute_effect(effect)
+        self._role = self._role if status.is_durable else None
+        self._send_payload(self._ground, self._machine.satellite, status)
+
+    def _send_payload(self, target: int, source: int, payload: object) -> None:
+        """source is the node whose reply to the present call the time service awaits."""
+        call = self._call
+        endpoint = target + call.slot if target == self._ground else target
+        message = CallMessage(call.tag, source, call.time_s, call.slot, encode(payload))
+        self._execute_effect(effects.SendCall(endpoint, message))

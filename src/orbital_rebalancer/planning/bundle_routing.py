@@ -1,0 +1,107 @@
+"""Earliest-arrival store-and-forward routes for leases, state, checkpoints and notices."""
+
+import math
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.constellation.energy import sum_energy_wh
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.records.arrays import HOP, TRAINING
+from orbital_rebalancer.records.routes import RouteRequest, Routing
+
+MAX_FRAGMENT_S = 30.0
+"""A bundle that occupies a link for longer is cut, so that it can use several links and passes."""
+MAX_FRAGMENT_COUNT = 256
+FIRST_WINDOW_S = 60.0
+MAX_WINDOW_S = 2 * 86400.0
+
+Route = list[tuple[int, float]]
+"""(contact, end of the transmission) of each hop."""
+
+
+def route_bundle(world: World, request: RouteRequest) -> Routing:
+    """Route the fragments one after another, each around the links that the earlier ones use."""
+    free_s = {key: time_s for key, time_s in request.free_s.items() if time_s > request.ready_s}
+    fragment_count = _count_fragments(world, request) if request.is_divisible else 1
+    routes = []
+    for _ in range(fragment_count):
+        if not (route := _find_route(world, request, request.bits / fragment_count, free_s)):
+            return Routing()
+        free_s.update(route)
+        routes.append(route)
+    if not routes:
+        return Routing()
+    contacts, ends_s = map(np.array, zip(*(hop for route in routes for hop in route), strict=True))
+    rows, hops = world.contacts.rows[contacts], np.zeros(len(contacts), HOP)
+    hops["source"], hops["target"] = rows["source"], rows["target"]
+    hops["end_s"] = request.bits / fragment_count / rows["rate_bps"]
+    return Routing(
+        tuple(tuple(contact for contact, _ in route) for route in routes),
+        float((ends_s + rows["light_s"]).max()),
+        sum_energy_wh(world.energy.build_loads(hops, np.zeros(0, TRAINING))),
+        free_s,
+    )
+
+
+def _count_fragments(world: World, request: RouteRequest) -> int:
+    """Return 0 if not even one bit has a route."""
+    if not (route := _find_route(world, request, 1.0, {})):
+        return 0
+    indices = world.contacts.get_overlapping(request.ready_s, route[-1][1])
+    rows = world.contacts.rows
+    contact_s = float(np.median(rows["end_s"][indices] - rows["start_s"][indices]))
+    rate_bps = float(rows["rate_bps"][[contact for contact, _ in route]].min())
+    fragment_bits = rate_bps * min(MAX_FRAGMENT_S, contact_s / 2)
+    return min(math.ceil(request.bits / fragment_bits), MAX_FRAGMENT_COUNT)
+
+
+def _find_route(
+    world: World, request: RouteRequest, bits: float, free_s: dict[int, float]
+) -> Route:
+    """Search growing windows, since distant contacts are slow to generate."""
+    window_s = FIRST_WINDOW_S
+    while True:
+        end_s = request.ready_s + window_s
+        indices = world.contacts.get_overlapping(request.ready_s, end_s)
+        route = _search_contacts(world, request, bits, free_s, indices)
+        is_last = end_s >= world.contacts.end_s or window_s >= MAX_WINDOW_S
+        if is_last or (route and route[-1][1] <= end_s):
+            return route
+        window_s *= 3
+
+
+def _search_contacts(
+    world: World, request: RouteRequest, bits: float, free_s: dict[int, float], indices: IntArray
+) -> Route:
+    """Relax the contacts of the nodes whose arrival has improved, until none has."""
+    ground = world.satellite_count
+    rows = world.contacts.rows[indices]
+    sources, targets = np.minimum(rows["source"], ground), np.minimum(rows["target"], ground)
+    starts_s, durations_s = rows["start_s"].copy(), bits / rows["rate_bps"]
+    for position in np.flatnonzero(np.isin(indices, list(free_s))).tolist():
+        starts_s[position] = max(starts_s[position], free_s[int(indices[position])])
+    is_usable = ~np.isin(targets, request.avoided_nodes)
+    is_usable &= ~np.isin(indices, request.avoided_contacts)
+    is_usable &= (targets != ground) | (request.destination == ground)
+    arrivals_s, parents = np.full(ground + 1, np.inf), np.full(ground + 1, -1)
+    arrivals_s[request.source] = request.ready_s
+    is_improved = np.isfinite(arrivals_s)
+    while len(links := np.flatnonzero(is_improved[sources] & is_usable)):
+        ends_s = np.maximum(arrivals_s[sources[links]], starts_s[links]) + durations_s[links]
+        times_s = ends_s + rows["light_s"][links]
+        is_better = times_s < np.minimum(
+            arrivals_s[targets[links]], arrivals_s[request.destination]
+        )
+        is_better &= ends_s <= rows["end_s"][links]
+        links, times_s = links[is_better], times_s[is_better]
+        order = times_s.argsort(kind="stable")
+        nodes, firsts = np.unique(targets[links[order]], return_index=True)
+        arrivals_s[nodes], parents[nodes] = times_s[order[firsts]], links[order[firsts]]
+        is_improved = np.zeros_like(is_improved)
+        is_improved[nodes] = True
+    route, node = [], request.destination
+    while (link := parents[node]) >= 0:
+        route.append((int(indices[link]), float(arrivals_s[node] - rows["light_s"][link])))
+        node = sources[link]
+    return route[::-1]

@@ -1,0 +1,122 @@
+"""The commit log as one term's coordinator has replayed and extended it."""
+
+import hashlib
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.effects import (
+    AppendEntry,
+    AttemptConditions,
+    BeginAttempt,
+    Effects,
+    Record,
+)
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
+from orbital_rebalancer.protocol.orbit.journal import ServiceJournal
+from orbital_rebalancer.protocol.stopping import StoppingRule
+from orbital_rebalancer.protocol.version_store import VersionStore
+from orbital_rebalancer.records.chain import ChainEntry, ChainResolver, decode_entry
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.history import Appended
+from orbital_rebalancer.records.log import (
+    Commit,
+    Continuation,
+    Delivery,
+    Finish,
+    Genesis,
+    LogRecord,
+    Plan,
+    upgrade_plan,
+)
+
+
+class GroundLog:
+    """committed, stopping and server follow the committed chain. journal follows every fork."""
+
+    def __init__(self, config: LeaderConfig, term: int) -> None:
+        self._config, self._term = config, term
+        self._resolver = ChainResolver()
+        self.committed = CommittedState.from_genesis(config.genesis)
+        self.stopping = StoppingRule(config.scenario, self.committed)
+        self.server = VersionStore(config.model, config.evaluate)
+        self.journal = ServiceJournal()
+        self.entry_count = 0
+        self.head_hash = self._base_hash = b""
+        self.base_hashes = {0: b""}
+        """Per epoch that the ground led, the hash prefix of the entry that its plan builds on."""
+        self.digests: set[bytes] = set()
+        """Of the committed chain."""
+        self.open_plans: list[tuple[Plan, bytes]] = []
+        """The committed plans without a commit, and their ids."""
+        self.finish: Finish | None = None
+        self.begun_epoch = 0
+        """Of this term's last attempt."""
+
+    def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
+        """Take note of the log's next entry."""
+        self.journal.add_entry(entry, payload)
+        for record, digest in self._resolver.add_entry(entry):
+            if not isinstance(record, Genesis) and record.previous_hash != self.head_hash:
+                raise ConflictError(f"log entry {self.entry_count} breaks the hash chain")
+            if isinstance(record, Delivery):
+                self._apply_delivery(record)
+            else:
+                self._apply_link(record, digest)
+        self.entry_count += 1
+
+    def _apply_delivery(self, delivery: Delivery) -> None:
+        self.committed = self.committed.apply_delivery(delivery)
+        self.stopping.add_delivery(delivery, self.committed)
+        for checkpoint in delivery.checkpoints:
+            self.server.add_version(checkpoint.model, None)
+
+    def _apply_link(self, record: LogRecord, digest: bytes) -> None:
+        self.head_hash, prefix = digest, digest[:HASH_PREFIX_BYTES]
+        self.digests.add(digest)
+        if isinstance(record, Plan):
+            self.open_plans.append((upgrade_plan(record, self._config.scenario.training), prefix))
+            if record.schedule.leader is None:
+                self.base_hashes[record.epoch] = self._base_hash
+        elif isinstance(record, Finish):
+            self.finish = record
+        elif isinstance(record, Continuation):
+            self.finish = None
+            self.stopping.poll_satellites()
+        elif isinstance(record, Genesis):
+            if record.job_id != self._config.genesis.job_id:
+                raise InputError("the commit log belongs to another scenario or data set")
+            self.committed, self._base_hash = CommittedState.from_genesis(record), prefix
+            self.server.add_initial_version(record.files)
+        elif isinstance(record, Commit):
+            plan, self.open_plans, self._base_hash = self.open_plans[0][0], [], prefix
+            self.committed = self.committed.apply_commit(plan, record)
+            self.stopping.add_commit(plan, record, self.committed)
+            if record.model is not None:
+                self.server.add_version(record.model, plan.schedule.get_recipe())
+        elif not isinstance(record, Delivery):
+            self.committed, self._base_hash = self.committed.apply_change_of_leader(record), prefix
+            self.stopping.add_change_of_leader(self.committed)
+
+    def _append_entry(self, entry: ChainEntry, payload: bytes) -> Effects[None]:
+        yield AppendEntry(self.entry_count, payload)
+        yield Record(Appended(self._term, self.entry_count))
+        self.add_entry(entry, payload)
+
+    def append_record(self, record: LogRecord) -> Effects[None]:
+        payload = encode(record)
+        yield from self._append_entry(ChainEntry(record, hashlib.sha256(payload).digest()), payload)
+
+    def journal_entry(self, payload: bytes) -> Effects[ChainEntry]:
+        """Append a provisional entry unless the log has it. That does not commit it."""
+        entry = decode_entry(payload)
+        if entry.digest not in self._resolver.provisional and entry.digest not in self.digests:
+            yield from self._append_entry(entry, payload)
+        return entry
+
+    def begin_attempt(self, tag: Tag, plan: Plan) -> Effects[AttemptConditions]:
+        self.begun_epoch = tag.epoch
+        effect = BeginAttempt(tag, plan, self.journal.earlier_deadline_s)
+        conditions: AttemptConditions = yield effect
+        return conditions

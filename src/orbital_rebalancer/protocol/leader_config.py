@@ -1,0 +1,35 @@
+"""What a leader needs to know about the job, on the ground or in orbit."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, RecordArray
+from orbital_rebalancer.constellation.energy import EnergyModel
+from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.protocol.model_server import ModelConfig
+from orbital_rebalancer.records.log import Genesis
+from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.scenario.schema import Scenario
+
+
+@dataclass(frozen=True)
+class LeaderConfig:
+    """A satellite uses only scenario, model, energy and read_clock_s."""
+
+    scenario: Scenario
+    genesis: Genesis
+    """Without its files."""
+    model: ModelConfig
+    slot: int
+    energy: EnergyModel
+    planner: EpochPlanner
+    build_restoration_planner: Callable[[], EpochPlanner]
+    evaluate: Callable[[Float32Array], FloatArray]
+    """Returns the validation recall per class."""
+    read_archive: Callable[[int, int], ByteArray]
+    """Returns the records of [first_id, stop_id) from the ground archive."""
+    read_clock_s: Callable[[], float]
+    """The wall clock, for statistics and cluster.restoration_timeout_s."""
+    route_bundle: Callable[[RouteRequest], Routing]
+    read_contact: Callable[[int], RecordArray]
+    """Returns the CONTACT row with an index."""

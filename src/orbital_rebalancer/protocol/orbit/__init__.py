@@ -1,0 +1,1 @@
+"""Leading from orbit: leases, provisional chains, bundles and the time service."""

@@ -1,0 +1,140 @@
+"""Bundles: the messages that travel by store-and-forward, outside any plan."""
+
+import math
+
+import msgspec
+
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.records.codec import build_decoder
+
+MIN_HEARTBEAT_INTERVAL_S = 10.0
+HEARTBEAT_INTERVAL_SHARE = 0.1
+NOTICE_BUDGET_SHARE = 0.01
+"""The part of training.energy_budget_wh that a leader leaves for the ground's notices."""
+
+
+def compute_heartbeat_interval_s(time_s: float) -> float:
+    """Return how long a leader may stay silent at time_s."""
+    return max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
+
+
+def slice_entries(
+    parent_hash: bytes, entries: list[tuple[bytes, bytes]], digest: bytes
+) -> list[tuple[bytes, bytes]] | None:
+    """Return those of entries, which follow parent_hash, after digest. None if it is not there."""
+    digests = [parent_hash, *(entry[0] for entry in entries)]
+    return entries[digests.index(digest) :] if digest in digests else None
+
+
+class Bundle(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    lease: int
+    tensors: bytes = b""
+    """The part that is charged at the model's nominal size."""
+
+
+class Notice(Bundle, frozen=True, kw_only=True):
+    """From the ground to a leader: what is committed, and how long the lease now lasts."""
+
+    time_s: float
+    head_hash: bytes
+    epoch: int
+    """The last committed epoch."""
+    expiry_s: float
+    """A time that has passed ends the lease."""
+    accuracies: tuple[float, ...] = ()
+    version_rounds: tuple[int, ...] = ()
+    needs_reply: bool = False
+    handover_epoch: int = 0
+    """Of the last former leader that forwarded it. It only follows later handovers."""
+
+
+class Grant(Bundle, frozen=True, kw_only=True):
+    """From the ground to a lease's holder. Without tensors or checkpoint, the seed is the model."""
+
+    state: bytes
+    """The compressed CommittedState."""
+    notice: Notice
+    checkpoint: str = ""
+    """The Report whose model the holder has kept since it downlinked it."""
+    energy_wh: float = 0.0
+    """What this bundle costs on its way."""
+
+
+class Heartbeat(Bundle, frozen=True, kw_only=True):
+    """From a leader to the ground, which revokes the lease if the next one fails to arrive."""
+
+    leader: int | None
+    """The satellite to answer. None confirms that training has stopped."""
+    next_arrival_s: float
+
+
+class Report(Bundle, frozen=True, kw_only=True):
+    """From a leader to the ground. tensors is the checkpoint after the last of entries, if any."""
+
+    leader: int
+    parent_hash: bytes
+    entries: list[tuple[bytes, bytes]]
+    """As in Replica.tail."""
+    is_final: bool = False
+    """Whether the leader gives the lease back."""
+    is_expired: bool = False
+    stop: Stop | None = None
+    """Why a final report ends the job."""
+
+    @property
+    def head_hash(self) -> bytes:
+        return self.entries[-1][0] if self.entries else self.parent_hash
+
+
+class Replica(msgspec.Struct, kw_only=True):
+    """One fork of the chain, as a leader or a standby holds it."""
+
+    state: CommittedState
+    notice: Notice
+    """The newest one. tail starts at its head_hash."""
+    tail: list[tuple[bytes, bytes]] = []
+    """(digest, compressed payload) of each entry that is not known to be committed."""
+    has_open_plan: bool = False
+
+    @property
+    def head_hash(self) -> bytes:
+        return self.tail[-1][0] if self.tail else self.notice.head_hash
+
+    def list_entries_after(self, digest: bytes) -> list[tuple[bytes, bytes]] | None:
+        """Return the part of tail that follows the entry with digest, or None if it has none."""
+        return slice_entries(self.notice.head_hash, self.tail, digest)
+
+
+class DownlinkState(msgspec.Struct, kw_only=True):
+    """What a chain's leaders have sent to the ground."""
+
+    in_flight: list[tuple[bytes, float]] = []
+    """(digest of its last entry, planned arrival) of each report with entries."""
+    checkpoint_round_count: int = 0
+    checkpoint_s: float = 0.0
+    checkpoint_wh: float = 0.0
+    next_heartbeat: tuple[int, float] | None = None
+    """The satellite from which the ground expects it, and the latest time for it to leave."""
+
+
+class Replication(Bundle, frozen=True, kw_only=True):
+    """From a leader to a standby or its successor.
+
+    With replica, tensors is the server's state. Otherwise it is the sum of the round in entries.
+    """
+
+    epoch: int
+    takeover_s: float = math.inf
+    """When to take over if no later plan has arrived. Infinity dismisses a standby."""
+    replica: Replica | None = None
+    downlink: DownlinkState | None = None
+    energy_wh: float = 0.0
+    """Both are set in a handover. No commit has counted this energy yet."""
+    parent_hash: bytes = b""
+    entries: list[tuple[bytes, bytes]] = []
+    notice: Notice | None = None
+
+
+AnyBundle = Notice | Grant | Heartbeat | Report | Replication
+BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)

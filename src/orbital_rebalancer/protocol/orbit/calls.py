@@ -1,0 +1,163 @@
+"""What the time service and a node say to each other. None of it crosses a simulated link.
+
+The service stands in for a node's clock and link layer. It also evaluates the planner and the
+router, which are pure functions of a request and the contact plan, and journals entries.
+"""
+
+import math
+
+import msgspec
+
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.protocol.effects import Effect
+from orbital_rebalancer.protocol.messages import Tick
+from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+
+Segments = list[tuple[float, float]]
+"""(start_s, end_s) of each uninterrupted part of a transmission."""
+
+
+class Parcel(msgspec.Struct, frozen=True):
+    """The header of fragment index of the count fragments of a bundle."""
+
+    bundle: str
+    kind: str
+    index: int
+    count: int
+    destination: int
+    bits: float
+    tensor_byte_count: int
+    route: tuple[int, ...]
+    """The remaining contacts."""
+    ready_s: float
+    confers_leadership: bool = False
+    """If so, a satellite that cannot deliver the whole bundle opens it itself."""
+    failure_count: int = 0
+    avoided_nodes: tuple[int, ...] = ()
+    avoided_contacts: tuple[int, ...] = ()
+
+    @property
+    def key(self) -> str:
+        return f"{self.bundle}.{self.index}"
+
+
+class Poll(msgspec.Struct, frozen=True, tag=True):
+    """Asks only for the node's Status."""
+
+
+class Wake(msgspec.Struct, frozen=True, tag=True):
+    """Status.due_s has come."""
+
+    epoch: int
+    """The number of a plan that starts now. It is unique over all forks, like a timestamp."""
+    entries: list[bytes]
+    """The last plan that this node journaled, and its commit. Its disk may lack them."""
+
+
+class Transmit(msgspec.Struct, frozen=True, tag=True):
+    """The link layer has sent the parcel key to the node target."""
+
+    key: str
+    source: int
+    target: int
+    segments: Segments
+    is_complete: bool
+    """False if the contact closed first."""
+    is_delivered: bool
+
+
+class Arrival(msgspec.Struct, frozen=True, tag=True):
+    """A parcel, as it crosses the socket from its sender to its receiver."""
+
+    parcel: Parcel
+    data: bytes
+    segments: Segments
+
+
+class Acknowledge(msgspec.Struct, frozen=True, tag=True):
+    """Whether target has taken custody of the parcel key. The link is free from free_s."""
+
+    key: str
+    target: int
+    free_s: float
+    is_sent: bool
+    is_accepted: bool
+
+
+class Status(msgspec.Struct, frozen=True, tag=True):
+    """Ends every call."""
+
+    clock_s: float = 0.0
+    """The last time at which the node's state changed."""
+    due_s: float = math.inf
+    parcels: list[Parcel] = []
+    is_refused: bool = False
+    """Whether the node lacked the energy for a Transmit or an Arrival."""
+    is_durable: bool = True
+    """False if its disk failed. The call then had no effect."""
+
+
+class PlanRequest(msgspec.Struct, frozen=True, tag=True):
+    snapshot: PlannerInput
+
+
+class PlanResult(msgspec.Struct, frozen=True, tag=True):
+    """Without a schedule, reason is that of the planner's InfeasibleError."""
+
+    schedule: Schedule | None
+    wall_s: float = 0.0
+    reason: str = ""
+
+
+class JournalRequest(msgspec.Struct, frozen=True, tag=True):
+    """Record a provisional entry, for `check`, `resume` and the report."""
+
+    payload: bytes
+
+
+class AttemptRequest(msgspec.Struct, frozen=True, tag=True):
+    """Journal the plan in payload, and let mission time run for it as in StartTimeouts."""
+
+    payload: bytes
+    reserved_hops: RecordArray
+    ticks: list[Tick]
+    next_snapshot: PlannerInput | None = None
+    """What the leader expects to plan from next. It only fills a cache."""
+
+
+class Confirmation(msgspec.Struct, frozen=True, tag=True):
+    """Answers a JournalRequest or an AttemptRequest. See AttemptConditions."""
+
+    may_have_started: bool = False
+
+
+Call = Poll | Wake | Transmit | Arrival | Acknowledge
+Request = PlanRequest | RouteRequest | JournalRequest | AttemptRequest
+Answer = PlanResult | Routing | Confirmation
+
+CALL_DECODER: msgspec.msgpack.Decoder[Call | Answer] = build_decoder(Call | Answer)
+REPLY_DECODER: msgspec.msgpack.Decoder[Request | Status | Arrival] = build_decoder(
+    Request | Status | Arrival
+)
+
+
+class AskService(Effect, frozen=True):
+    """Result: the time service's Answer."""
+
+    request: Request
+
+
+class SendArrival(Effect, frozen=True):
+    """Send a parcel to the node target."""
+
+    target: int
+    arrival: Arrival
+
+
+class SaveParts(Effect, frozen=True):
+    """Atomically and durably replace a satellite's parts. Result: whether the disk accepted it."""
+
+    parts: dict[str, bytes]
+    time_s: float

@@ -1,0 +1,226 @@
+"""A node's custody of parcels: it keeps each one until the next node has stored it."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+import msgspec
+from msgspec.structs import replace
+
+from orbital_rebalancer.protocol.effects import Effect, Effects, Record
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.orbit.bundles import (
+    BUNDLE_DECODER,
+    AnyBundle,
+    Bundle,
+    Grant,
+    Replication,
+)
+from orbital_rebalancer.protocol.orbit.calls import (
+    Acknowledge,
+    Arrival,
+    AskService,
+    Parcel,
+    SendArrival,
+    Transmit,
+)
+from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.history import BundleReceived, ParcelSent
+from orbital_rebalancer.records.routes import RouteRequest, Routing
+from orbital_rebalancer.training.cost import compute_nominal_ratio
+
+HEADER_BYTES = 1024
+"""Charged for a parcel's header, besides its route."""
+ROUTE_BYTES_PER_HOP = 5
+MAX_FAILURE_COUNT = 4
+"""A parcel is dropped after more failed hops. Its origin sends again what is still needed."""
+MAX_AVOIDED_NODE_COUNT = 32
+"""Detours around this many relays do not count as failures."""
+RETRY_DELAY_S = 1.0
+MAX_INBOX_BUNDLE_COUNT = 16
+"""Incomplete bundles that a node keeps. Some of their fragments may never come."""
+
+_FRAGMENT_DECODER = build_decoder(tuple[bytes, bytes])
+
+
+class Mailbox(msgspec.Struct):
+    """The durable state of a Courier, without the parcels' data."""
+
+    clock_s: float = 0.0
+    outbox: list[Parcel] = []
+    inbox: list[Parcel] = []
+    bundle_count: int = 0
+    last_arrival: tuple[str, float] = ("", 0.0)
+    """A hop that a rewind repeats is not accepted twice."""
+    free_s: dict[int, float] = {}
+    """See RouteRequest."""
+
+
+class Courier:
+    """data holds the bytes of each parcel of mailbox, by its key."""
+
+    def __init__(
+        self, config: LeaderConfig, node: int, mailbox: Mailbox, parts: dict[str, bytes]
+    ) -> None:
+        self.node, self.mailbox = node, mailbox
+        self._ground = len(config.genesis.levels_wh)
+        self._nominal_ratio = compute_nominal_ratio(config.model.layout, config.scenario)
+        self.may_retry = config.scenario.training.energy_budget_wh is None
+        """An energy budget covers only the route that a bundle's origin has planned."""
+        self.data = {parcel.key: parts[parcel.key] for parcel in mailbox.outbox + mailbox.inbox}
+
+    @property
+    def time_s(self) -> float:
+        return self.mailbox.clock_s
+
+    def count_bits(self, byte_count: int, tensor_byte_count: int = 0) -> float:
+        """Return the nominal size of a parcel whose byte_count includes tensor_byte_count."""
+        return 8 * (HEADER_BYTES + byte_count + (self._nominal_ratio - 1) * tensor_byte_count)
+
+    def build_request(self, destination: int, bundle: Bundle) -> RouteRequest:
+        bits = self.count_bits(len(encode(bundle)), len(bundle.tensors))
+        return RouteRequest(self.node, destination, self.time_s, bits, self.mailbox.free_s)
+
+    def route_bundle(self, destination: int, bundle: Bundle) -> Effects[Routing]:
+        routing: Routing = yield AskService(self.build_request(destination, bundle))
+        return routing
+
+    def predict_arrival_s(self, source: int, destination: int, time_s: float) -> Effects[float]:
+        """Return when a small bundle arrives that leaves source at time_s."""
+        request = RouteRequest(source, destination, time_s, self.count_bits(0), is_divisible=False)
+        routing: Routing = yield AskService(request)
+        return routing.arrival_s
+
+    def post_bundle(self, destination: int, bundle: Bundle, routing: Routing) -> None:
+        """Queue one parcel for each route of routing. Each has an equal part of the tensors."""
+        mailbox, count = self.mailbox, len(routing.routes)
+        if count == 0:
+            return
+        mailbox.bundle_count, mailbox.free_s = mailbox.bundle_count + 1, routing.free_s
+        name = f"{self.node}-{round(1000 * self.time_s)}-{mailbox.bundle_count}"
+        is_handover = isinstance(bundle, Replication) and bundle.downlink is not None
+        fields = _split_bytes(encode(replace(bundle, tensors=b"")), count)
+        for index, tensors in enumerate(_split_bytes(bundle.tensors, count)):
+            data, route = encode((fields[index], tensors)), routing.routes[index]
+            parcel = Parcel(
+                bundle=name,
+                kind=type(bundle).__name__,
+                index=index,
+                count=count,
+                destination=destination,
+                bits=self.count_bits(len(data) + ROUTE_BYTES_PER_HOP * len(route), len(tensors)),
+                tensor_byte_count=len(tensors),
+                route=route,
+                ready_s=self.time_s,
+                confers_leadership=count == 1 and (is_handover or isinstance(bundle, Grant)),
+            )
+            mailbox.outbox.append(parcel)
+            self.data[parcel.key] = data
+
+    def find_parcel(self, key: str) -> Parcel | None:
+        """Return None if a disk fault has removed the parcel from the outbox."""
+        return next((parcel for parcel in self.mailbox.outbox if parcel.key == key), None)
+
+    def transmit_parcel(self, parcel: Parcel, call: Transmit) -> Iterator[Effect]:
+        if call.is_complete:
+            data = self.data[parcel.key]
+            sizes = parcel.bits, len(data), parcel.tensor_byte_count
+            link = call.source, call.target, parcel.route[0]
+            yield Record(
+                ParcelSent(
+                    *link,
+                    parcel.bundle,
+                    parcel.kind,
+                    parcel.index,
+                    parcel.count,
+                    call.segments,
+                    *sizes,
+                )
+            )
+            if call.is_delivered:
+                yield SendArrival(
+                    min(call.target, self._ground), Arrival(parcel, data, call.segments)
+                )
+
+    def accept_parcel(self, parcel: Parcel, data: bytes) -> Effects[list[bytes]]:
+        """Take custody. Return the fragments of a bundle for this node, once all have arrived."""
+        mailbox = self.mailbox
+        if mailbox.last_arrival == (parcel.key, self.time_s) or parcel.key in self.data:
+            return []
+        mailbox.last_arrival, self.data[parcel.key] = (parcel.key, self.time_s), data
+        if parcel.destination != self.node:
+            mailbox.outbox.append(replace(parcel, route=parcel.route[1:], ready_s=self.time_s))
+            return []
+        mailbox.inbox.append(parcel)
+        keys = [replace(parcel, index=index).key for index in range(parcel.count)]
+        bundles = list(dict.fromkeys(other.bundle for other in mailbox.inbox))
+        fragments = [self.data[key] for key in keys] if self.data.keys() >= set(keys) else []
+        if fragments:
+            bundles.remove(parcel.bundle)
+            yield Record(BundleReceived(self.node, parcel.bundle, self.time_s))
+        for other in list(mailbox.inbox):
+            if other.bundle not in bundles[-MAX_INBOX_BUNDLE_COUNT:]:
+                mailbox.inbox.remove(other)
+                del self.data[other.key]
+        return fragments
+
+    def acknowledge_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[list[bytes]]:
+        """Release or reroute parcel. Return its bundle's fragments if this node is to open it."""
+        mailbox, contact, data = self.mailbox, parcel.route[0], self.data.pop(parcel.key)
+        mailbox.outbox = [
+            replace(other, ready_s=max(other.ready_s, call.free_s))
+            if other.route[0] == contact
+            else other
+            for other in mailbox.outbox
+            if other is not parcel
+        ]
+        if call.is_accepted:
+            return []
+        may_open = parcel.confers_leadership and self.node != self._ground
+        is_refused_by_destination = call.is_sent and len(parcel.route) == 1
+        may_retry = self.may_retry and parcel.failure_count < MAX_FAILURE_COUNT
+        if may_retry and not (may_open and is_refused_by_destination):
+            rerouted = yield from self._reroute_parcel(parcel, call)
+            if rerouted is not None:
+                mailbox.outbox.append(rerouted)
+                self.data[parcel.key] = data
+                return []
+        if may_open:
+            yield Record(BundleReceived(self.node, parcel.bundle, self.time_s))
+        return [data] if may_open else []
+
+    def _reroute_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[Parcel | None]:
+        nodes, contacts = parcel.avoided_nodes, parcel.avoided_contacts
+        if call.is_sent and len(parcel.route) > 1:
+            nodes += (call.target,)
+        elif call.is_sent:
+            contacts += parcel.route
+        # Otherwise this node was down or lacked the energy, or the contact closed.
+        delay_s = 0.0 if call.is_sent else RETRY_DELAY_S * (4**parcel.failure_count - 1)
+        ready_s = self.time_s + delay_s
+        routing: Routing = yield AskService(
+            RouteRequest(
+                self.node, parcel.destination, ready_s, parcel.bits, {}, nodes, contacts, False
+            )
+        )
+        if not routing.routes:
+            return None
+        is_detour = nodes != parcel.avoided_nodes and len(nodes) <= MAX_AVOIDED_NODE_COUNT
+        return replace(
+            parcel,
+            route=routing.routes[0],
+            ready_s=ready_s,
+            failure_count=parcel.failure_count + (not is_detour),
+            avoided_nodes=nodes,
+            avoided_contacts=contacts,
+        )
+
+
+def _split_bytes(data: bytes, count: int) -> list[bytes]:
+    bounds = (len(data) * index // count for index in range(count + 1))
+    return [data[first:stop] for first, stop in pairwise(bounds)]
+
+
+def join_fragments(fragments: list[bytes]) -> AnyBundle:
+    """Return the bundle that post_bundle cut into fragments."""
+    fields, tensors = zip(*map(_FRAGMENT_DECODER.decode, fragments), strict=True)
+    return replace(BUNDLE_DECODER.decode(b"".join(fields)), tensors=b"".join(tensors))

@@ -1,0 +1,45 @@
+"""What the time service reads from the log, over all forks."""
+
+from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
+from orbital_rebalancer.records.chain import ChainEntry, get_author
+from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Lease, Plan
+
+
+class ServiceJournal:
+    def __init__(self) -> None:
+        self.epoch = 0
+        self.time_s = 0.0
+        """The latest time at which an entry shows that an event has run."""
+        self.earlier_deadline_s = self._deadline_s = -1.0
+        """The latest deadline of the plans before the last."""
+        self.last_entries: dict[int, list[bytes]] = {}
+        """See Wake.entries."""
+        self.occupancy = LinkOccupancy()
+        self.ground_parts: dict[str, bytes] = {}
+        self.round_count = 0
+        self.leader: int | None = None
+        """Both describe the newest entry's fork, for display."""
+        self._round_counts: dict[bytes, int] = {}
+        self._has_lease = False
+
+    def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
+        record, author = entry.record, get_author(entry.record)
+        if not isinstance(record, Genesis | Delivery):
+            has_round = isinstance(record, Commit) and record.get_round() is not None
+            self.round_count = self._round_counts.get(record.previous_hash, 0) + has_round
+            self._round_counts[entry.digest], self.leader = self.round_count, author
+        if isinstance(record, Plan):
+            self.epoch, self.time_s = record.epoch, record.schedule.start_s
+            self.earlier_deadline_s = self._deadline_s
+            self._deadline_s = max(self._deadline_s, record.schedule.deadline_s)
+            if self._has_lease:
+                self.occupancy.add_schedule(record.schedule)
+            if author is not None:
+                self.last_entries[author] = [payload]
+        elif isinstance(record, Commit) and author in self.last_entries:
+            self.last_entries[author][1:] = [payload]
+        elif isinstance(record, Lease):
+            self._has_lease, self.time_s = True, record.time_s
+        elif isinstance(record, Delivery):
+            self.time_s, parts = record.time_s, self.ground_parts | record.parts
+            self.ground_parts = {name: data for name, data in parts.items() if data is not None}

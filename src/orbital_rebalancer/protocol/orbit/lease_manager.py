@@ -1,0 +1,329 @@
+"""The ground's side of a lease: it grants, commits what arrives, answers and revokes."""
+
+import math
+import zlib
+
+import msgspec
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from orbital_rebalancer.protocol.effects import Effects
+from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.orbit.bundles import (
+    BUNDLE_DECODER,
+    NOTICE_BUDGET_SHARE,
+    Grant,
+    Heartbeat,
+    Notice,
+    Report,
+    compute_heartbeat_interval_s,
+    slice_entries,
+)
+from orbital_rebalancer.protocol.orbit.calls import (
+    Acknowledge,
+    Arrival,
+    Call,
+    Status,
+    Transmit,
+    Wake,
+)
+from orbital_rebalancer.protocol.orbit.courier import Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
+
+LEASE_ORBIT_COUNT = 4
+"""A lease expires this many orbits after the ground last renewed it."""
+HEARTBEAT_SLACK_S = 2.0
+PROBE_LATENCY_FACTOR = 1.5
+MAX_WAITING_COUNT = 16
+
+
+class LeaseState(msgspec.Struct):
+    """The part "lease". The others are the parcels and the waiting reports."""
+
+    mailbox: Mailbox = msgspec.field(default_factory=Mailbox)
+    number: int = 0
+    """Of the last lease whose Grant was sent."""
+    leader: int = 0
+    due_s: float = math.inf
+    """When the next heartbeat, or the answer to a probe, is overdue."""
+    probe: tuple[str, float] | None = None
+    """The parcel of the last probe, and how long its answer may take once it has left."""
+    is_probed: bool = False
+    is_stopping: bool = False
+    is_returned: bool = False
+    stop: Stop | None = None
+    unanswered: list[int] = []
+    waiting: list[tuple[str, int | None]] = []
+    """(bundle, keeper) of each report that is not yet committed. It may have overtaken another."""
+    keeper: tuple[str, int, int] | None = None
+    """(bundle, satellite, version) of the newest checkpoint, if a relay has kept it."""
+    notice_energy_wh: float = 0.0
+
+
+_STATE_DECODER = build_decoder(LeaseState)
+
+
+class LeaseManager:
+    """Each call appends at most one entry that changes its state, so it can be repeated."""
+
+    def __init__(self, config: LeaderConfig, log: GroundLog) -> None:
+        self._config, self._log, self._training = config, log, config.scenario.training
+        self._ground, parts = len(log.committed.silent), log.journal.ground_parts
+        self._state: LeaseState = (
+            _STATE_DECODER.decode(parts["lease"]) if "lease" in parts else LeaseState()
+        )
+        self._courier = Courier(config, self._ground, self._state.mailbox, parts)
+        self._reports = {bundle: parts[bundle] for bundle, _ in self._state.waiting}
+        self.stop: Stop | None = None
+        """Set when a lease has ended in a way that ends the job."""
+
+    @property
+    def is_leased(self) -> bool:
+        return self._log.committed.lease_holder is not None
+
+    def build_status(self) -> Status:
+        state, committed = self._state, self._log.committed
+        time_s, due_s = max(state.mailbox.clock_s, committed.time_s), math.inf
+        if self.is_leased:
+            due_s = min(state.due_s, self._training.horizon_s)
+            if state.number != committed.lease or self._must_stop() or self._find_extension():
+                due_s = time_s
+        due_s = state.mailbox.clock_s if state.unanswered else due_s
+        return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
+
+    def grant_lease(self, holder: int) -> Effects[None]:
+        """The lease goes to a relay that has the model, if one is known."""
+        keeper, time_s = self._find_keeper(), self._log.committed.time_s
+        yield from self._append_lease(keeper[1] if keeper else holder, time_s, "granted")
+
+    def _find_keeper(self) -> tuple[str, int, int] | None:
+        keeper = self._state.keeper
+        return keeper if keeper and keeper[2] == self._log.committed.model_version else None
+
+    def handle_call(self, call: Call, time_s: float, sender: int = 0) -> Effects[Status]:
+        """sender is the satellite from which an Arrival comes."""
+        courier, state = self._courier, self._state
+        parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
+        state.mailbox.clock_s = time_s
+        if isinstance(call, Transmit) and parcel is not None:
+            yield from courier.transmit_parcel(parcel, call)
+        elif isinstance(call, Acknowledge) and parcel is not None:
+            if call.is_accepted and state.probe and state.probe[0] == parcel.key:
+                state.is_probed, state.due_s = True, time_s + state.probe[1]
+            yield from courier.acknowledge_parcel(parcel, call)
+            yield from self._save_state()
+        elif isinstance(call, Arrival):
+            if fragments := (yield from courier.accept_parcel(call.parcel, call.data)):
+                keeper = sender if call.parcel.count == 1 else None
+                self._open_bundle(call.parcel.bundle, fragments, keeper)
+            yield from self._save_state()
+        elif isinstance(call, Wake):
+            yield from self._handle_wake()
+        return self.build_status()
+
+    def _open_bundle(self, name: str, fragments: list[bytes], keeper: int | None) -> None:
+        state, bundle = self._state, join_fragments(fragments)
+        assert isinstance(bundle, Heartbeat | Report), "the ground receives no other bundles"
+        is_current = self.is_leased and bundle.lease == self._log.committed.lease
+        if bundle.leader is None:
+            state.due_s = self._courier.time_s if is_current and state.is_stopping else state.due_s
+            return
+        needs_notice = isinstance(bundle, Heartbeat)
+        if is_current and not (state.is_stopping or state.is_returned):
+            if isinstance(bundle, Heartbeat):
+                due_s = bundle.next_arrival_s + HEARTBEAT_SLACK_S
+                state.leader = (
+                    bundle.leader if due_s >= state.due_s or state.probe else state.leader
+                )
+                state.due_s, state.probe, state.is_probed = max(state.due_s, due_s), None, False
+            else:
+                needs_notice = bool(state.waiting)
+                self._reports[name] = encode(bundle)
+                state.waiting = [*state.waiting, (name, keeper)][-MAX_WAITING_COUNT:]
+        if needs_notice and bundle.leader not in state.unanswered:
+            state.unanswered.append(bundle.leader)
+
+    def _must_stop(self) -> bool:
+        return self._log.stopping.has_result and not self._state.is_stopping
+
+    def _get_report(self, name: str) -> Report:
+        report = BUNDLE_DECODER.decode(self._reports[name])
+        assert isinstance(report, Report)
+        return report
+
+    def _find_extension(self) -> tuple[str, int | None] | None:
+        """Return the first of the waiting reports that include the head of the log."""
+        if not self.is_leased or self._log.stopping.has_result or self._state.is_returned:
+            return None
+        for name, keeper in self._state.waiting:
+            report = self._get_report(name)
+            if slice_entries(report.parent_hash, report.entries, self._log.head_hash) is not None:
+                return name, keeper
+        return None
+
+    def _save_state(self) -> Effects[None]:
+        """Append a Delivery, which also commits a report if one extends the head."""
+        log, state, checkpoints = self._log, self._state, []
+        head_hash, digests = log.head_hash, set()
+        if extension := self._find_extension():
+            name, keeper = extension
+            report, round_count, loss = self._get_report(name), log.committed.round_count, None
+            for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
+                record, head_hash = yield from log.journal_entry(zlib.decompress(entry))
+                digests.add(head_hash)
+                if isinstance(record, Commit) and record.round is not None:
+                    round_count, loss = round_count + 1, record.round.loss
+            if round_count > log.committed.round_count:
+                model = yield from log.server.store_checkpoint(report.tensors, round_count, loss)
+                data_hash = xxh3_64_intdigest(report.tensors)
+                checkpoints.append(
+                    Checkpoint(
+                        model=model, round_count=round_count, bundle=name, data_hash=data_hash
+                    )
+                )
+                state.keeper = None if keeper is None else (name, keeper, model.version)
+            if report.is_final:
+                state.is_returned, state.stop = True, report.stop
+                state.due_s = self._courier.time_s
+                state.keeper = state.keeper if report.is_expired else None
+        state.waiting = [
+            waiting
+            for waiting in state.waiting
+            if (digest := self._get_report(waiting[0]).head_hash) not in digests
+            and digest not in log.digests
+        ]
+        self._reports = {name: self._reports[name] for name, _ in state.waiting}
+        parts = self._reports | self._courier.data | {"lease": encode(state)}
+        saved = log.journal.ground_parts
+        changes = {
+            name: parts.get(name)
+            for name in sorted(saved.keys() | parts.keys())
+            if parts.get(name) != saved.get(name)
+        }
+        yield from log.append_record(
+            Delivery(
+                previous_hash=head_hash,
+                time_s=self._courier.time_s,
+                checkpoints=tuple(checkpoints),
+                parts=changes,
+            )
+        )
+
+    def _handle_wake(self) -> Effects[None]:
+        state, time_s = self._state, self._courier.time_s
+        if self.is_leased and time_s >= self._training.horizon_s:
+            return (yield from self._append_lease(None, time_s, "the horizon has passed"))
+        if self.is_leased and state.number != self._log.committed.lease:
+            yield from self._send_grant()
+        elif self.is_leased and self._must_stop():
+            state.is_stopping, state.probe = True, None
+            if not state.is_returned:
+                state.unanswered = sorted({*state.unanswered, state.leader})
+                state.due_s = time_s + self._training.max_contact_wait_s
+        elif self.is_leased and time_s >= state.due_s and not self._find_extension():
+            if state.is_stopping or state.is_returned or state.is_probed:
+                return (yield from self._end_lease())
+            yield from self._send_probe()
+        for leader in state.unanswered:
+            yield from self._send_notice(leader, needs_reply=False)
+        state.unanswered = []
+        return (yield from self._save_state())
+
+    def _end_lease(self) -> Effects[None]:
+        state, reason = self._state, "no heartbeat arrived, and a probe was not answered"
+        if state.is_stopping:
+            reason = "training has stopped"
+        elif state.is_returned:
+            reason, self.stop = "the leader gave it back", state.stop
+        elif self._training.energy_budget_wh:
+            self.stop = (
+                "infeasible",
+                "the leading satellite is unreachable, and may have spent the rest of "
+                "training.energy_budget_wh",
+            )
+        yield from self._append_lease(None, self._courier.time_s, reason)
+
+    def _append_lease(self, holder: int | None, time_s: float, reason: str) -> Effects[None]:
+        committed = self._log.committed
+        lease = Lease(
+            previous_hash=self._log.head_hash,
+            number=committed.lease + 1,
+            holder=holder,
+            time_s=time_s,
+            expiry_s=time_s if holder is None else self._compute_expiry_s(time_s),
+            levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
+            reason=reason,
+        )
+        yield from self._log.append_record(lease)
+
+    def _compute_expiry_s(self, time_s: float) -> float:
+        return time_s + LEASE_ORBIT_COUNT * float(self._config.energy.period_s.max())
+
+    def _build_notice(self) -> Notice:
+        committed, time_s = self._log.committed, self._courier.time_s
+        return Notice(
+            lease=committed.lease,
+            time_s=time_s,
+            head_hash=self._log.head_hash,
+            epoch=committed.epoch,
+            expiry_s=time_s if self._state.is_stopping else self._compute_expiry_s(time_s),
+            accuracies=committed.accuracies,
+            version_rounds=committed.version_rounds,
+        )
+
+    def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:
+        """Return the planned arrival, or infinity."""
+        notice = replace(self._build_notice(), needs_reply=needs_reply)
+        routing = yield from self._courier.route_bundle(leader, notice)
+        energy_wh = self._state.notice_energy_wh + routing.energy_wh
+        if energy_wh > NOTICE_BUDGET_SHARE * (self._training.energy_budget_wh or math.inf):
+            return math.inf
+        self._state.notice_energy_wh = energy_wh
+        self._courier.post_bundle(leader, notice, routing)
+        return routing.arrival_s
+
+    def _compute_reply_timeout_s(self, arrival_s: float) -> Effects[float]:
+        """Return how long to wait for the answer to a bundle that reaches leader at arrival_s."""
+        time_s, leader = self._courier.time_s, self._state.leader
+        if arrival_s < math.inf:
+            arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, arrival_s)
+        return PROBE_LATENCY_FACTOR * (arrival_s - time_s) + compute_heartbeat_interval_s(time_s)
+
+    def _send_probe(self) -> Effects[None]:
+        """A probe counts once it has left. While the stations are out, the lease stays."""
+        state, time_s = self._state, self._courier.time_s
+        arrival_s = yield from self._send_notice(state.leader, needs_reply=True)
+        timeout_s = yield from self._compute_reply_timeout_s(arrival_s)
+        if timeout_s == math.inf:
+            state.is_probed = True
+            return
+        state.probe, state.due_s = (state.mailbox.outbox[-1].key, timeout_s), time_s + timeout_s
+
+    def _send_grant(self) -> Effects[None]:
+        committed, courier, previous = self._log.committed, self._courier, self._state
+        assert committed.lease_holder is not None
+        keeper = self._find_keeper()
+        grant = Grant(
+            lease=committed.lease,
+            tensors=b"" if keeper else self._log.server.encode_weights(committed.round_count),
+            checkpoint=keeper[0] if keeper else "",
+            state=zlib.compress(encode(committed)),
+            notice=replace(self._build_notice(), expiry_s=self._compute_expiry_s(courier.time_s)),
+        )
+        self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
+        state.notice_energy_wh = previous.notice_energy_wh
+        routing = yield from courier.route_bundle(state.leader, grant)
+        budget_wh = (1 - NOTICE_BUDGET_SHARE) * (self._training.energy_budget_wh or math.inf)
+        if not routing.routes or committed.spent_wh + routing.energy_wh > budget_wh:
+            cause = "training.energy_budget_wh" if routing.routes else "the contacts"
+            name = self._config.genesis.node_names[state.leader]
+            state.stop = "infeasible", f"{cause} cannot carry the lease and its model to {name}"
+            state.is_returned, state.due_s = True, courier.time_s
+            return
+        notice = replace(grant.notice, expiry_s=self._compute_expiry_s(routing.arrival_s))
+        grant = replace(grant, notice=notice, energy_wh=routing.energy_wh)
+        courier.post_bundle(state.leader, grant, routing)
+        state.due_s = courier.time_s + (yield from self._compute_reply_timeout_s(routing.arrival_s))

@@ -1,0 +1,71 @@
+"""The link layer of parcels: they use a contact whenever no plan's hop does."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.protocol.orbit.calls import Parcel, Segments
+from orbital_rebalancer.records.arrays import HOP
+from orbital_rebalancer.records.schedule import Schedule
+
+
+class Transmission(NamedTuple):
+    """A parcel's next hop. Unless is_complete, the contact closes first."""
+
+    due_s: float
+    source: int
+    target: int
+    segments: Segments
+    is_complete: bool
+
+
+class _EpochHops(NamedTuple):
+    deadline_s: float
+    contacts: IntArray
+    intervals_s: FloatArray
+
+
+class LinkOccupancy:
+    """Follows the plans of all forks, in the order of their starts."""
+
+    def __init__(self) -> None:
+        self._epochs: list[_EpochHops] = []
+        self._reserved: RecordArray = np.zeros(0, HOP)
+
+    def add_schedule(self, schedule: Schedule) -> None:
+        """A reserved hop occupies its link only during later epochs, and not between them."""
+        hops = np.concatenate((self._reserved, schedule.hops))
+        hops = self._reserved = hops[hops["end_s"] > schedule.start_s]
+        hops = hops[hops["start_s"] < schedule.deadline_s]
+        intervals_s = np.column_stack((hops["start_s"], hops["end_s"]))
+        intervals_s = intervals_s.clip(schedule.start_s, schedule.deadline_s)
+        self._epochs.append(_EpochHops(schedule.deadline_s, hops["contact"].copy(), intervals_s))
+
+    def discard_before(self, time_s: float) -> None:
+        """Forget the epochs that no parcel with a ready_s from time_s on can overlap."""
+        self._epochs = [epoch for epoch in self._epochs if epoch.deadline_s > time_s]
+
+    def find_transmission(self, parcel: Parcel, row: RecordArray) -> Transmission:
+        """Return the hop on the CONTACT row. A later plan can only delay it."""
+        contact = parcel.route[0]
+        source, target, start_s, end_s, rate_bps, light_s = row.item()
+        time_s, remaining_s = max(parcel.ready_s, start_s), parcel.bits / rate_bps
+        if time_s + remaining_s > end_s:
+            return Transmission(parcel.ready_s, source, target, [], False)
+        busy = sorted(
+            interval_s
+            for epoch in self._epochs
+            if epoch.deadline_s > time_s
+            for interval_s in epoch.intervals_s[epoch.contacts == contact].tolist()
+        )
+        segments = []
+        for busy_start_s, busy_end_s in [*busy, [end_s, end_s]]:
+            if (finish_s := time_s + remaining_s) <= busy_start_s:
+                segments.append((time_s, finish_s))
+                return Transmission(finish_s + light_s, source, target, segments, True)
+            if time_s < busy_start_s:
+                segments.append((time_s, busy_start_s))
+                remaining_s -= busy_start_s - time_s
+            time_s = max(time_s, busy_end_s)
+        return Transmission(end_s + light_s, source, target, segments, False)

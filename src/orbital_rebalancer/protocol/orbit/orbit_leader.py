@@ -1,0 +1,282 @@
+"""One epoch of a leading satellite: plan, replicate, execute, step and append."""
+
+import math
+from dataclasses import replace as replace_fields
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.protocol.attempt import (
+    DIVERGENCE_REASON,
+    build_header,
+    publish_plan,
+    receive_reports,
+)
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.effects import AdvanceTime, Effects, Record
+from orbital_rebalancer.protocol.epoch import EpochOutcome
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.lookahead import build_plan, predict_commit
+from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
+from orbital_rebalancer.protocol.model_server import ModelServer
+from orbital_rebalancer.protocol.orbit.bundles import NOTICE_BUDGET_SHARE, Notice, Replica
+from orbital_rebalancer.protocol.orbit.calls import (
+    AskService,
+    AttemptRequest,
+    Confirmation,
+    JournalRequest,
+    PlanRequest,
+    PlanResult,
+    Wake,
+)
+from orbital_rebalancer.protocol.orbit.courier import Courier
+from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
+from orbital_rebalancer.protocol.orbit.tenure import MIN_TAKEOVER_DELAY_S, LeaderOutbox, Tenure
+from orbital_rebalancer.protocol.plan_parts import build_parts
+from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.protocol.ticks import build_ticks
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.history import Rewound
+from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
+from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.tensor_files import convert_update_to_tensors, encode_tensors
+
+
+class OrbitLeader:
+    """Changes replica, tenure, server and courier in memory. The caller then saves them together.
+
+    A method that returns a bool returns whether this satellite still leads.
+    """
+
+    def __init__(
+        self,
+        config: LeaderConfig,
+        member: SatelliteMachine,
+        courier: Courier,
+        server: ModelServer,
+        replica: Replica,
+        tenure: Tenure,
+        last_sum: bytes,
+    ) -> None:
+        self._config, self._member, self._server = config, member, server
+        self._replica, self._tenure = replica, tenure
+        self._satellite, self._time_s = courier.node, courier.time_s
+        self._outbox = LeaderOutbox(config, courier, server, replica, tenure)
+        self._budget_wh = config.scenario.training.energy_budget_wh
+        self.last_sum = last_sum
+        """The sum of the last epoch's round. The standbys get it with the next plan."""
+        self.handover: tuple[int, int] | None = None
+        """(epoch, successor) once the state is on its way."""
+
+    def handle_notice(self, notice: Notice) -> Effects[bool]:
+        is_live = apply_notice(self._replica, notice)
+        if is_live and self._replica.notice.expiry_s > self._replica.notice.time_s:
+            if notice.needs_reply:
+                yield from self._outbox.send_heartbeat(self._satellite, self._tenure.due_s)
+            return True
+        if is_live:
+            yield from self._outbox.confirm_stop()
+        yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
+        return False
+
+    def lead_epoch(self, call: Wake, term: int, slot: int) -> Effects[bool]:
+        replica, tenure, time_s = self._replica, self._tenure, self._time_s
+        journaled = list(map(decode_log_record, call.entries))
+        plan = journaled[0] if journaled and isinstance(journaled[0], Plan) else None
+        is_rewound = plan is not None and plan.schedule.start_s == time_s
+        account = yield from self._member.read_account(time_s)
+        if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
+            return False
+        if plan is not None and not is_rewound:
+            if plan.previous_hash == replica.head_hash:
+                append_entry(replica, call.entries[0])
+            elif self._budget_wh and plan.epoch > replica.state.epoch + replica.has_open_plan:
+                return False  # an old disk: its fork would spend the budget a second time
+        free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
+        if replica.has_open_plan:
+            free_s = max(free_s, get_open_plan(replica).schedule.deadline_s)
+        if time_s < free_s:
+            tenure.due_s = free_s
+            return True
+        yield from self._begin_tenure()
+        if tenure.stop is not None:
+            return (yield from self._return_lease(tenure.stop))
+        if (successor := replica.state.successor) is not None:
+            is_satellite = successor < len(replica.state.silent)
+            if is_satellite and (yield from self._outbox.hand_over(successor)):
+                self.handover = replica.state.epoch, successor
+                yield from self._outbox.dismiss_standbys(replica.state.epoch)
+                return False
+        if successor is not None or time_s >= replica.notice.expiry_s:
+            return (yield from self._return_lease(None))
+        if plan is None or not is_rewound or plan.previous_hash != replica.head_hash:
+            result = yield from self._plan_epoch(call.epoch)
+            if not isinstance(result, Plan):
+                return (yield from self._return_lease(result))
+            plan, journaled = result, []
+        try:
+            tenure.stop = yield from self._run_plan(plan, Tag(term, plan.epoch, 0), slot, journaled)
+        except DivergenceError as error:
+            tenure.stop = "diverged", str(error)
+        return True
+
+    def _return_lease(self, stop: Stop | None) -> Effects[bool]:
+        yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
+        yield from self._outbox.return_lease(stop)
+        return False
+
+    def _append_record(self, record: Commit | Succession) -> Effects[None]:
+        yield AskService(JournalRequest(payload := encode(record)))
+        append_entry(self._replica, payload)
+
+    def _close_open_plan(self) -> Effects[None]:
+        """Charge a plan whose reports no leader has."""
+        outcome = EpochOutcome(self._correct_levels(), self._config.energy)
+        outcome.plans.append(get_open_plan(self._replica))
+        self.last_sum = b""
+        yield from self._append_record(self._complete_commit(outcome.build_commit(b"", None)))
+        self._tenure.shortfalls_wh, self._tenure.bundle_energy_wh = {}, 0.0
+
+    def _begin_tenure(self) -> Effects[None]:
+        """Bring the chain to the present, if another satellite led or this one was down."""
+        if self._replica.has_open_plan:
+            yield from self._close_open_plan()
+        state, cause, self._tenure.cause = self._replica.state, self._tenure.cause, None
+        if cause or state.time_s < self._time_s:
+            succession = Succession(
+                previous_hash=self._replica.head_hash,
+                leader=self._satellite,
+                cause=cause or "restart",
+                time_s=self._time_s,
+                levels_wh=state.predict_idle_levels(self._config.energy, self._time_s),
+            )
+            yield from self._append_record(succession)
+
+    def _build_snapshot(self, state: CommittedState) -> PlannerInput:
+        snapshot, tenure = state.build_snapshot(), self._tenure
+        reserved_wh = 0.0
+        if self._budget_wh:  # for the notices, a checkpoint in this epoch, and the last one
+            reserved_wh = NOTICE_BUDGET_SHARE * self._budget_wh + 3 * tenure.downlink.checkpoint_wh
+        return replace(
+            snapshot,
+            leader=self._satellite,
+            standbys=tuple(tenure.standbys),
+            accuracies=state.accuracies,
+            version_rounds=state.version_rounds,
+            spent_wh=snapshot.spent_wh + reserved_wh,
+        )
+
+    def _plan_epoch(self, epoch: int) -> Effects[Plan | Stop]:
+        replica, scenario = self._replica, self._config.scenario
+        spent_wh = replica.state.spent_wh + self._tenure.bundle_energy_wh * bool(self._budget_wh)
+        state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
+        result: PlanResult = yield AskService(PlanRequest(self._build_snapshot(state)))
+        if (schedule := result.schedule) is None:
+            return "infeasible", result.reason
+        if schedule.deadline_s > scenario.training.horizon_s:
+            return "horizon", ""
+        if self._budget_wh:  # each fork could spend all of it
+            schedule = replace(schedule, standbys=())
+        return replace(
+            build_plan(state, schedule, result.wall_s),
+            previous_hash=replica.head_hash,
+            round=self._server.describe_round(schedule, scenario),
+            delivered_epoch=replica.notice.epoch,
+        )
+
+    def _correct_levels(self) -> CommittedState:
+        """Return the state without the shortfalls. Their lag of one epoch allows planning ahead."""
+        state, shortfalls_wh = self._replica.state, self._tenure.shortfalls_wh
+        levels_wh = state.levels_wh.copy()
+        levels_wh[list(shortfalls_wh)] -= np.array(list(shortfalls_wh.values()))
+        floors_wh = np.minimum(self._config.energy.get_floors(state.time_s), state.levels_wh)
+        return replace_fields(state, levels_wh=np.maximum(levels_wh, floors_wh))
+
+    def _complete_commit(self, commit: Commit) -> Commit:
+        return replace(
+            commit,
+            previous_hash=self._replica.head_hash,
+            leader=self._satellite,
+            bundle_energy_wh=self._tenure.bundle_energy_wh,
+        )
+
+    def _run_plan(
+        self, plan: Plan, tag: Tag, slot: int, journaled: list[LogRecord]
+    ) -> Effects[Stop | None]:
+        """journaled holds what an interrupted execution of plan has appended."""
+        config, replica, tenure, schedule = self._config, self._replica, self._tenure, plan.schedule
+        started_clock_s, notice = config.read_clock_s(), replica.notice
+        replica.state = state = replace_fields(
+            replica.state, accuracies=notice.accuracies, version_rounds=notice.version_rounds
+        )
+        corrected = self._correct_levels()
+        predicted = predict_commit(config.energy, corrected, plan)
+        self._outbox.reserve_energy(predicted.energy_wh)
+        yield from self._outbox.report_progress(schedule.deadline_s)
+        append_entry(replica, payload := encode(plan))
+        takeovers_s = yield from self._outbox.replicate_plan(plan, self.last_sum)
+        tenure.due_s, self.last_sum = schedule.deadline_s, b""
+        next_state = replace_fields(
+            state.apply_commit(plan, self._complete_commit(predicted)),
+            round_count=state.round_count + bool(len(schedule.training)),
+        )
+        next_snapshot = self._build_snapshot(next_state) if schedule.successor is None else None
+        ticks = build_ticks(tag, schedule, state.ledger.transfers)
+        answer: Confirmation = yield AskService(AttemptRequest(payload, *ticks, next_snapshot))
+        if answer.may_have_started:
+            return None
+        if journaled:
+            yield Record(Rewound(*tag))
+        plan_id, base_hash = replica.head_hash, plan.previous_hash
+        ids = plan_id[:HASH_PREFIX_BYTES], base_hash[:HASH_PREFIX_BYTES]
+        round_header = self._server.build_round_header(schedule, config.scenario)
+        header = build_header(*ids, plan, state, slot, round_header, takeovers_s)
+        ledger = state.ledger.add_plan(plan)
+        parts = build_parts(plan, state, ledger, state.levels_wh)
+        outcome = EpochOutcome(corrected, config.energy)
+        outcome.plans.append(plan)
+        yield from publish_plan(self._server, tag, plan, header, parts)
+        missed_hops = (
+            (yield from receive_reports(outcome, round_header)) if len(parts.nodes) else []
+        )
+        if not (yield AdvanceTime(schedule.deadline_s)):
+            return None
+        shortfalls_wh = {key: report.shortfall_wh for key, report in outcome.total.reports.items()}
+        if shortfalls_wh or not missed_hops:
+            outcome.add_missed_hops(missed_hops or [])
+        else:  # this satellite refused its own part, which says nothing about the others
+            level_wh = yield from self._member.read_level_wh(schedule.start_s)
+            shortfalls_wh = {self._satellite: float(state.levels_wh[self._satellite]) - level_wh}
+        commit = self._complete_commit(outcome.build_commit(b"", None))
+        diverged_count, update_sum = outcome.count_diverged(), outcome.total.update_sum
+        min_share = config.scenario.training.min_contributor_share
+        if outcome.has_min_participation(min_share) and not diverged_count:
+            assert update_sum is not None, "min_participation needs at least one contributor"
+            result = yield from self._server.take_step(
+                schedule.get_recipe(), update_sum, outcome.list_contributions()
+            )
+            commit = replace(commit, round=result)
+            if takeovers_s:
+                self.last_sum = encode_tensors(convert_update_to_tensors(update_sum))
+        wall_s = config.read_clock_s() - started_clock_s
+        if journaled and isinstance(journaled[-1], Commit):
+            wall_s = journaled[-1].wall_s  # so that an equal commit is not journaled twice
+        yield from self._append_record(replace(commit, wall_s=wall_s))
+        self._note_reports(outcome, shortfalls_wh)
+        return ("diverged", DIVERGENCE_REASON.format(diverged_count)) if diverged_count else None
+
+    def _note_reports(self, outcome: EpochOutcome, shortfalls_wh: dict[int, float]) -> None:
+        tenure = self._tenure
+        tenure.bundle_energy_wh = 0.0
+        tenure.shortfalls_wh = {
+            satellite: new_wh
+            for satellite, shortfall_wh in sorted(shortfalls_wh.items())
+            if (new_wh := shortfall_wh - tenure.shortfalls_wh.get(satellite, 0.0)) > 0
+        }
+        for standby, (_, state_arrival_s) in tenure.standbys.items():
+            report = outcome.total.reports.get(standby)
+            is_overdue = state_arrival_s + MIN_TAKEOVER_DELAY_S < self._time_s
+            if report and report.lacks_replica and is_overdue:
+                tenure.standbys[standby] = b"", math.inf

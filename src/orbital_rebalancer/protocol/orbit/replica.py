@@ -1,0 +1,40 @@
+"""How entries and notices change the fork that a leader or a standby holds."""
+
+import zlib
+
+from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica
+from orbital_rebalancer.records.chain import decode_entry
+from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
+
+COMPRESSION_LEVEL = 1
+
+
+def get_open_plan(replica: Replica) -> Plan:
+    plan = decode_log_record(zlib.decompress(replica.tail[-1][1]))
+    assert isinstance(plan, Plan), "the caller checks has_open_plan"
+    return plan
+
+
+def append_entry(replica: Replica, payload: bytes) -> LogRecord:
+    """Extend replica by the entry in payload, and return it."""
+    record, digest = decode_entry(payload)
+    assert isinstance(record, Plan | Commit | Succession), "satellites write no other entries"
+    assert record.previous_hash == replica.head_hash, "the entry does not extend the replica"
+    if isinstance(record, Commit):
+        replica.state = replica.state.apply_commit(get_open_plan(replica), record)
+    elif isinstance(record, Succession):
+        replica.state = replica.state.apply_change_of_leader(record)
+    replica.has_open_plan = isinstance(record, Plan)
+    replica.tail.append((digest, zlib.compress(payload, COMPRESSION_LEVEL)))
+    return record
+
+
+def apply_notice(replica: Replica, notice: Notice) -> bool:
+    """Drop the committed entries. Return False if the ground can no longer commit this fork."""
+    if (notice.lease, notice.time_s) < (replica.notice.lease, replica.notice.time_s):
+        return True
+    tail = replica.list_entries_after(notice.head_hash)
+    if notice.lease != replica.notice.lease or tail is None:
+        return notice.lease == replica.notice.lease and notice.epoch < replica.notice.epoch
+    replica.notice, replica.tail = notice, tail
+    return True

@@ -1,0 +1,256 @@
+"""A satellite's work outside plans: it relays parcels, stands by, or leads."""
+
+import math
+import zlib
+
+import msgspec
+from msgspec.structs import replace
+
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.effects import Effects, Record
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.model_server import ModelServer
+from orbital_rebalancer.protocol.orbit.bundles import (
+    AnyBundle,
+    Grant,
+    Notice,
+    Replica,
+    Replication,
+    Report,
+)
+from orbital_rebalancer.protocol.orbit.calls import (
+    Acknowledge,
+    Arrival,
+    Call,
+    Poll,
+    SaveParts,
+    Segments,
+    Status,
+    Transmit,
+    Wake,
+)
+from orbital_rebalancer.protocol.orbit.courier import Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
+from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
+from orbital_rebalancer.protocol.orbit.tenure import Tenure
+from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.history import StepRepeated
+from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.tensor_files import (
+    convert_tensors_to_update,
+    decode_tensors,
+    encode_tensors,
+)
+
+MAX_WAITING_COUNT = 8
+"""Replications that a standby keeps while an earlier one is still on its way."""
+KEPT_CHECKPOINT_COUNT = 2
+
+
+class RoleState(msgspec.Struct):
+    """The part "role". The others are "replica", "waiting", "server", "sum" and the parcels."""
+
+    mailbox: Mailbox = msgspec.field(default_factory=Mailbox)
+    tenure: Tenure | None = None
+    epoch: int = 0
+    """Of the last Replication."""
+    takeover_s: float = math.inf
+    handover: tuple[int, int] = (0, 0)
+    """(epoch, successor) of this satellite's last handover."""
+    checkpoints: list[str] = []
+    """The last reports that it downlinked. A new lease can start from one of them."""
+
+
+_ROLE_DECODER = build_decoder(RoleState)
+_REPLICA_DECODER = build_decoder(Replica)
+_WAITING_DECODER = build_decoder(list[Replication])
+_STATE_DECODER = build_decoder(CommittedState)
+
+
+class OrbitRole:
+    """Each call saves the state once, at its end, so an interrupted one can be repeated."""
+
+    def __init__(
+        self, config: LeaderConfig, member: SatelliteMachine, parts: dict[str, bytes]
+    ) -> None:
+        self._config, self._member, self._parts = config, member, parts
+        self._state: RoleState = (
+            _ROLE_DECODER.decode(parts["role"]) if "role" in parts else RoleState()
+        )
+        self._courier = Courier(config, member.satellite, self._state.mailbox, parts)
+        self._replica: Replica | None = None
+        self._waiting: list[Replication] = _WAITING_DECODER.decode(parts.get("waiting", encode([])))
+        self._server = ModelServer(config.model)
+        if "replica" in parts:
+            self._replica = _REPLICA_DECODER.decode(parts["replica"])
+            self._server.state = decode_tensors(parts["server"])
+        self._saved_server_state = self._server.state
+        member.has_replica = self._replica is not None and not self._waiting
+
+    def handle_call(self, call: Call, term: int, slot: int, time_s: float) -> Effects[Status]:
+        """term and slot are those of the coordinator that runs the time service."""
+        courier, energy, satellite = self._courier, self._config.energy, self._member.satellite
+        if isinstance(call, Poll):
+            return self._build_status()
+        parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
+        if isinstance(call, Transmit):
+            load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
+            if parcel is None or not (yield from self._debit_load(*load)):
+                return replace(self._build_status(), is_refused=True)
+            yield from courier.transmit_parcel(parcel, call)
+            return self._build_status()
+        if isinstance(call, Arrival):
+            load = f"receive {call.parcel.key}", call.segments, energy.receive_w[satellite], time_s
+            if not (yield from self._debit_load(*load)):
+                return replace(self._build_status(), is_refused=True)
+        self._state.mailbox.clock_s, fragments = time_s, []
+        if isinstance(call, Wake):
+            yield from self._handle_wake(call, term, slot)
+        elif isinstance(call, Arrival):
+            fragments = yield from courier.accept_parcel(call.parcel, call.data)
+        elif parcel is not None:
+            is_last_hop = call.is_accepted and len(parcel.route) == parcel.count == 1
+            if is_last_hop and parcel.kind == Report.__name__ and parcel.tensor_byte_count:
+                self._parts[parcel.bundle] = courier.data[parcel.key]
+                self._state.checkpoints.append(parcel.bundle)
+                del self._state.checkpoints[:-KEPT_CHECKPOINT_COUNT]
+            fragments = yield from courier.acknowledge_parcel(parcel, call)
+        if fragments:
+            yield from self._open_bundle(join_fragments(fragments))
+        self._encode_parts(has_replica_changed=isinstance(call, Wake) or bool(fragments))
+        return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
+
+    def _debit_load(
+        self, name: str, segments: Segments, power_w: float, time_s: float
+    ) -> Effects[bool]:
+        loads = [(*segment, float(power_w)) for segment in segments]
+        return self._member.debit_loads(f"{name} at {time_s}", loads, time_s)
+
+    def _encode_parts(self, has_replica_changed: bool) -> None:
+        parts, names = self._parts, ["waiting", *self._state.checkpoints]
+        if has_replica_changed:
+            parts["waiting"] = encode(self._waiting)
+        if self._replica is not None:
+            names += ["replica", "server", "sum"]
+            if has_replica_changed:
+                parts["replica"] = encode(self._replica)
+            if self._server.state is not self._saved_server_state:
+                parts["server"] = encode_tensors(self._server.state)
+        self._saved_server_state = self._server.state
+        kept = {name: parts[name] for name in names if name in parts}
+        self._parts = kept | self._courier.data | {"role": encode(self._state)}
+        self._member.has_replica = self._replica is not None and not self._waiting
+
+    def _get_takeover_s(self) -> float:
+        """Return the time that the newest plan or Replication names."""
+        account = self._member.account
+        is_plan_newer = account is not None and account.epoch > self._state.epoch
+        return account.takeover_s if account and is_plan_newer else self._state.takeover_s
+
+    def _build_status(self) -> Status:
+        state, due_s = self._state, math.inf
+        if state.tenure is not None:
+            due_s = state.tenure.due_s
+        elif self._replica is not None:
+            due_s = self._get_takeover_s()
+            due_s = due_s if due_s < math.inf else state.takeover_s  # to drop the replica
+        return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
+
+    def _drop_replica(self) -> None:
+        self._replica, self._state.tenure, self._server.state = None, None, {}
+
+    def _build_leader(self, replica: Replica, tenure: Tenure) -> OrbitLeader:
+        components = self._config, self._member, self._courier, self._server
+        return OrbitLeader(*components, replica, tenure, self._parts.get("sum", b""))
+
+    def _handle_wake(self, call: Wake, term: int, slot: int) -> Effects[None]:
+        state, replica, time_s = self._state, self._replica, self._courier.time_s
+        if replica is None or time_s < self._build_status().due_s:
+            return
+        if state.tenure is not None:
+            leader = self._build_leader(replica, state.tenure)
+            if not (yield from leader.lead_epoch(call, term, slot)):
+                self._drop_replica()
+            self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
+        elif time_s == self._get_takeover_s() and not self._waiting:
+            state.tenure = Tenure(due_s=time_s, cause="takeover")
+        else:  # it was dismissed, or was down at its turn
+            self._drop_replica()
+
+    def _open_bundle(self, bundle: AnyBundle) -> Effects[None]:
+        state, replica = self._state, self._replica
+        if isinstance(bundle, Notice):
+            epoch, successor = state.handover
+            if replica is not None and state.tenure is not None:
+                if not (yield from self._build_leader(replica, state.tenure).handle_notice(bundle)):
+                    self._drop_replica()
+            elif epoch > bundle.handover_epoch and self._courier.may_retry:
+                bundle = replace(bundle, handover_epoch=epoch)
+                routing = yield from self._courier.route_bundle(successor, bundle)
+                self._courier.post_bundle(successor, bundle, routing)
+            return
+        lease = replica.notice.lease if replica else 0
+        if bundle.lease < lease or (bundle.lease == lease and state.tenure is not None):
+            return
+        if isinstance(bundle, Grant):
+            self._accept_lease(bundle)
+        elif isinstance(bundle, Replication):
+            yield from self._accept_replication(bundle)
+
+    def _accept_lease(self, grant: Grant) -> None:
+        committed: CommittedState = _STATE_DECODER.decode(zlib.decompress(grant.state))
+        if not grant.checkpoint:
+            self._server.restart_from_weights(grant.tensors, committed.round_count)
+        elif grant.checkpoint in self._state.checkpoints:
+            report = join_fragments([self._parts[grant.checkpoint]])
+            self._server.restart_from_checkpoint(report.tensors, committed.round_count)
+        else:
+            return
+        self._replica = Replica(state=committed, notice=grant.notice)
+        self._state.tenure = Tenure(
+            due_s=self._courier.time_s, cause="lease", bundle_energy_wh=grant.energy_wh
+        )
+
+    def _accept_replication(self, bundle: Replication) -> Effects[None]:
+        state = self._state
+        if bundle.epoch < state.epoch and bundle.downlink is None:
+            return
+        if bundle.entries:
+            self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]
+        else:
+            self._drop_replica()
+            state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s
+        if bundle.replica is not None:
+            self._replica, self._server.state = bundle.replica, decode_tensors(bundle.tensors)
+        if bundle.downlink is not None:
+            self._waiting, time_s = [], self._courier.time_s
+            state.tenure = Tenure(due_s=time_s, cause="handover", downlink=bundle.downlink)
+            state.tenure.bundle_energy_wh = bundle.energy_wh
+        for bundle in sorted(self._waiting, key=lambda waiting: waiting.epoch):
+            if self._replica and not state.tenure and bundle.parent_hash == self._replica.head_hash:
+                state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s
+                if not (yield from self._follow_entries(self._replica, bundle)):
+                    self._drop_replica()
+        self._waiting = [waiting for waiting in self._waiting if waiting.epoch > state.epoch]
+
+    def _follow_entries(self, replica: Replica, bundle: Replication) -> Effects[bool]:
+        """Append the entries and repeat their step. Return whether the replica is still usable."""
+        for _, entry in bundle.entries:
+            plan = get_open_plan(replica) if replica.has_open_plan else None
+            record = append_entry(replica, zlib.decompress(entry))
+            if plan is not None and isinstance(record, Commit) and record.round is not None:
+                if not (yield from self._debit_step(plan)):
+                    return False
+                update_sum = convert_tensors_to_update(decode_tensors(bundle.tensors))
+                recipe, contributions = plan.schedule.get_recipe(), record.round.contributions
+                yield from self._server.take_step(recipe, update_sum, contributions)
+        return bundle.notice is None or apply_notice(replica, bundle.notice)
+
+    def _debit_step(self, plan: Plan) -> Effects[bool]:
+        interval_s = yield from self._member.debit_step(
+            f"step {plan.epoch}", plan.schedule.step_s, self._courier.time_s
+        )
+        if interval_s is not None:
+            yield Record(StepRepeated(self._member.satellite, plan.epoch, *interval_s))
+        return interval_s is not None

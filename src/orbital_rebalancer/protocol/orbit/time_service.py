@@ -1,0 +1,290 @@
+"""The harness's clock under a lease: it runs the nodes' wake-ups and parcels in mission time.
+
+It runs in the leading coordinator's process, one event at a time, so a seed gives one result. Its
+queue is not stored: a new coordinator rebuilds it by polling the satellites. The ground's decisions
+use nothing of what it knows.
+"""
+
+import math
+from collections.abc import Iterable
+from functools import partial
+
+import numpy as np
+
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.protocol import effects
+from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.effects import Effects
+from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.messages import (
+    CALL_EPOCH,
+    MAX_AMENDMENT_COUNT,
+    CallMessage,
+    Conflict,
+    Tag,
+)
+from orbital_rebalancer.protocol.orbit import calls
+from orbital_rebalancer.protocol.orbit.calls import Parcel, Status
+from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
+from orbital_rebalancer.protocol.orbit.link_occupancy import Transmission
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.records.routes import RouteRequest
+from orbital_rebalancer.records.schedule import PlannerInput
+
+POLL_BATCH_SIZE = 64
+MIN_POLL_DELAY_S = 1.0
+"""A satellite that failed outside the scenario is polled after this time, which then doubles."""
+
+POLL, HOP, WAKE = range(3)
+"""The kinds of events, in the order in which simultaneous ones run."""
+
+
+class TimeService:
+    def __init__(self, config: LeaderConfig, term: int, log: GroundLog) -> None:
+        self._config, self._term, self._log, self._journal = config, term, log, log.journal
+        self._ground = len(log.committed.silent)
+        self.manager = LeaseManager(config, log)
+        self._time_s = log.journal.time_s
+        self._statuses: dict[int, Status] = {}
+        self._failures: dict[int, tuple[float, float]] = {}
+        """For each satellite whose status is unknown: since when, and when to poll it."""
+        self._transmissions: dict[tuple[int, Parcel], Transmission] = {}
+        self._needs_poll = log.committed.lease > 0
+        self._call_count = 0
+        self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
+        self._prepared: tuple[bytes, calls.PlanResult] | None = None
+        self._leader: int | None = None
+        """The satellite whose attempt is running."""
+
+    def run_events(self) -> Effects[None]:
+        """Run until the ground leads, and its next epoch is the next event."""
+        if self._needs_poll:
+            self._needs_poll = False
+            yield from self._poll_satellites(range(self._ground))
+        while True:
+            self._statuses[self._ground] = self.manager.build_status()
+            due_s, kind, node, index = self._find_next_event()
+            if not self.manager.is_leased and due_s > self._log.committed.time_s:
+                return
+            assert due_s < math.inf, "a lease ends at the horizon"
+            self._time_s = max(self._time_s, self._journal.time_s, due_s)
+            if kind == POLL:
+                due = [key for key, (_, poll_s) in self._failures.items() if poll_s <= due_s]
+                yield from self._poll_satellites(sorted(due))
+            elif kind == HOP:
+                yield from self._run_hop(node, self._statuses[node].parcels[index])
+            elif node in (yield from self._inspect_nodes([node])).down_satellites:
+                yield from self._note_failure(node)
+            else:
+                entries = self._journal.last_entries.get(node, [])
+                yield from self._call_node(node, calls.Wake(self._journal.epoch + 1, entries))
+
+    def _find_next_event(self) -> tuple[float, int, int, int]:
+        """Return (time, kind, node, index of the parcel)."""
+        events = [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
+        events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
+        cached, self._transmissions, ready_s = self._transmissions, {}, self._time_s
+        for node, status in self._statuses.items():
+            contacts = set()
+            for index, parcel in enumerate(status.parcels):
+                ready_s = min(ready_s, parcel.ready_s)
+                if parcel.route[0] not in contacts:  # each contact has a FIFO queue
+                    contacts.add(parcel.route[0])
+                    hop = cached.get((node, parcel)) or self._find_transmission(parcel)
+                    self._transmissions[node, parcel] = hop
+                    events.append((hop.due_s, HOP, node, index))
+        self._journal.occupancy.discard_before(ready_s)
+        return min(events)
+
+    def _find_transmission(self, parcel: Parcel) -> Transmission:
+        return self._journal.occupancy.find_transmission(
+            parcel, self._config.read_contact(parcel.route[0])
+        )
+
+    def _inspect_nodes(self, nodes: Iterable[int]) -> Effects[effects.ClusterState]:
+        """Bring the hosts to the present time, unless that can change nothing for nodes."""
+        state: effects.ClusterState = yield effects.InspectCluster()
+        epoch = self._log.begun_epoch
+        has_begun = (epoch, self._clock_tag.attempt) != (0, 0)
+        if has_begun and not state.has_faults and state.down_satellites.isdisjoint(nodes):
+            return state
+        if (self._clock_tag.epoch, self._boundary_s) != (epoch, self._time_s):
+            attempt = self._clock_tag.attempt if self._clock_tag.epoch == epoch else 0
+            self._clock_tag = Tag(self._term, epoch, max(attempt, MAX_AMENDMENT_COUNT) + 1)
+            self._boundary_s = self._time_s
+            yield effects.AdvanceClock(self._clock_tag, self._time_s)
+        advanced: effects.ClusterState = yield effects.InspectCluster()
+        return advanced
+
+    def _note_failure(self, satellite: int) -> Effects[None]:
+        state: effects.ClusterState = yield effects.InspectCluster()
+        since_s = self._failures.get(satellite, (self._time_s,))[0]
+        poll_s = state.get_recovery_s(satellite)
+        if poll_s <= self._time_s:
+            poll_s = self._time_s + max(MIN_POLL_DELAY_S, self._time_s - since_s)
+        self._statuses.pop(satellite, None)
+        self._failures[satellite] = since_s, poll_s
+
+    def _note_status(self, node: int, reply: object) -> Effects[Status | None]:
+        """Return reply if it is the Status of a call that took effect."""
+        if not (isinstance(reply, Status) and reply.is_durable):
+            yield from self._note_failure(node)
+            return None
+        if self._failures.pop(node, None):
+            # Its parcels were not sent while it was down, so they start again.
+            for parcel in reply.parcels:
+                hop = self._find_transmission(parcel)
+                if hop.segments and hop.segments[0][0] < self._time_s:
+                    self._transmissions[node, parcel] = hop._replace(
+                        due_s=self._time_s, segments=[]
+                    )
+        self._time_s = max(self._time_s, reply.clock_s)
+        self._statuses[node] = reply
+        if reply.due_s == math.inf and not reply.parcels and node != self._ground:
+            del self._statuses[node]
+        return reply
+
+    def _poll_satellites(self, satellites: range | list[int]) -> Effects[None]:
+        down = (yield from self._inspect_nodes(satellites)).down_satellites
+        for first in range(0, len(satellites), POLL_BATCH_SIZE):
+            batch, tag = satellites[first : first + POLL_BATCH_SIZE], self._build_call_tag()
+            for satellite in batch:
+                if satellite not in down:
+                    yield self._build_send(satellite, tag, calls.Poll())
+            for satellite in batch:
+                reply = yield from self._receive_reply(tag, satellite, satellite)
+                yield from self._note_status(satellite, reply)
+
+    def _build_call_tag(self) -> Tag:
+        self._call_count += 1
+        return Tag(self._term, CALL_EPOCH, self._call_count)
+
+    def _build_send(
+        self, satellite: int, tag: Tag, call: calls.Call | calls.Answer
+    ) -> effects.SendCall:
+        message = CallMessage(tag, self._ground, self._time_s, self._config.slot, encode(call))
+        return effects.SendCall(satellite, message)
+
+    def _receive_reply(
+        self, tag: Tag, source: int, sender: int
+    ) -> Effects[calls.Request | Status | calls.Arrival | None]:
+        """Return what source answers to the call tag, or None if it or sender fails."""
+        yield effects.ExpectReply(tag, source, sender)
+        event = yield from self._receive_event()
+        return calls.REPLY_DECODER.decode(event.payload) if isinstance(event, CallMessage) else None
+
+    def _receive_event(self) -> Effects[effects.LeaderEvent]:
+        event: effects.LeaderEvent = yield effects.ReceiveEvent()
+        if isinstance(event, Conflict):
+            raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
+        return event
+
+    def _call_node(self, node: int, call: calls.Call) -> Effects[Status | None]:
+        """Serve the requests of node until its call ends. Return None if it fails."""
+        tag = self._build_call_tag()
+        if node == self._ground:
+            return (yield from self._call_ground(tag, call, node))
+        yield self._build_send(node, tag, call)
+        return (yield from self._complete_call(tag, node, node))
+
+    def _complete_call(self, tag: Tag, node: int, sender: int) -> Effects[Status | None]:
+        reply = yield from self._receive_reply(tag, node, sender)
+        while isinstance(reply, calls.Request):
+            answer = yield from self._serve_request(node, reply)
+            yield self._build_send(node, tag := self._build_call_tag(), answer)
+            if isinstance(reply, calls.AttemptRequest) and reply.next_snapshot is not None:
+                yield effects.RunInBackground(partial(self._prepare_plan, reply.next_snapshot))
+            reply = yield from self._receive_reply(tag, node, node)
+        if self._leader is not None:
+            self._leader = None
+            if reply is None:
+                yield effects.AbandonAttempt(node)
+            yield from self._receive_event()
+        return (yield from self._note_status(node, reply))
+
+    def _call_ground(self, tag: Tag, call: calls.Call, sender: int) -> Effects[Status]:
+        handler, result = self.manager.handle_call(call, self._time_s, sender), None
+        while True:
+            try:
+                effect = handler.send(result)
+            except StopIteration as stop:
+                status: Status = stop.value
+                return status
+            if isinstance(effect, calls.AskService):
+                result = yield from self._serve_request(self._ground, effect.request)
+            elif isinstance(effect, calls.SendArrival):
+                result = yield self._build_send(effect.target, tag, effect.arrival)
+            else:
+                result = yield effect
+
+    def _prepare_plan(self, snapshot: PlannerInput) -> calls.PlanResult:
+        """Return the planner's result. The last one is cached."""
+        key, read_clock_s = encode(snapshot), self._config.read_clock_s
+        if self._prepared is None or self._prepared[0] != key:
+            started_s = read_clock_s()
+            try:
+                schedule = self._config.planner.schedule_epoch(snapshot)
+                self._prepared = key, calls.PlanResult(schedule, read_clock_s() - started_s)
+            except InfeasibleError as error:
+                self._prepared = key, calls.PlanResult(None, reason=str(error))
+        return self._prepared[1]
+
+    def _serve_request(self, node: int, request: calls.Request) -> Effects[calls.Answer]:
+        if isinstance(request, RouteRequest):
+            return self._config.route_bundle(request)
+        if isinstance(request, calls.PlanRequest):
+            yield effects.JoinBackground()
+            return self._prepare_plan(request.snapshot)
+        entry_count = self._log.entry_count
+        plan, _ = yield from self._log.journal_entry(request.payload)
+        if isinstance(request, calls.JournalRequest):
+            return calls.Confirmation()
+        assert isinstance(plan, Plan)
+        conditions = yield from self._log.begin_attempt(Tag(self._term, plan.epoch, 0), plan)
+        if self._log.entry_count == entry_count and conditions.may_have_started:
+            return calls.Confirmation(may_have_started=True)
+        hops = np.concatenate((plan.schedule.hops, request.reserved_hops))
+        yield effects.StartTimeouts(hops, request.ticks, is_led_in_orbit=True)
+        self._leader = node
+        return calls.Confirmation()
+
+    def _run_hop(self, node: int, parcel: Parcel) -> Effects[None]:
+        hop = self._transmissions[node, parcel]
+        if hop.segments and (delayed := self._find_transmission(parcel)) != hop:
+            self._transmissions[node, parcel] = delayed
+            return
+        target = min(hop.target, self._ground)
+        state = yield from self._inspect_nodes([node, target])
+        if node in state.down_satellites:
+            yield from self._note_failure(node)
+            return
+        is_sent = is_accepted = False
+        if hop.segments:
+            is_open = not state.is_link_cut(hop.source, hop.target, self._time_s)
+            is_complete = hop.is_complete and is_open
+            is_delivered = is_complete and target not in state.down_satellites
+            link = hop.source, hop.target, hop.segments
+            call = calls.Transmit(parcel.key, *link, is_complete, is_delivered)
+            status = yield from self._call_node(node, call)
+            if status is None:
+                if is_delivered and target != self._ground:
+                    yield from self._note_failure(target)  # it may have the parcel
+                return
+            if (is_sent := not status.is_refused) and is_delivered:
+                is_accepted = yield from self._await_arrival(node, target)
+        free_s = hop.segments[-1][1] if hop.segments else self._time_s
+        acknowledge = calls.Acknowledge(parcel.key, target, free_s, is_sent, is_accepted)
+        yield from self._call_node(node, acknowledge)
+
+    def _await_arrival(self, node: int, target: int) -> Effects[bool]:
+        """Return whether target has stored the parcel of the last call."""
+        tag = Tag(self._term, CALL_EPOCH, self._call_count)
+        if target != self._ground:
+            status = yield from self._complete_call(tag, target, node)
+            return status is not None and not status.is_refused
+        reply = yield from self._receive_reply(tag, target, node)
+        if isinstance(reply, calls.Arrival):
+            yield from self._call_ground(tag, reply, node)
+        return reply is not None

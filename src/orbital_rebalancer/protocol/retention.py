@@ -1,0 +1,83 @@
+"""The copies that former owners keep after a provisional handoff (P1).
+
+A fork can be abandoned, so a copy is released only once the ground has committed the tile's last
+handoff, and its owner has since reported it intact.
+"""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
+from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.protocol.ownership import Ownership
+
+OWNED, RETAINED, RECLAIMABLE = range(3)
+"""The third column of PlanParts.owned. A reclaimable copy is one that its owner has lost."""
+
+
+def build_retained(rows: list[tuple[int, int, int, int]]) -> IntArray:
+    """Return a table of (first, stop, former owner, epoch of the handoff)."""
+    return np.array(rows, np.int64).reshape(-1, 4)
+
+
+def list_intervals(ownership: Ownership, is_selected: BoolArray) -> Ranges:
+    firsts, stops = ownership.bounds[:-1][is_selected], ownership.bounds[1:][is_selected]
+    return merge_ranges(zip(firsts.tolist(), stops.tolist(), strict=True))
+
+
+def release_copies(
+    retained: IntArray, ownership: Ownership, is_verified: BoolArray, delivered_epoch: int
+) -> IntArray:
+    """Return what stays retained after the satellites in is_verified have reported no loss."""
+    is_delivered = retained[:, 3] <= delivered_epoch
+    if not is_delivered.any():
+        return retained
+    unverified = list_intervals(ownership, ownership.is_missing | ~is_verified[ownership.owners])
+    needed = merge_ranges([*unverified, *map(tuple, retained[~is_delivered, :2].tolist())])
+    rows = [
+        (*bounds, satellite, epoch)
+        for first, stop, satellite, epoch in retained[is_delivered].tolist()
+        for bounds in clip_ranges(needed, first, stop)
+    ]
+    return np.concatenate((build_retained(rows), retained[~is_delivered]))
+
+
+def list_kept_ranges(ownership: Ownership, retained: IntArray) -> tuple[IntArray, IntArray]:
+    """Return the rows of PlanParts.owned, ordered by satellite, and each satellite's row count."""
+    ranges, range_counts = ownership.ranges_by_owner
+    if len(retained) == 0:
+        return ranges, range_counts
+    missing = list_intervals(ownership, ownership.is_missing)
+    reclaimable = [
+        (*bounds, RECLAIMABLE, satellite)
+        for first, stop, satellite, _ in (retained.tolist() if missing else ())
+        for bounds in clip_ranges(missing, first, stop)
+    ]
+    owners = np.arange(len(range_counts)).repeat(range_counts)
+    rows = np.concatenate(
+        (
+            np.column_stack((ranges, np.full(len(ranges), OWNED), owners)),
+            np.column_stack((retained[:, :2], np.full(len(retained), RETAINED), retained[:, 2])),
+            build_retained(reclaimable),
+        )
+    )
+    row_counts = np.bincount(rows[:, 3], minlength=len(range_counts))
+    return rows[rows[:, 3].argsort(kind="stable"), :3], row_counts
+
+
+def select_ranges(rows: IntArray, status: int) -> Ranges:
+    """Return the ranges that have status in one satellite's rows of PlanParts.owned."""
+    return merge_ranges(
+        (first, stop) for first, stop, *rest in rows.tolist() if (rest or [OWNED])[0] == status
+    )
+
+
+def list_returns(
+    ownership: Ownership, reclaimed: dict[int, Ranges], locked: Ranges
+) -> tuple[tuple[int, int, int], ...]:
+    """Return Commit.returns. reclaimed holds each former owner's intact copies."""
+    missing = subtract_ranges(list_intervals(ownership, ownership.is_missing), locked)
+    returns: list[tuple[int, int, int]] = []
+    for satellite, copies in sorted(reclaimed.items()):
+        returns += [(satellite, *found) for copy in copies for found in clip_ranges(missing, *copy)]
+        missing = subtract_ranges(missing, copies)
+    return tuple(returns)

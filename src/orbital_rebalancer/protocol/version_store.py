@@ -1,0 +1,144 @@
+"""The ground's model versions, and the files that make them durable (P2)."""
+
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from orbital_rebalancer.base.arrays import Float32Array, FloatArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.protocol.effects import Effects, LoadTensors, Record, StoreTensors
+from orbital_rebalancer.protocol.model_server import ModelConfig, ModelServer
+from orbital_rebalancer.records.arrays import CONTRIBUTION
+from orbital_rebalancer.records.history import StateStored
+from orbital_rebalancer.records.log import ModelVersion, RoundOutcome
+from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.records.state_digest import compute_state_digest
+from orbital_rebalancer.records.tensor_files import (
+    TensorFiles,
+    build_file_name,
+    convert_tensors_to_update,
+    convert_update_to_tensors,
+    decode_tensors,
+    encode_tensors,
+    is_intact,
+    list_retained_files,
+)
+from orbital_rebalancer.records.updates import PackedUpdate
+from orbital_rebalancer.training.round import (
+    apply_update,
+)
+from orbital_rebalancer.training.server_state import (
+    ServerState,
+    get_published_parameters,
+    initialize_state,
+)
+
+
+class VersionStore(ModelServer):
+    """Replaying the log reads no tensor. recover_state then loads the newest state alone."""
+
+    def __init__(self, config: ModelConfig, evaluate: Callable[[Float32Array], FloatArray]) -> None:
+        super().__init__(config)
+        self._evaluate = evaluate
+        self._versions: list[TensorFiles] = []
+        self._last_recipe: Recipe | None = None
+
+    def add_initial_version(self, files: TensorFiles) -> None:
+        self._versions = [files]
+
+    def add_version(self, model: ModelVersion, recipe: Recipe | None) -> None:
+        """Take note of a committed version. A checkpoint has no recipe."""
+        previous = self._versions[-2:]
+        if len(previous) == 2:  # frees the tensors of an entry of format version 1
+            self._versions[-2] = TensorFiles(previous[0].model)
+        self._versions.append(model.files)
+        self._last_recipe = recipe
+
+    def store_initial_state(self) -> Effects[TensorFiles]:
+        """Make version 0 durable, and return its files."""
+        self.state = initialize_state(self._config.initialize())
+        return (yield from self._store_version(0, {}))
+
+    def apply_round(
+        self, recipe: Recipe, update_sum: PackedUpdate, contributions: RecordArray
+    ) -> Effects[ModelVersion]:
+        """Advance state and make it durable. The caller commits the result, or ends its term."""
+        outcome = yield from self.take_step(recipe, update_sum, contributions)
+        data = encode_tensors(convert_update_to_tensors(update_sum))
+        files = {build_file_name(len(self._versions), "update", data): data}
+        return (yield from self._evaluate_version(outcome, files))
+
+    def store_checkpoint(
+        self, checkpoint: bytes, round_count: int, loss: float | None
+    ) -> Effects[ModelVersion]:
+        """The same for a model that was trained in orbit, exactly as it arrived."""
+        self.restart_from_checkpoint(checkpoint, round_count)
+        outcome = RoundOutcome(
+            update_checksum=0, contributions=np.zeros(0, CONTRIBUTION), loss=loss
+        )
+        return (yield from self._evaluate_version(outcome, {}))
+
+    def _evaluate_version(
+        self, outcome: RoundOutcome, update_file: dict[str, bytes]
+    ) -> Effects[ModelVersion]:
+        version, recalls = len(self._versions), self._evaluate(get_published_parameters(self.state))
+        return ModelVersion(
+            version=version,
+            files=(yield from self._store_version(version, update_file)),
+            recalls=recalls,
+            accuracy=float(recalls.mean()),
+            **msgspec.structs.asdict(outcome),
+        )
+
+    def recover_state(self) -> Effects[None]:
+        """Load the newest version's state, and rewrite its files if they are lost."""
+        files = self._versions[-1]
+        stored_state = yield from self._load_state(files)
+        self.state = stored_state or (yield from self._recompute_state())
+        if not stored_state and not is_intact(files.state, encode_tensors(self.state)):
+            raise InputError(
+                f"tensors/{files.state} is missing or damaged on every reachable host, and the "
+                "files of the previous version do not reproduce it. The run cannot continue "
+                f"from version {len(self._versions) - 1} until a copy of that file is restored."
+            )
+        if files.model and not (stored_state and (yield LoadTensors(files.model))):
+            yield from self._store_version(len(self._versions) - 1, {})
+
+    def complete_storage(self) -> Effects[None]:
+        """Before the job ends: rewrite the newest files, and wait for every reachable host."""
+        files = self._encode_version(len(self._versions) - 1) if self._versions[-1].model else {}
+        yield StoreTensors(files, list_retained_files(self._versions), is_final=True)
+
+    def _load_state(self, files: TensorFiles) -> Effects[ServerState]:
+        """Return an empty state if the file is lost."""
+        if files.inline_state is not None:
+            return files.inline_state
+        data = yield LoadTensors(files.state)
+        return {} if data is None else decode_tensors(data)
+
+    def _recompute_state(self) -> Effects[ServerState]:
+        """Repeat the last server step. Return an empty state if an input of it is lost."""
+        if self._last_recipe is None:
+            return initialize_state(self._config.initialize()) if len(self._versions) == 1 else {}
+        previous = yield from self._load_state(self._versions[-2])
+        data = yield LoadTensors(self._versions[-1].update)
+        if not previous or data is None:
+            return {}
+        update_sum = convert_tensors_to_update(decode_tensors(data))
+        return apply_update(self._layout, previous, self._last_recipe, update_sum).state
+
+    def _encode_version(self, version: int) -> dict[str, bytes]:
+        model = self._config.export(get_published_parameters(self.state))
+        state = encode_tensors(self.state)
+        return {
+            build_file_name(version, "model", model): model,
+            build_file_name(version, "state", state): state,
+        }
+
+    def _store_version(self, version: int, update_file: dict[str, bytes]) -> Effects[TensorFiles]:
+        files = self._encode_version(version)
+        model_name, state_name = files
+        yield Record(StateStored(state_name, compute_state_digest(self.state)))
+        yield StoreTensors(files | update_file, list_retained_files(self._versions))
+        return TensorFiles(model_name, state_name, next(iter(update_file), ""))

@@ -1,0 +1,27 @@
+"""The bundle router's input and output."""
+
+import msgspec
+
+
+class RouteRequest(msgspec.Struct, frozen=True, tag=True):
+    """A bundle that waits at source from ready_s. The node satellite_count is the ground."""
+
+    source: int
+    destination: int
+    ready_s: float
+    bits: float
+    free_s: dict[int, float] = {}
+    """By contact, the time until which the sender's earlier bundles occupy it."""
+    avoided_nodes: tuple[int, ...] = ()
+    avoided_contacts: tuple[int, ...] = ()
+    is_divisible: bool = True
+
+
+class Routing(msgspec.Struct, frozen=True, tag=True):
+    """The contacts of each equal fragment of a bundle. Without a route, arrival_s is infinite."""
+
+    routes: tuple[tuple[int, ...], ...] = ()
+    arrival_s: float = float("inf")
+    energy_wh: float = 0.0
+    free_s: dict[int, float] = {}
+    """RouteRequest.free_s with this bundle added."""

@@ -1,0 +1,26 @@
+"""The battery gauges of a host's satellites. They are hardware, so no disk fault changes them."""
+
+import os
+import struct
+from pathlib import Path
+
+from orbital_rebalancer.records.store import Gauge
+
+GAUGE_FILE_NAME = "gauges"
+_SLOT = struct.Struct("<?5d23x")
+"""Whether the slot was written, and a Gauge. No slot crosses a disk sector."""
+
+
+class GaugeFile:
+    def __init__(self, directory: Path, satellite: int) -> None:
+        self._descriptor = os.open(directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
+        self._offset = satellite * _SLOT.size
+
+    def read_gauge(self) -> Gauge | None:
+        """Return None if the host has lost the slot."""
+        data = os.pread(self._descriptor, _SLOT.size, self._offset)
+        is_written, *values = _SLOT.unpack(data.ljust(_SLOT.size, b"\0"))
+        return Gauge(*values) if is_written else None
+
+    def write_gauge(self, gauge: Gauge) -> None:
+        os.pwrite(self._descriptor, _SLOT.pack(True, *gauge), self._offset)
