@@ -1,5 +1,7 @@
 """The stopping rule on given accuracy curves."""
 
+from copy import copy
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -30,6 +32,7 @@ def find_stop(
         commit = SimpleNamespace(
             epoch=number, model=model, silent=silent, reported=~silent, lost=()
         )
+        state.epoch, state.version_s, commit.get_round = number, number, partial(copy, model)
         rule.add_commit(plan, commit, state)
         if stop := rule.find_stop(lambda: 0.0):
             return stop[0], number

@@ -141,7 +141,8 @@ class EpochOutcome:
             loads = energy.build_loads(hops[is_tiles], training[:0])
             transfer_loads.append(loads[admissions[loads["satellite"]] == Admission.ALL])
             is_trained = admissions[training["satellite"]] != Admission.RELAY_ONLY
-            other_loads.append(energy.build_loads(hops[~is_tiles], training[is_trained]))
+            computations = np.concatenate((training[is_trained], plan.schedule.build_step_rows()))
+            other_loads.append(energy.build_loads(hops[~is_tiles], computations))
         loads = np.concatenate(transfer_loads + other_loads, dtype=LOAD)
         committed = self._committed
         prepaid = energy.build_loads(committed.ledger.transfers.hops, np.empty(0, TRAINING))

@@ -1,9 +1,10 @@
 """The planner's input and output for one epoch."""
 
 import msgspec
+import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import TRAINING, HopKind
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.transfers import OpenTransfers
@@ -116,6 +117,11 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     def get_recipe(self) -> Recipe:
         """Return recipe, or without a round the default, which encodes to nothing."""
         return self.recipe or Recipe()
+
+    def build_step_rows(self) -> RecordArray:
+        """Return the TRAINING row of a leading satellite's step, if there is one."""
+        row = self.leader, self.deadline_s - self.step_s, self.deadline_s
+        return np.array([row] if self.step_s else [], TRAINING)
 
     def select_tile_hops(self) -> RecordArray:
         """Return a copy of the rows of hops that carry tiles."""
