@@ -33,6 +33,9 @@ MOMENTUM_WEIGHT_POWER = 0.7
 FACTOR_WEIGHT_POWER = 0.7
 FAN_IN_POWER = 0.6
 DEPTH_POWER = 0.5
+MAX_LOSS_DECREASE = 1e9
+"""Soft bound on the share of the loss that a step would remove if the loss were linear."""
+MIN_LOSS = 1e-6
 FACTOR_RAMP_ROUNDS = 2
 EIGENVALUE_SHIFT = 0.01
 """Keeps float32 LAPACK convergent when inactive units give rows of zeros."""
@@ -122,6 +125,8 @@ class ServerShampoo(ServerOptimizer):
                 matrix.write(step, self._compute_matrix_step(task, matrix, mean, decay))
         for vector in self.layout.vectors:
             vector.write(step, self._compute_vector_step(task, vector, mean, decay))
+        decrease = float(np.vdot(mean, step)) / max(task.loss, MIN_LOSS)
+        step /= math.hypot(1, decrease / MAX_LOSS_DECREASE)
         return step
 
     def _compute_matrix_step(
