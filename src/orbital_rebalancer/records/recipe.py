@@ -35,8 +35,6 @@ class Recipe(
     """The first layer's inputs are whitened with their second moments to this negative power."""
     initial_scale: float = 0.0
     """If not 0, the first round bounds a new model's weights by this share of He's scale."""
-    identity_weight: float = 0.0
-    """That round also replaces this share of each inner layer with the identity."""
 
     learning_rate: float = 0.25
     final_rate_ratio: float = 1.0
@@ -57,12 +55,10 @@ class Recipe(
     weight_decay: float = 0.0
     critical_sample_count: float = 0.0
     """A round of n samples counts as n / (n + this) of a round, and takes a shorter step."""
-    nesterov_weight: float = 0.0
-    """The extra share of the newest gradient in the momentum."""
     rate_decay: float = 0.0
     """After t rounds, the step size is divided by (1 + rate_decay * t) ** rate_decay_power."""
     rate_decay_power: float = 1.0
-    warmup_rounds: float = 0
+    warmup_rounds: int = 0
     lookahead: float = 0.0
     """Satellites start from the server's parameters plus this share of its last step."""
     average_decay: float = 0.0
@@ -81,7 +77,7 @@ class Recipe(
     refresh_samples: int = 256
     """Samples between two inversions of a satellite's own factors."""
     refresh_rounds: int = 1
-    """Rounds between two eigendecompositions of the server's own factors."""
+    """Rounds between two eigendecompositions of the server's own large factors."""
     input_power: float = 0.5
     output_power: float = 0.5
     input_damping: float = 0.001

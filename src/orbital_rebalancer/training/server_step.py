@@ -36,7 +36,9 @@ def take_server_step(
     shared = add_prefix(whitening, "whitening")
     if _needs_conditioning(layout, recipe, state):
         # The gradient is that of the weights that this step replaces, so it is not applied.
-        parameters = condition_weights(layout, recipe, state["parameters"], whitening.get("matrix"))
+        parameters = condition_weights(
+            layout, state["parameters"], recipe.initial_scale, whitening.get("matrix")
+        )
         stepped: ServerState = {"parameters": parameters}
     else:
         stepped = _apply_optimizer(server, state | shared, mean, tally)

@@ -4,32 +4,40 @@ Satellites measure them during their ordinary gradient, while the broadcast asks
 as exact integers, since the small eigenvalues matter most and would not survive quantization.
 """
 
+import math
+from dataclasses import replace
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.factors import pack_factor, unpack_factor
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
 from orbital_rebalancer.training.server_state import ServerState
 
 ROWS_PER_UPDATE = 32
 SUFFICIENT_ROW_COUNT = 8192
-MAX_MOMENT_SHARE = 0.02
+MAX_MOMENT_SHARE = 0.05
 """A first layer is not whitened if it has more moments than this share of the parameters."""
 MOMENT_SCALE = 2**20
 MAX_INPUT = 2.0**10
 """With this bound on an input, the moments of 2^17 updates cannot overflow."""
-DAMPING = 0.001
+DAMPING = 0.0012
 """Added to each eigenvalue, relative to their mean."""
+
+
+def can_whiten(layout: ParameterLayout) -> bool:
+    """Return whether the model is new, and its first layer observable and narrow."""
+    if layout.is_pretrained or not (layout.matrices and layout.matrices[0].rows_per_tile):
+        return False
+    return math.comb(layout.matrices[0].input_count + 1, 2) <= MAX_MOMENT_SHARE * layout.size
 
 
 def count_moment_values(layout: ParameterLayout, recipe: Recipe) -> int:
     """Return the length of an update's moments: a row count and a triangle, or nothing."""
-    if not (recipe.whitening_power and layout.matrices and layout.matrices[0].rows_per_tile):
+    if not (recipe.whitening_power and can_whiten(layout)):
         return 0
-    size = layout.matrices[0].input_count
-    count = 1 + size * (size + 1) // 2
-    return count if count <= MAX_MOMENT_SHARE * layout.size and not layout.is_pretrained else 0
+    return 1 + math.comb(layout.matrices[0].input_count + 1, 2)
 
 
 def count_whitening_flops(layout: ParameterLayout, recipe: Recipe) -> tuple[float, float]:
@@ -38,6 +46,16 @@ def count_whitening_flops(layout: ParameterLayout, recipe: Recipe) -> tuple[floa
         return 0.0, 0.0
     size, output_count = layout.matrices[0].shape
     return ROWS_PER_UPDATE * size**2, 11.0 * size**3 + 6 * size**2 * output_count
+
+
+def exempt_first_matrix(layout: ParameterLayout) -> ParameterLayout:
+    """Return a layout whose ModelCodec keeps the first matrix as float32.
+
+    Whitened filters nearly cancel on the inputs' largest directions, which rounding would undo.
+    """
+    first = layout.matrices[0]
+    spans = [Segment(first.name, span.start, span.stop - span.start) for span in first.ranges]
+    return replace(layout, matrices=layout.matrices[1:], vectors=(*layout.vectors, *spans))
 
 
 def needs_moments(state: ServerState) -> bool:

@@ -14,7 +14,7 @@ from orbital_rebalancer.training.algorithms.scaffold import ScaffoldClient, Scaf
 from orbital_rebalancer.training.algorithms.shampoo import ServerShampoo
 from orbital_rebalancer.training.algorithms.soap import ServerSoap
 
-WHITENING_SETTINGS = {"whitening_power": 0.4, "initial_scale": 0.45, "identity_weight": 0.7}
+WHITENING_SETTINGS = {"whitening_power": 0.38, "initial_scale": 0.5}
 """What training.whitening turns on or off."""
 
 ALGORITHMS = {
@@ -64,25 +64,23 @@ ALGORITHMS = {
             "replay_share": 0.6,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
-            "server_learning_rate": 0.48,
-            "critical_sample_count": 1000,
-            "server_momentum": 0.5,
-            "nesterov_weight": 0.4,
-            "second_moment_decay": 0.6,
-            "weight_decay": 0.05,
-            "warmup_rounds": 1.4,
-            "rate_decay": 0.08,
-            "rate_decay_power": 0.8,
+            "server_learning_rate": 0.4,
+            "critical_sample_count": 680.0,
+            "server_momentum": 0.63,
+            "second_moment_decay": 0.58,
+            "weight_decay": 0.04,
+            "rate_decay": 0.074,
+            "rate_decay_power": 0.84,
             "average_decay": 0.98,
-            "average_ramp": 14,
-            "first_layer_ratio": 0.75,
-            "last_layer_ratio": 0.7,
-            "vector_ratio": 0.3,
-            "max_factor_size": 320,
-            "refresh_rounds": 2,
+            "average_ramp": 11.0,
+            "first_layer_ratio": 0.8,
+            "last_layer_ratio": 0.8,
+            "vector_ratio": 0.17,
+            "max_factor_size": 160,
+            "refresh_rounds": 3,
             "input_power": 0.65,
-            "output_power": 0.45,
-            "input_damping": 0.006,
+            "output_power": 0.47,
+            "input_damping": 0.0059,
             "output_damping": 0.01,
             "max_relative_step": 0.2,
         },

@@ -28,12 +28,10 @@ from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, Se
 from orbital_rebalancer.training.layout import Matrix, Segment
 from orbital_rebalancer.training.server_state import ServerState
 
-MOMENTUM_WEIGHT_POWER = 0.7
+MOMENTUM_WEIGHT_POWER = 0.35
 """A moving average's decay is raised to this power of the round's weight."""
-FACTOR_WEIGHT_POWER = 0.7
-FAN_IN_POWER = 0.6
-DEPTH_POWER = 0.5
-MAX_LOSS_DECREASE = 1e9
+FACTOR_WEIGHT_POWER = 0.71
+MAX_LOSS_DECREASE = 0.28
 """Soft bound on the share of the loss that a step would remove if the loss were linear."""
 MIN_LOSS = 1e-6
 FACTOR_RAMP_ROUNDS = 2
@@ -115,8 +113,7 @@ class ServerShampoo(ServerOptimizer):
         momentum = recipe.server_momentum ** (task.weight**MOMENTUM_WEIGHT_POWER)
         momentum = min(momentum, 1 - 1 / task.step_count)
         lag = momentum * (task.state.get("mean", task.change) - task.change)
-        task.state["mean"] = task.change + lag
-        mean = task.change + (1 - recipe.nesterov_weight * (1 - momentum)) * lag
+        task.state["mean"] = mean = task.change + lag
         decay = recipe.second_moment_decay ** (task.weight**FACTOR_WEIGHT_POWER)
         decay = min(decay, (task.step_count - 1) / (task.step_count + FACTOR_RAMP_ROUNDS))
         step = np.zeros_like(task.change)
@@ -144,19 +141,22 @@ class ServerShampoo(ServerOptimizer):
         inputs.add_rows(rotated.T * output_gains, decay)
         outputs.add_rows(rotated * input_gains, decay)
         for side in (inputs, outputs):
-            if (task.step_count - 1) % recipe.refresh_rounds == 0:
-                side.factors = [_refresh_basis(factor) for factor in side.factors]
-            for factor in side.factors:
-                _store_factor(task.state, factor)
+            for index, factor in enumerate(side.factors):
+                if (task.step_count - 1) % self._get_refresh_rounds(factor.block) == 0:
+                    side.factors[index] = _refresh_basis(factor)
+                _store_factor(task.state, side.factors[index])
         direction = outputs.rotate(inputs.rotate(mean).T) * inputs.compute_gains(recipe.input_power)
         direction *= outputs.compute_gains(recipe.output_power)[:, None]
         step = inputs.rotate_back(outputs.rotate_back(direction).T)
         step *= self._compute_step_rms(task, matrix) / _compute_rms(step)
         return step if whitening is None else whitening @ step
 
+    def _get_refresh_rounds(self, block: Block) -> int:
+        """A small block costs little, so it is decomposed in every round."""
+        return self.recipe.refresh_rounds if 2 * block.size > self.recipe.max_factor_size else 1
+
     def _compute_step_rms(self, task: ServerTask, matrix: Matrix) -> float:
-        scale = math.pow(64 / matrix.input_count, FAN_IN_POWER) / 8
-        scale *= math.pow(4 / len(self.layout.matrices), DEPTH_POWER)
+        scale = 1 / math.sqrt(matrix.input_count)
         if self.layout.is_pretrained and matrix is not self.layout.matrices[-1]:
             # The scale of pretrained weights depends on their training.
             weights = matrix.read(task.parameters)
@@ -181,5 +181,5 @@ class ServerShampoo(ServerOptimizer):
                     # Three rotations, one symmetric product, and the work on each element.
                     flops += block.size**2 * (7 * matrix.shape[1 - axis] + 8)
                     # Two products and a symmetric eigendecomposition.
-                    flops += (4 + 9) * block.size**3 / self.recipe.refresh_rounds
+                    flops += (4 + 9) * block.size**3 / self._get_refresh_rounds(block)
         return flops
