@@ -11,7 +11,8 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
-from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, TransferRow
+from orbital_rebalancer.runs.log_summary import summarize_log
+from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
     SatelliteColumns,
@@ -45,9 +46,7 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
         return _read_series(reader, LinkColumns._fields, compute_link_columns)
     if table_name == "move_reasons":
         return _read_move_reasons(reader)
-    tables = LogSummary(reader)
-    for epoch in reader.read_epochs():
-        tables.add_epoch(epoch)
+    tables = summarize_log(reader)
     if table_name == "rounds":
         return pandas.DataFrame(tables.rounds, columns=RoundRow._fields)
     return pandas.DataFrame(tables.transfers, columns=TransferRow._fields)

@@ -90,6 +90,14 @@ def test_fleet_without_spare_energy_names_the_cause(tmp_path):
     )
     assert summary["round_count"] == 0
     assert "paused for lack of energy" in summary["reason"]
+    assert summary["energy_wait_s"] == pytest.approx(summary["mission_time_s"])
+
+
+def test_an_exhausted_budget_is_not_blamed_on_ground_contact(tmp_path):
+    option = "--set=training.energy_budget_wh=2"
+    reason = run_json_command("run", option, exit_status=3, cwd=tmp_path)["reason"]
+    assert "training.energy_budget_wh" in reason
+    assert "ground" not in reason
 
 
 def test_plan_names_an_exhausted_table(tmp_path):

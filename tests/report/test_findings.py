@@ -8,6 +8,7 @@ from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import EpochData, RunData
 from orbital_rebalancer.report.run_findings import build_badge, describe_payoff
+from orbital_rebalancer.report.time_findings import explain_forecast_error
 
 EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__))
 SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
@@ -16,9 +17,9 @@ SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
 def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_tile_count=0):
     return EpochData(**dict.fromkeys(EpochData._fields))._replace(
         end_s=end_s,
-        accuracy=0.5 if contributor_count else None,
+        missed_update_count=2 - contributor_count,
         phases_s=np.array([0, 0, 0, recovery_s, 0 if contributor_count else 10]),
-        silent=np.array(silent, bool),
+        is_unavailable=np.array(silent, bool),
         trainer_count=2,
         contributor_count=contributor_count,
         lost_tile_count=lost_tile_count,
@@ -39,15 +40,30 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
         FaultInjected("2", "pause", (), True, 41, 3),
         FaultInjected("3", "crash", (1,), False, 60, 0),
     ]
+    summary = {"restored_tile_count": 7, "restoration_s": 30, "restoration_energy_wh": 2}
+    summary |= {"transfer_energy_wh": 9, "move_energy_wh": 5}
     run = replace(
-        EMPTY_RUN, epochs=epochs, faults=faults, node_names="ab", initial_counts=np.ones((2, 1))
+        EMPTY_RUN,
+        summary=summary,
+        epochs=epochs,
+        faults=faults,
+        node_names="ab",
+        initial_counts=np.ones((2, 1)),
     )
     assert [effect[4:] for effect in list_fault_effects(run)] == [
-        (2, 3, 4 + 5, 1 + 1, 0, True),
-        (3, 3, 5, 1, 7, True),
-        (4, 4, 3, 0, 0, False),
-        (None, None, 0, 0, 0, False),
+        (2, 3, 4 + 5, 1 + 1, 0, True, 0, 0),
+        (3, 3, 5, 1, 7, True, 2 + 9 - 5, 30),
+        (4, 4, 3, 0, 0, False, 0, 0),
+        (None, None, 0, 0, 0, False, 0, 0),
     ]
+
+
+def test_a_run_outside_its_predicted_interval_has_a_caveat_with_the_cause():
+    forecast = {"reaches_target": True, "mission_time_s": 40, "round_count": 10}
+    run = replace(EMPTY_RUN, summary=SUMMARY | {"round_count": 20})
+    assert explain_forecast_error(replace(run, forecast=forecast | {"interval_s": (9, 101)})) == []
+    (caveat,) = explain_forecast_error(replace(run, forecast=forecast | {"interval_s": (9, 99)}))
+    assert "20 rounds of 5 s on average; the forecast had 10 of 4 s" in caveat
 
 
 def test_missing_tiles_are_in_the_badge():

@@ -13,9 +13,11 @@ from report_names import CLASS_NAMES
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.baselines import rebuild_world
+from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.map_layout import load_land_rings
 from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
+from orbital_rebalancer.report.time_findings import TIME_CAUSES
 from orbital_rebalancer.report.writer import write_report
 
 
@@ -58,6 +60,23 @@ def test_flows_and_utilization_agree_with_the_transfers(fault_run):
     open_s = busy_s[:, 1] / compute_epoch_utilization(run)[:, 1]
     assert open_s.sum() == pytest.approx(links["open_s"][~links["is_ground"]].sum())
     assert busy_s[:, 0].sum() == pytest.approx(links["tiles_s"].sum())
+
+
+def test_the_costs_of_a_wiped_disk_agree_with_the_tables(tmp_path):
+    (tmp_path / "faults.csv").write_text("time_s,kind,target,duration_s\n1,wipe_disk,sat3,1\n")
+    options = [*QUICK_OPTIONS, "--set=faults.schedule=faults.csv", "--policy=none"]
+    run_command("run", *options, "--set=training.aggregator=ground", "--output=run", cwd=tmp_path)
+    run = read_run(RunDirectory(tmp_path / "run"))
+    (effect,), summary = list_fault_effects(run), run.summary
+    assert summary["move_energy_wh"] == run.receiver_count == 0
+    assert (
+        effect.restoration_wh
+        == summary["transfer_energy_wh"] + summary["restoration_energy_wh"]
+        > 0
+    )
+    assert effect.missed_update_count == sum(row.missed_update_count for row in run.rounds) > 0
+    assert sum(summary[key] for key in TIME_CAUSES) == pytest.approx(summary["mission_time_s"])
+    assert summary["link_s"] > summary["arithmetic_s"] > 0
 
 
 def test_baselines_are_labelled_as_predicted(fault_run):

@@ -24,9 +24,13 @@ class FaultEffect(NamedTuple):
     added_s: float
     """Repeated collection, coordinator outage, and rounds that committed no model."""
     missed_update_count: float
-    """Updates that are in no model, of planned trainers or of silent satellites."""
+    """A share of the column of the same name in rounds.csv."""
     lost_tile_count: float
     shares_cost: bool
+    restoration_wh: float
+    """The energy of restoring the lost tiles, before and after the target."""
+    restoration_s: float
+    """The time of restoring them after the target."""
 
 
 def list_fault_effects(run: RunData) -> list[FaultEffect]:
@@ -40,39 +44,49 @@ def list_fault_effects(run: RunData) -> list[FaultEffect]:
         weight_sums[span] += weight
     costs = np.array([_get_costs(epoch) for epoch in run.epochs]).reshape(-1, 3)
     shares = costs / np.maximum(weight_sums, 1)
-    round_numbers = np.cumsum([1, *(epoch.accuracy is not None for epoch in run.epochs)])[:-1]
-    effects = []
+    round_numbers = np.cumsum([1, *(epoch.contributor_count > 0 for epoch in run.epochs)])[:-1]
+    summary, effects = run.summary, []
+    total_restoration_wh = (
+        summary["restoration_energy_wh"] + summary["transfer_energy_wh"] - summary["move_energy_wh"]
+    )
     for fault, span, weight in zip(run.faults, spans, weights, strict=True):
         numbers = round_numbers[span].tolist() or [None]
         added_s, update_count, tile_count = (weight * shares[span].sum(axis=0)).tolist()
         schedule_row = fault.time_s, fault.kind, _format_target(run, fault), fault.duration_s
         is_shared = bool((weight * (shares[span] < costs[span])).any())
+        lost_share = tile_count / max(float(costs[:, 2].sum()), summary["restored_tile_count"], 1)
+        restoration = lost_share * total_restoration_wh, lost_share * summary["restoration_s"]
         effects.append(
             FaultEffect(
-                *schedule_row, numbers[0], numbers[-1], added_s, update_count, tile_count, is_shared
+                *schedule_row,
+                numbers[0],
+                numbers[-1],
+                added_s,
+                update_count,
+                tile_count,
+                is_shared,
+                *restoration,
             )
         )
     return effects
 
 
 def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> slice:
-    """Return the epochs from the fault's start until it has ended and no target is silent."""
+    """Return the epochs from the fault's start until it has ended and its targets can train."""
     bounds_s = fault.time_s, fault.time_s + get_active_duration(fault)
     first, last = (np.searchsorted(times_s, bounds_s, "right") - 1).tolist()
     satellites = [target for target in fault.targets if target < run.satellite_count]
     while last < len(run.epochs) and (
-        satellites := [index for index in satellites if run.epochs[last].silent[index]]
+        satellites := [index for index in satellites if run.epochs[last].is_unavailable[index]]
     ):
         last += 1
     return slice(first, last + 1)
 
 
 def _get_costs(epoch: EpochData) -> tuple[float, int, int]:
-    has_failed = epoch.accuracy is None and epoch.trainer_count > 0
+    has_failed = not epoch.contributor_count and epoch.trainer_count > 0
     added_s = epoch.phases_s[PHASE_NAMES.index("uncommitted" if has_failed else "recovery")]
-    silent_count = int(epoch.silent.sum()) if epoch.trainer_count else 0
-    missed_count = max(epoch.trainer_count - epoch.contributor_count, silent_count)
-    return added_s, missed_count, epoch.lost_tile_count
+    return added_s, epoch.missed_update_count, epoch.lost_tile_count
 
 
 def _format_target(run: RunData, fault: FaultInjected) -> str:

@@ -76,7 +76,7 @@ def build_map_data(run: RunData, layout: MapLayout) -> dict[str, Any]:
         "endS": run.end_s,
         "initialS": find_busiest_time(run)[1],
         "epochEndsS": [epoch.end_s for epoch in epochs],
-        "accuracies": [epoch.accuracy for epoch in epochs],
+        "versions": [(row.mission_time_s, row.validation_accuracy) for row in run.rounds],
         "leaders": [epoch.leader for epoch in epochs],
         "movedTileCounts": [epoch.moved_tile_count for epoch in epochs],
         "faults": [

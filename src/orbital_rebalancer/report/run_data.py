@@ -1,7 +1,6 @@
 """What the report shows of a run, read from the run directory alone."""
 
 from dataclasses import dataclass
-from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,9 +10,12 @@ from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.runs.epoch_costs import count_missed_updates, find_emptied_satellites
 from orbital_rebalancer.runs.fault_history import read_injected_faults
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
-from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, read_summary
+from orbital_rebalancer.runs.log_summary import LogSummary
+from orbital_rebalancer.runs.log_tables import RoundRow
+from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
     compute_link_columns,
@@ -33,16 +35,18 @@ class EpochData(NamedTuple):
     end_s: float
     leader: int | None
     """The satellite that led, or None for the ground."""
-    accuracy: float | None
-    """None if the epoch committed no model."""
     phases_s: FloatArray
     """The epoch's duration, split by PHASE_NAMES."""
     levels_wh: FloatArray
     min_levels_wh: FloatArray
     silent: BoolArray
+    is_unavailable: BoolArray
+    """Satellites that are silent, or have lost all of their tiles."""
     trainer_count: int
     """Satellites that were planned to train."""
     contributor_count: int
+    """0 if the epoch completed no round."""
+    missed_update_count: int
     lost_tile_count: int
     moved_tile_count: int
     """Since the start of the run."""
@@ -70,6 +74,10 @@ class RunData:
     sent_counts: IntArray
     """Tiles by satellite."""
     received_counts: IntArray
+    receiver_count: int
+    """Satellites that received tiles from another satellite."""
+    forecast: dict[str, Any]
+    """forecast.json, or {} if the run has none."""
     epochs: list[EpochData]
     rounds: list[RoundRow]
     move_reasons: list[MoveReason]
@@ -86,36 +94,44 @@ class RunData:
 
     @property
     def end_s(self) -> float:
-        return _get_end_time(self.epochs)
+        return _get_end_time(self.summary)
 
 
 def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
-    reader, summary = LogReader(directory), read_summary(directory)
+    reader = LogReader(directory)
+    stored_summary = read_json(directory.summary) if directory.summary.exists() else {}
     genesis, tables = reader.genesis, LogSummary(reader)
     epochs, move_reasons, link_totals = [], [], NO_LINKS
     sent_counts, received_counts = np.zeros((2, len(genesis.initial_counts)), np.int64)
-    for epoch in islice(reader.read_epochs(), summary["epoch_count"]):
-        tables.add_epoch(epoch)
-        satellites, links = compute_satellite_columns(epoch), compute_link_columns(epoch)
+    for record in reader.read_records():
+        tables.add_record(record)
+        if not (isinstance(record, LoggedEpoch) and record.is_in_results):
+            continue
+        satellites, links = compute_satellite_columns(record), compute_link_columns(record)
         sent_counts += satellites.sent_tile_count
         received_counts += satellites.received_tile_count
         link_totals = sum_link_columns([link_totals, links])
-        move_reasons.append(epoch.plans[0].schedule.move_reason)
-        epochs.append(_summarize_epoch(epoch, links))
-    contacts = read_contacts(directory)
+        move_reasons.append(record.plans[0].schedule.move_reason)
+        epochs.append(_summarize_epoch(record, links))
+    # The summary of an earlier format lacks some of the totals.
+    summary: dict[str, Any] = {**tables.totals, **(stored_summary or tables.build_summary())}
+    contacts, stations = read_contacts(directory), genesis.node_names[len(sent_counts) :]
+    moves = [row for row in tables.transfers if row.source not in stations]
     return RunData(
         scenario=reader.scenario,
         summary=summary,
         node_names=genesis.node_names,
         class_names=genesis.class_names,
         world=read_world(directory),
-        contacts=contacts[(contacts["start_s"] < _get_end_time(epochs)) & (contacts["end_s"] > 0)],
+        contacts=contacts[(contacts["start_s"] < _get_end_time(summary)) & (contacts["end_s"] > 0)],
         link_totals=link_totals,
         initial_counts=genesis.initial_counts,
         final_counts=tables.committed.ownership.counts[0],
         sent_counts=sent_counts,
         received_counts=received_counts,
+        receiver_count=len({row.target for row in moves if row.tile_count}),
+        forecast=read_json(directory.forecast) if directory.forecast.exists() else {},
         epochs=epochs,
         rounds=tables.rounds,
         move_reasons=list(dict.fromkeys(filter(None, move_reasons))),
@@ -128,25 +144,26 @@ def get_active_duration(fault: FaultInjected) -> float:
     return 0.0 if fault.kind in OLD_COPY_FAULT_KINDS else fault.duration_s
 
 
-def _get_end_time(epochs: list[EpochData]) -> float:
+def _get_end_time(summary: dict[str, Any]) -> float:
     """Return the end of time axes, which is positive even if no epoch was committed."""
-    return epochs[-1].end_s if epochs else 1.0
+    return float(summary["mission_time_s"]) or 1.0
 
 
 def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
-    commit = epoch.commit
+    commit, outcome = epoch.commit, epoch.commit.get_round()
     is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
     times_s = np.stack([links.tiles_s, links.models_s])
     return EpochData(
         end_s=commit.time_s,
         leader=commit.leader,
-        accuracy=commit.model.accuracy if commit.model else None,
         phases_s=_split_duration(epoch),
         levels_wh=commit.levels_wh.copy(),  # a view would keep the whole log entry in memory
         min_levels_wh=commit.min_levels_wh.copy(),
         silent=commit.silent.copy(),
+        is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
         trainer_count=len(epoch.plans[0].schedule.training),
-        contributor_count=len(commit.model.contributions) if commit.model else 0,
+        contributor_count=len(outcome.contributions) if outcome else 0,
+        missed_update_count=count_missed_updates(epoch),
         lost_tile_count=int((commit.lost["stop"] - commit.lost["first"]).sum()),
         moved_tile_count=epoch.committed.moved_tile_count,
         flows=LinkColumns._make(column[links.tile_count > 0] for column in links),
@@ -157,7 +174,7 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
 def _split_duration(epoch: LoggedEpoch) -> FloatArray:
     """Split the epoch at the mean training start and end, and at the first deadline."""
     start_s, end_s, schedule = epoch.previous.time_s, epoch.commit.time_s, epoch.plans[0].schedule
-    if epoch.commit.model is None:
+    if epoch.commit.get_round() is None:
         return np.array([0, 0, 0, 0, end_s - start_s])
     training_s = schedule.training["start_s"].mean(), schedule.training["end_s"].mean()
     return np.diff([start_s, *training_s, schedule.deadline_s, end_s, end_s])

@@ -11,11 +11,13 @@ from orbital_rebalancer.report.content import (
     State,
     format_bytes,
     format_count,
+    format_duration,
     format_number,
     format_share,
 )
 from orbital_rebalancer.report.fault_effects import FaultEffect
 from orbital_rebalancer.report.run_data import RunData
+from orbital_rebalancer.report.time_findings import explain_forecast_error
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 PROMISES = {
@@ -66,7 +68,7 @@ def list_metrics(summary: dict[str, Any]) -> list[tuple[str, str]]:
         if (accuracy := summary[f"{split}_accuracy"]) is not None
     ]
     return [
-        (time_label, f"{format_number(summary['mission_time_s'])} s"),
+        (time_label, format_duration(summary["mission_time_s"])),
         ("Rounds", f"{summary['round_count']:,}"),
         *accuracies,
         ("Tiles moved", format_share(summary["moved_tile_count"], summary["tile_count"])),
@@ -89,7 +91,7 @@ def describe_target(run: RunData) -> Finding:
             " On the test images, which the rule does not use, the exported model scores "
             f"{summary['test_accuracy']:.1%}."
         )
-    time = f"{format_number(summary['mission_time_s'])} s"
+    time = format_duration(summary["mission_time_s"])
     if summary["reached_target"]:
         scores = ", ".join(f"{row.validation_accuracy:.1%}" for row in run.rounds[-TARGET_STREAK:])
         detail = f"{rule}; the last ones scored {scores}.{test}"
@@ -103,15 +105,16 @@ def describe_target(run: RunData) -> Finding:
 
 def describe_moves(run: RunData) -> Finding:
     summary = run.summary
-    tile_count, energy_wh = summary["moved_tile_count"], summary["transfer_energy_wh"]
+    tile_count, energy_wh = summary["moved_tile_count"], summary["move_energy_wh"]
     if not tile_count:
         return Finding("Moved", "No tiles.", UNMOVED_DETAILS.get(summary["policy"], ""))
-    reason = f" {run.move_reasons[0].format_sentence()}" if run.move_reasons else ""
+    reason = " The table move-reasons lists what the planner requested." * bool(run.move_reasons)
     size = format_bytes(tile_count * run.scenario.data.tile_bytes)
     return Finding(
         "Moved",
         f"{format_count(tile_count, 'tile')} ({size}),",
-        f"{format_share(tile_count, summary['tile_count'])} of all tiles. Counting every hop, "
+        f"{format_share(tile_count, summary['tile_count'])} of all tiles, to "
+        f"{format_count(run.receiver_count, 'satellite')}. Counting every hop, "
         f"they put {format_bytes(summary['moved_bits'] / 8)} on the links and took "
         f"{format_number(energy_wh)} Wh, {format_share(energy_wh, summary['energy_wh'])} of the "
         f"job's energy.{reason}",
@@ -135,7 +138,7 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     time_s, low_s, high_s = run.summary["mission_time_s"], other.low_s or 0, other.high_s or 0
     if other.reaches_target:
         forecast = (
-            f"{subject} is predicted to take {format_number(other.mission_time_s)} s "
+            f"{subject} is predicted to take {format_duration(other.mission_time_s)} "
             f"(90% interval: {format_number(low_s)} to {format_number(high_s)} s)"
         )
     else:
@@ -191,12 +194,12 @@ def list_caveats(
             "may give another result."
         )
     if effects:
-        update_count = round(sum(effect.missed_update_count for effect in effects))
         caveats.append(
-            f"The run had {format_count(len(effects), 'scheduled fault')}. Their rounds lost "
-            f"{format_number(sum(effect.added_s for effect in effects))} s and "
-            f"{format_count(update_count, 'update')}."
+            f"The run had {format_count(len(effects), 'scheduled fault')}. Recovery took "
+            f"{format_number(sum(effect.added_s for effect in effects))} s, and the rounds "
+            f"lack {format_count(summary['missed_update_count'], 'update')}."
         )
+    caveats += explain_forecast_error(run)
     if silent_count := len(summary["silent_satellites"]):
         caveats.append(f"{format_count(silent_count, 'satellite')} did not answer at the end.")
     if recalls := summary["test_recalls"]:

@@ -41,8 +41,8 @@ from orbital_rebalancer.report.run_statistics import (
 )
 from orbital_rebalancer.report.scenario_text import list_job_properties
 from orbital_rebalancer.report.style import Drawing, render_figures
-from orbital_rebalancer.runs.log_summary import RoundRow
-from orbital_rebalancer.runs.outputs import read_json
+from orbital_rebalancer.report.time_findings import describe_time_use
+from orbital_rebalancer.runs.log_tables import RoundRow
 from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 
 SECTION_TEXTS = {
@@ -54,9 +54,9 @@ SECTION_TEXTS = {
     ),
     "round-time": (
         "Rounds",
-        "Mission time from one committed model to the next, and the satellites whose updates each "
-        "model contains. Recovery is repeated collection and coordinator outage. An epoch is one "
-        "plan and its commit; one without a new model waits, only moves tiles, or fails.",
+        "The duration of each round, its causes, and the satellites whose updates each "
+        "round contains. Recovery is repeated collection and coordinator outage. An epoch is one "
+        "plan and its commit; one without a round waits, only moves tiles, or fails.",
     ),
     "label-mix": (
         "Label mix",
@@ -96,7 +96,7 @@ def build_run_report(
     usage, effects = compute_link_usage(run), list_fault_effects(run)
     tables, map_data = _build_tables(run, usage, effects), build_map_data(run, layout)
     baselines, notices = _collect_baselines(analyses)
-    times = _list_own_times(directory, run) + baselines
+    times = _list_own_times(run) + baselines
     tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
     drawings = _list_drawings(run, times, usage, effects)
     drawings["map"] = {"map": partial(draw_map, run, positions_deg, layout.is_geographic)}
@@ -132,6 +132,7 @@ def build_run_report(
             run_findings.describe_moves(run),
             run_findings.describe_payoff(run, times),
             *run_findings.describe_promises(run, check),
+            describe_time_use(run),
         ],
         caveats=[*run_findings.list_caveats(run, check, effects), *notices],
         sections=sections,
@@ -150,6 +151,7 @@ def _list_drawings(
         },
         "round-time": {
             "round-time": partial(training_figures.draw_round_time, run),
+            "time-use": partial(training_figures.draw_time_use, run),
             "contributors": partial(training_figures.draw_contributors, run, effects),
         },
         "label-mix": {
@@ -212,12 +214,11 @@ def _build_layout(world: World | InputError, run: RunData) -> tuple[MapLayout, F
     return layout, layout.positions_deg[0], f" The map is a diagram without geography: {reason}"
 
 
-def _list_own_times(directory: RunDirectory, run: RunData) -> list[TimeToTarget]:
+def _list_own_times(run: RunData) -> list[TimeToTarget]:
     """Return the measured time, and the prediction that the run made before its first round."""
     policy, time_s = run.summary["policy"], run.summary["mission_time_s"]
     times = [TimeToTarget(policy, "measured", time_s, None, None, run.summary["reached_target"])]
-    if directory.forecast.exists():
-        forecast = read_json(directory.forecast)
+    if forecast := run.forecast:
         time_s, (low_s, high_s) = forecast["mission_time_s"], forecast["interval_s"]
         times += [
             TimeToTarget(policy, "predicted", time_s, low_s, high_s, forecast["reaches_target"])

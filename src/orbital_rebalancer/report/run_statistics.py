@@ -56,7 +56,7 @@ def compute_epoch_utilization(run: RunData) -> FloatArray:
 def compute_round_phases(run: RunData) -> FloatArray:
     """Return seconds as [round, phase]. Epochs after the last round form one more row."""
     phases_s = np.array([epoch.phases_s for epoch in run.epochs]).reshape(-1, len(PHASE_NAMES))
-    starts_round = [True, *(epoch.accuracy is not None for epoch in run.epochs)][:-1]
+    starts_round = [True, *(epoch.contributor_count > 0 for epoch in run.epochs)][:-1]
     return np.add.reduceat(phases_s, np.flatnonzero(starts_round))
 
 

@@ -13,6 +13,7 @@ from orbital_rebalancer.report.content import format_number
 from orbital_rebalancer.report.fault_effects import FaultEffect
 from orbital_rebalancer.report.run_data import RunData
 from orbital_rebalancer.report.run_statistics import compute_round_phases
+from orbital_rebalancer.report.time_findings import TIME_CAUSES
 
 MAX_MARKED_ROUND_COUNT = 40
 PHASE_STYLES = (
@@ -20,7 +21,7 @@ PHASE_STYLES = (
     ("Training", style.BLUE),
     ("Collection and commit", style.ORANGE),
     ("Fault recovery", style.VERMILION),
-    ("No new model", style.LIGHT_GRAY),
+    ("No round", style.LIGHT_GRAY),
 )
 
 
@@ -86,10 +87,21 @@ def draw_round_time(run: RunData, figure: Figure) -> None:
     style.add_legend(figure)
 
 
+def draw_time_use(run: RunData, figure: Figure) -> None:
+    axes, times_s = figure.subplots(), [run.summary[key] for key in TIME_CAUSES]
+    axes.barh(range(len(times_s)), times_s, 0.6, color=style.BLUE)
+    style.label_rows(
+        axes, [style.format_label(text.capitalize(), 24) for text in TIME_CAUSES.values()]
+    )
+    axes.set(xlabel=style.TIME_LABEL, xlim=(0, run.end_s), ylim=(len(times_s) - 0.5, -0.5))
+    axes.xaxis.set_major_locator(MaxNLocator(4))
+    axes.grid(axis="y", visible=False)
+
+
 def draw_contributors(run: RunData, effects: Sequence[FaultEffect], figure: Figure) -> None:
     """Draw each round's planned and actual contributors, and shade the rounds with a fault."""
     axes = figure.subplots()
-    rounds = [epoch for epoch in run.epochs if epoch.accuracy is not None]
+    rounds = [epoch for epoch in run.epochs if epoch.contributor_count > 0]
     edges = np.arange(len(rounds) + 1) + 0.5
     is_affected = np.zeros(len(rounds))
     for effect in effects:

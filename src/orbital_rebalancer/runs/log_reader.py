@@ -1,7 +1,7 @@
 """Replays a run's commit log epoch by epoch, so that it is never in memory as a whole."""
 
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -10,7 +10,14 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import StoppingRule
-from orbital_rebalancer.records.log import Commit, Finish, Genesis, Plan, decode_log_record
+from orbital_rebalancer.records.log import (
+    Commit,
+    Finish,
+    Genesis,
+    ModelVersion,
+    Plan,
+    decode_log_record,
+)
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.stored import read_stored_scenario
@@ -27,6 +34,20 @@ class LoggedEpoch(NamedTuple):
     """False for a commit after the target or the horizon."""
     deliveries: list[tuple[Plan, IntArray]]
     """The plans whose transfers have handoffs in commit, and the tiles of each transfer."""
+    ground_time_s: float
+    """When the ground committed the epoch. With a leader in orbit, that is after commit.time_s."""
+
+
+class LoggedVersion(NamedTuple):
+    """A model version, which follows the epoch of its last round."""
+
+    model: ModelVersion
+    time_s: float
+    committed: CommittedState
+    is_in_results: bool
+
+
+LoggedRecord: TypeAlias = LoggedEpoch | LoggedVersion
 
 
 def _list_deliveries(plans: dict[int, Plan], commit: Commit) -> list[tuple[Plan, IntArray]]:
@@ -57,9 +78,16 @@ class LogReader:
         self.term_count = 0
         self.target_epoch: int | None = None
         self.finish: Finish | None = None
-        """None unless it is the last entry. read_epochs sets these three attributes."""
+        """None unless it is the last entry. read_records sets these three attributes."""
+
+    def get_leader_name(self, leader: int | None) -> str:
+        return "ground" if leader is None else self.genesis.node_names[leader]
 
     def read_epochs(self) -> Iterator[LoggedEpoch]:
+        return (record for record in self.read_records() if isinstance(record, LoggedEpoch))
+
+    def read_records(self) -> Iterator[LoggedRecord]:
+        """Yield the committed chain in order."""
         committed, plans = CommittedState.from_genesis(self.genesis), []
         rule, horizon_s = StoppingRule(self.scenario, committed), self.scenario.training.horizon_s
         opening_plans: dict[int, Plan] = {}
@@ -76,7 +104,11 @@ class LogReader:
                     rule.add_commit(plans[0], record, committed)
                     opening_plans[record.epoch] = plans[0]
                     deliveries = _list_deliveries(opening_plans, record)
-                    yield LoggedEpoch(plans, record, previous, committed, is_in_results, deliveries)
+                    yield LoggedEpoch(
+                        plans, record, previous, committed, is_in_results, deliveries, record.time_s
+                    )
+                    if record.model is not None:
+                        yield LoggedVersion(record.model, record.time_s, committed, is_in_results)
                     epochs = np.unique(committed.ledger.transfers.rows["id"] >> ROW_BITS).tolist()
                     opening_plans = {epoch: opening_plans[epoch] for epoch in epochs}
                     plans = []

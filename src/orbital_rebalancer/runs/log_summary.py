@@ -1,6 +1,6 @@
 """The tables and the summary of a run, as far as they need none of its input files."""
 
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -9,97 +9,44 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.records.transfers import ROW_BITS, get_spans
+from orbital_rebalancer.runs.epoch_costs import (
+    TimeBreakdown,
+    compute_move_energy,
+    count_missed_updates,
+    split_epoch_time,
+)
 from orbital_rebalancer.runs.fault_history import count_unscheduled_faults, read_injected_faults
-from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
+from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LoggedVersion, LogReader
+from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow, update_transfers
 from orbital_rebalancer.runs.missing_tiles import count_missing_tiles
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.paths import encode_path, map_paths
 
 BEST_MODEL_STATUSES = ("plateau", "diverged")
 TOTAL_NAMES = (
+    "round_count",
+    "epoch_count",
+    "trained_sample_count",
     "moved_after_first_round_tile_count",
     "energy_wh",
     "transfer_energy_wh",
+    "move_energy_wh",
     "paused_satellite_s",
     "refused_action_count",
     "failed_round_count",
     "amendment_count",
     "silenced_count",
+    "missed_update_count",
+    *TimeBreakdown._fields,
 )
-
-
-class RoundRow(NamedTuple):
-    """A row of rounds.csv. docs/run-directory.md explains the columns."""
-
-    round: int
-    epoch: int
-    mission_time_s: float
-    duration_s: float
-    validation_accuracy: float
-    min_class_recall: float
-    contributor_count: int
-    eligible_count: int
-    sample_count: int
-    amendment_count: int
-    moved_tile_count: int
-    energy_wh: float
-    epoch_wall_s: float
-    algorithm: str
-    training_loss: float | None
-
-
-class TransferRow(NamedTuple):
-    """A row of transfers.csv."""
-
-    epoch: int
-    source: str
-    target: str
-    class_name: str
-    planned_tile_count: int
-    tile_count: int
-    hop_count: int
-    start_s: float
-    end_s: float
-    bits: float
-
-
-def _update_transfers(rows: dict[int, TransferRow], reader: LogReader, epoch: LoggedEpoch) -> None:
-    """Add the transfers that epoch opens to rows, which are by id, and update the others."""
-    plan, names, class_names = epoch.plans[0], reader.genesis.node_names, reader.genesis.class_names
-    hops = plan.schedule.select_tile_hops()
-    _, first_hops, hop_counts = np.unique(hops["transfer"], return_index=True, return_counts=True)
-    columns = (
-        get_spans(plan.schedule, plan.epoch)["transfer_id"],
-        plan.schedule.transfers,
-        hop_counts,
-        hops["start_s"][first_hops],
-        hops["end_s"][first_hops + hop_counts - 1],
-    )
-    for key, (source, target, class_index, planned_count), hop_count, start_s, end_s in zip(
-        *(column.tolist() for column in columns), strict=True
-    ):
-        if planned_count:
-            labels = (names[source], names[target], class_names[class_index])
-            rows[key] = TransferRow(
-                plan.epoch, *labels, planned_count, 0, hop_count, start_s, end_s, 0.0
-            )
-        else:
-            rows[key] = rows[key]._replace(end_s=end_s)
-    for opening_plan, counts in epoch.deliveries:
-        is_restoration = opening_plan.schedule.transfers["source"] >= len(plan.targets)
-        for index in np.flatnonzero(counts * (is_restoration | epoch.is_in_results)).tolist():
-            row = rows[key := (opening_plan.epoch << ROW_BITS) + index]
-            tile_count = row.tile_count + int(counts[index])
-            bits = tile_count * row.hop_count * 8.0 * reader.scenario.data.tile_bytes
-            rows[key] = row._replace(tile_count=tile_count, bits=bits)
 
 
 class LogSummary:
     """Accumulates the epochs of reader."""
 
     def __init__(self, reader: LogReader) -> None:
-        self._reader = reader
+        self._reader, self._world = reader, read_world(reader.directory)
+        self.mission_time_s = 0.0
         self.committed = CommittedState.from_genesis(reader.genesis)
         """The state at the target, or else at the last commit within the horizon."""
         self.best = self.final = self.committed
@@ -110,64 +57,88 @@ class LogSummary:
         self.min_levels_wh = reader.genesis.levels_wh
         self.max_planning_wall_s = self.max_plan_age_s = 0.0
         self.last_contact = 0
-        self._paused_before_idle_s = 0.0
+        self._version_totals = dict(self.totals)
+        """The totals at the newest version."""
+        self._last_round: LoggedEpoch | None = None
 
     @property
     def transfers(self) -> list[TransferRow]:
         return list(self._transfers.values())
 
-    def add_epoch(self, epoch: LoggedEpoch) -> None:
+    def add_record(self, record: LoggedRecord) -> None:
+        if isinstance(record, LoggedEpoch):
+            self._add_epoch(record)
+        elif record.is_in_results:
+            self._add_version(record)
+
+    def _add_epoch(self, epoch: LoggedEpoch) -> None:
         """Add an epoch. One after the target counts as restoration only."""
         plans, commit, previous, totals = epoch.plans, epoch.commit, epoch.previous, self.totals
         for plan in plans:
             self.last_contact = int(plan.schedule.hops["contact"].max(initial=self.last_contact))
         self.final, schedule = epoch.committed, plans[0].schedule
         if epoch.is_in_results or schedule.is_restoration:
-            _update_transfers(self._transfers, self._reader, epoch)
+            update_transfers(self._transfers, self._reader, epoch)
         if schedule.is_restoration:
             self.restoration_s += commit.time_s - previous.time_s
             self.restoration_energy_wh += commit.energy_wh
         if not epoch.is_in_results:
             return
-        self.committed = epoch.committed
+        self.committed, self.mission_time_s = epoch.committed, epoch.ground_time_s
         self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
         self.max_planning_wall_s = max(self.max_planning_wall_s, plans[0].planning_wall_s)
         self.max_plan_age_s = max(self.max_plan_age_s, schedule.plan_age_s)
         moved_tile_count = self.committed.moved_tile_count - previous.moved_tile_count
+        if (outcome := commit.get_round()) is not None:
+            self._last_round = epoch
+            totals["trained_sample_count"] += int(outcome.contributions["sample_count"].sum())
         increments = {
+            **split_epoch_time(epoch)._asdict(),
+            "round_count": int(outcome is not None),
+            "epoch_count": 1,
+            "missed_update_count": count_missed_updates(epoch),
+            "move_energy_wh": compute_move_energy(self._world, epoch),
             "energy_wh": commit.energy_wh,
             "transfer_energy_wh": commit.transfer_energy_wh,
             "paused_satellite_s": schedule.paused_satellite_s,
             "refused_action_count": len(commit.refusals),
             "amendment_count": len(plans) - 1,
-            "moved_after_first_round_tile_count": moved_tile_count if previous.model_version else 0,
-            "failed_round_count": int(commit.model is None and len(schedule.training) > 0),
+            "moved_after_first_round_tile_count": moved_tile_count if totals["round_count"] else 0,
+            "failed_round_count": int(outcome is None and len(schedule.training) > 0),
             "silenced_count": int((commit.silent & ~previous.silent).sum()),
         }
         for name, increment in increments.items():
             totals[name] += increment
-        if (model := commit.model) is None:
-            return
-        self._paused_before_idle_s = totals["paused_satellite_s"]
+
+    def _add_version(self, version: LoggedVersion) -> None:
+        model, epoch, totals = version.model, self._last_round, self.totals
+        outcome = epoch.commit.get_round() if epoch else None
+        assert epoch and outcome, f"model version {model.version} follows no round"
+        self.committed, self.mission_time_s = version.committed, version.time_s
         if not self.rounds or model.accuracy > self.best.accuracies[-1]:
             self.best = self.committed
+        added = {name: int(totals[name] - self._version_totals[name]) for name in totals}
+        self._version_totals, schedule = dict(totals), epoch.plans[0].schedule
         self.rounds.append(
             RoundRow(
-                round=model.version,
-                epoch=commit.epoch,
-                mission_time_s=commit.time_s,
-                duration_s=commit.time_s - (self.rounds[-1].mission_time_s if self.rounds else 0.0),
+                round=int(totals["round_count"]),
+                epoch=epoch.commit.epoch,
+                mission_time_s=version.time_s,
+                duration_s=version.time_s - (self.rounds[-1].mission_time_s if self.rounds else 0),
                 validation_accuracy=model.accuracy,
                 min_class_recall=float(model.recalls.min()),
-                contributor_count=len(model.contributions),
+                contributor_count=len(outcome.contributions),
                 eligible_count=int(schedule.eligible.sum()),
-                sample_count=int(model.contributions["sample_count"].sum()),
-                amendment_count=len(plans) - 1,
+                sample_count=added["trained_sample_count"],
+                amendment_count=len(epoch.plans) - 1,
                 moved_tile_count=self.committed.moved_tile_count,
                 energy_wh=totals["energy_wh"],
-                epoch_wall_s=commit.wall_s,
+                epoch_wall_s=epoch.commit.wall_s,
                 algorithm=schedule.get_recipe().algorithm,
-                training_loss=model.loss,
+                training_loss=outcome.loss,
+                model_version=model.version,
+                missed_update_count=added["missed_update_count"],
+                leader=self._reader.get_leader_name(epoch.commit.leader),
             )
         )
 
@@ -183,13 +154,14 @@ class LogSummary:
         scenario, reason = self._reader.scenario, finish.reason
         if self.rounds:
             reason += (
-                f". The best of {len(self.rounds)} rounds was round {self.best.model_version}, "
+                f". The best of {len(self.rounds)} versions was number {self.best.model_version}, "
                 f"with a validation accuracy of {self.best.accuracies[-1]:.3f}"
             )
         last_round_s = self.rounds[-1].mission_time_s if self.rounds else 0.0
-        idle_s = self.committed.time_s - last_round_s
+        idle_s = self.mission_time_s - last_round_s
         has_other_cause = (
             finish.status not in ("horizon", "infeasible")
+            or "training.energy_budget_wh" in finish.reason
             or self.committed.silent.any()
             or scenario.faults.schedule
             or scenario.faults.random_per_epoch
@@ -197,7 +169,7 @@ class LogSummary:
         )
         if idle_s <= last_round_s or has_other_cause:
             return reason
-        paused_s = self.totals["paused_satellite_s"] - self._paused_before_idle_s
+        paused_s = self.totals["paused_satellite_s"] - self._version_totals["paused_satellite_s"]
         cause = "no satellite could exchange the model with the ground within "
         cause += "training.max_contact_wait_s"
         if paused_s:
@@ -218,7 +190,7 @@ class LogSummary:
         names, satellite_count = reader.genesis.node_names, len(reader.genesis.initial_counts)
         stations = set(names[satellite_count:])
         is_predicted = forecast.get("reaches_target")
-        reserve_margins_wh = self.min_levels_wh - read_world(directory).reserve_wh
+        reserve_margins_wh = self.min_levels_wh - self._world.reserve_wh
         has_faults = scenario.faults.schedule or scenario.faults.random_per_epoch
         return {
             "format_version": FORMAT_VERSION,
@@ -227,13 +199,10 @@ class LogSummary:
             "reason": self._explain_finish(finish) if finish else "the run has not finished",
             "policy": map_paths(scenario, encode_path).planner.policy,
             "seed": scenario.seed,
-            "mission_time_s": committed.time_s,
+            "mission_time_s": self.mission_time_s,
             "predicted_mission_time_s": forecast["mission_time_s"] if is_predicted else None,
             "predicted_interval_s": forecast["interval_s"] if is_predicted else None,
             "prediction_reason": forecast.get("stop_reason"),
-            "round_count": committed.model_version,
-            "epoch_count": committed.epoch,
-            "trained_sample_count": sum(row.sample_count for row in self.rounds),
             "model_version": model_state.model_version,
             "validation_accuracy": model_state.accuracies[-1] if self.rounds else None,
             **dict.fromkeys(("test_accuracy", "min_class_recall", "test_recalls")),
@@ -258,12 +227,15 @@ class LogSummary:
         }
 
 
+def summarize_log(reader: LogReader) -> LogSummary:
+    summary = LogSummary(reader)
+    for record in reader.read_records():
+        summary.add_record(record)
+    return summary
+
+
 def read_summary(directory: RunDirectory) -> dict[str, Any]:
     """Return summary.json, or for a run that has not finished the summary of its log so far."""
     if directory.summary.exists():
         return read_json(directory.summary)
-    reader = LogReader(directory)
-    summary = LogSummary(reader)
-    for epoch in reader.read_epochs():
-        summary.add_epoch(epoch)
-    return summary.build_summary()
+    return summarize_log(LogReader(directory)).build_summary()

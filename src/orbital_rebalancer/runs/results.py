@@ -12,8 +12,9 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import TensorFiles, decode_tensors, is_intact
-from orbital_rebalancer.runs.log_reader import LogReader
-from orbital_rebalancer.runs.log_summary import LogSummary, RoundRow, TransferRow
+from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
+from orbital_rebalancer.runs.log_summary import LogSummary
+from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
 from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.scenario.tables import write_table
 from orbital_rebalancer.storage.tensor_store import TensorStore
@@ -81,9 +82,10 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
     directory.models.mkdir(exist_ok=True)
     result_path = directory.root / "model.safetensors"
     result_hash = hashlib.sha256(result_path.read_bytes() if result_path.is_file() else b"")
-    for epoch in reader.read_epochs():
-        summary.add_epoch(epoch)
-        if epoch.is_in_results and (model := epoch.commit.model) is not None:
+    for record in reader.read_records():
+        summary.add_record(record)
+        if isinstance(record, LoggedVersion) and record.is_in_results:
+            model = record.model
             if result_hash.hexdigest() in model.files.model:  # result_path is replaced below
                 _recover_model(store, model.files.model, result_path)
             path = directory.models / f"version-{model.version:05d}.safetensors"

@@ -20,7 +20,7 @@ class SatelliteColumns(NamedTuple):
     received_tile_count: IntArray
     """Includes the tiles that the ground restored."""
     sample_count: IntArray
-    """Of the satellite's contribution to the epoch's model, or 0."""
+    """Of the satellite's contribution to the epoch's round, or 0."""
     is_silent: BoolArray
 
 
@@ -44,7 +44,8 @@ def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
         commit.get_handoff_ids()
     )
     delivered_counts = commit.handoffs["stop"] - commit.handoffs["first"]
-    contributions = commit.model.contributions if commit.model else np.empty(0, CONTRIBUTION)
+    outcome = commit.get_round()
+    contributions = outcome.contributions if outcome else np.empty(0, CONTRIBUTION)
     return SatelliteColumns(
         np.arange(satellite_count),
         commit.levels_wh,

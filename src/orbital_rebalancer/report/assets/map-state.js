@@ -87,11 +87,11 @@ function formatNumber(value) {
 }
 
 function describeMapState(data, state) {
-  const accuracies = data.accuracies.slice(0, state.commitCount).filter((value) => value !== null);
+  const version = data.versions.findLast(([timeS]) => timeS <= state.timeS);
   return [
     "Mission time " + (data.endS < 100 ? state.timeS.toFixed(1) : formatNumber(state.timeS)) + " s",
     "epoch " + (state.epochIndex + 1),
-    accuracies.length ? "accuracy " + (100 * accuracies.at(-1)).toFixed(1) + "%" : "initial model",
+    version ? "accuracy " + (100 * version[1]).toFixed(1) + "%" : "initial model",
     formatNumber(data.movedTileCounts[state.commitCount - 1] ?? 0) + " tiles moved so far",
     formatNumber(state.links.length) + " open links",
     formatNumber(state.isSunlit.filter((value) => !value).length) + " in eclipse",

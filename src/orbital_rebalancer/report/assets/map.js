@@ -18,7 +18,7 @@ function clampMagnitude(value, limit) {
 }
 
 function updateMap() {
-  state = computeMapState(data, data.endS * slider.valueAsNumber / slider.max);
+  state = computeMapState(data, data.endS * (slider.valueAsNumber / slider.max));
   view.longitude = clampMagnitude(view.longitude, 180 - 180 / view.zoom);
   view.latitude = clampMagnitude(view.latitude, 90 - 90 / view.zoom);
   const flows = sumFlows(data, state, getControl("period").value === "run", view.selectedNode);
