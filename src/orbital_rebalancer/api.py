@@ -210,6 +210,8 @@ def _execute_run(
         on_progress(
             {name: summary[name] for name in ("mission_time_s", "round_count", "moved_tile_count")}
             | {
+                "model_version": summary["model_version"],
+                "leader": None,
                 "epoch": summary["epoch_count"],
                 "accuracy": summary["validation_accuracy"],
                 "silent_count": len(summary["silent_satellites"]),

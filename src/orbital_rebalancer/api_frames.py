@@ -8,8 +8,10 @@ import numpy as np
 import pandas
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.checker.run_files import read_world
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
@@ -22,7 +24,7 @@ from orbital_rebalancer.runs.time_series import (
 from orbital_rebalancer.scenario.tables import unescape_text
 
 NODE_COLUMNS = ("satellite", "source", "target")
-TEXT_COLUMNS = (*NODE_COLUMNS, "class_name")
+TEXT_COLUMNS = (*NODE_COLUMNS, "class_name", "leader")
 
 
 def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
@@ -44,12 +46,37 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
         return _read_series(reader, SatelliteColumns._fields, compute_satellite_columns)
     if table_name == "links":
         return _read_series(reader, LinkColumns._fields, compute_link_columns)
+    if table_name == "epochs":
+        return _read_epochs(reader)
     if table_name == "move_reasons":
         return _read_move_reasons(reader)
     tables = summarize_log(reader)
+    if table_name == "uncommitted_epochs":
+        epochs = list_uncommitted_epochs(reader, read_world(directory))
+        return pandas.DataFrame(epochs, columns=UncommittedEpoch._fields)
     if table_name == "rounds":
         return pandas.DataFrame(tables.rounds, columns=RoundRow._fields)
     return pandas.DataFrame(tables.transfers, columns=TransferRow._fields)
+
+
+def _read_epochs(reader: LogReader) -> pandas.DataFrame:
+    rows = []
+    for epoch in reader.read_epochs():
+        commit, outcome = epoch.commit, epoch.commit.get_round()
+        row: dict[str, object] = {
+            "epoch": commit.epoch,
+            "leader": reader.get_leader_name(commit.leader),
+            "start_s": epoch.previous.time_s,
+            "mission_time_s": commit.time_s,
+            "ground_time_s": epoch.ground_time_s,
+            "energy_wh": commit.energy_wh,
+            "round": epoch.committed.round_count if outcome else None,
+            "contributor_count": len(outcome.contributions) if outcome else 0,
+            "sample_count": outcome.contributions["sample_count"].sum() if outcome else 0,
+            "training_loss": outcome.loss if outcome else None,
+        }
+        rows.append(row)
+    return pandas.DataFrame(rows)
 
 
 def _read_move_reasons(reader: LogReader) -> pandas.DataFrame:

@@ -70,6 +70,16 @@ class RunResult:
         return _read_frame(self.directory, "rounds")
 
     @property
+    def epochs(self) -> "DataFrame":
+        """One row per committed epoch, with its leader and its round."""
+        return _read_frame(self.directory, "epochs")
+
+    @property
+    def uncommitted_epochs(self) -> "DataFrame":
+        """One row per epoch that a satellite led and the ground never committed."""
+        return _read_frame(self.directory, "uncommitted_epochs")
+
+    @property
     def transfers(self) -> "DataFrame":
         """One row per transfer."""
         return _read_frame(self.directory, "transfers")

@@ -14,10 +14,12 @@ EXIT_INCOMPLETE = 4
 VERDICT_EXIT_STATUSES = {"passed": 0, "violated": EXIT_FAILURE, "incomplete": EXIT_INCOMPLETE}
 MAIN_SUMMARY_KEYS = (
     "state", "directory", "policy", "reached_target", "reason", "mission_time_s",
-    "predicted_mission_time_s", "wall_time_s", "round_count", "test_accuracy", "min_class_recall",
-    "tile_count", "moved_tile_count", "energy_wh", "min_reserve_margin_wh", "model_sha256",
+    "predicted_mission_time_s", "wall_time_s", "round_count", "model_version", "test_accuracy",
+    "min_class_recall", "tile_count", "moved_tile_count", "energy_wh", "min_reserve_margin_wh",
+    "model_sha256",
 )  # fmt: skip
-FAULT_SUMMARY_KEYS = (
+NONZERO_SUMMARY_KEYS = (
+    "leader_change_count", "abandoned_round_count", "energy_after_target_wh",
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
     "unscheduled_fault_count", "restored_tile_count", "restoration_s", "restoration_energy_wh",
     "silent_satellites", "missing_tile_counts",
@@ -74,9 +76,9 @@ def print_fields(fields: Mapping[str, Any]) -> None:
 
 
 def select_summary_fields(summary: Mapping[str, Any]) -> dict[str, Any]:
-    """Return the main keys of a run's summary, and the fault keys that are not zero."""
+    """Return the main keys of a run's summary, and the optional ones that are not zero."""
     return {name: summary[name] for name in MAIN_SUMMARY_KEYS if name in summary} | {
-        name: summary[name] for name in FAULT_SUMMARY_KEYS if summary.get(name)
+        name: summary[name] for name in NONZERO_SUMMARY_KEYS if summary.get(name)
     }
 
 

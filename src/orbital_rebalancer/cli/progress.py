@@ -10,6 +10,7 @@ from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.table import Table
 
+from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
 from orbital_rebalancer.cli.output import print_message
 from orbital_rebalancer.runs.run import Progress
@@ -22,8 +23,11 @@ def describe_progress(progress: Progress, target_accuracy: float) -> str:
     silent = f"  silent {progress.silent_count}" if progress.silent_count else ""
     missing = f"  missing {progress.missing_tile_count:,}" if progress.missing_tile_count else ""
     warnings = "".join(f"  [{warning}]" for warning in progress.warnings)
+    is_orbit = progress.leader or progress.model_version != progress.round_count
+    leader = f"version {progress.model_version}  leader {progress.leader or 'ground'}  "
     return (
-        f"round {progress.round_count}  mission time {progress.mission_time_s:,.0f} s  "
+        f"round {progress.round_count}  {leader if is_orbit else ''}"
+        f"mission time {progress.mission_time_s:,.0f} s{format_hours(progress.mission_time_s)}  "
         f"accuracy {accuracy}/{target_accuracy:g}  moved {progress.moved_tile_count:,}{silent}"
         f"{missing}{warnings}"
     )

@@ -12,6 +12,7 @@ from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.runs.epoch_costs import count_missed_updates, find_emptied_satellites
 from orbital_rebalancer.runs.fault_history import read_injected_faults
+from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary
 from orbital_rebalancer.runs.log_tables import RoundRow
@@ -32,6 +33,7 @@ NO_LINKS = LinkColumns._make([np.empty(0, np.int64)] * 3 + [np.empty(0)] * 4)
 class EpochData(NamedTuple):
     """One committed epoch."""
 
+    start_s: float
     end_s: float
     leader: int | None
     """The satellite that led, or None for the ground."""
@@ -79,6 +81,7 @@ class RunData:
     forecast: dict[str, Any]
     """forecast.json, or {} if the run has none."""
     epochs: list[EpochData]
+    uncommitted_epochs: list[UncommittedEpoch]
     rounds: list[RoundRow]
     move_reasons: list[MoveReason]
     faults: list[FaultInjected]
@@ -99,7 +102,7 @@ class RunData:
 
 def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
-    reader = LogReader(directory)
+    reader, world = LogReader(directory), read_world(directory)
     stored_summary = read_json(directory.summary) if directory.summary.exists() else {}
     genesis, tables = reader.genesis, LogSummary(reader)
     epochs, move_reasons, link_totals = [], [], NO_LINKS
@@ -123,7 +126,7 @@ def read_run(directory: RunDirectory) -> RunData:
         summary=summary,
         node_names=genesis.node_names,
         class_names=genesis.class_names,
-        world=read_world(directory),
+        world=world,
         contacts=contacts[(contacts["start_s"] < _get_end_time(summary)) & (contacts["end_s"] > 0)],
         link_totals=link_totals,
         initial_counts=genesis.initial_counts,
@@ -133,6 +136,7 @@ def read_run(directory: RunDirectory) -> RunData:
         receiver_count=len({row.target for row in moves if row.tile_count}),
         forecast=read_json(directory.forecast) if directory.forecast.exists() else {},
         epochs=epochs,
+        uncommitted_epochs=list_uncommitted_epochs(reader, world),
         rounds=tables.rounds,
         move_reasons=list(dict.fromkeys(filter(None, move_reasons))),
         faults=read_injected_faults(directory) if summary["fault_count"] else [],
@@ -154,6 +158,7 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
     is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
     times_s = np.stack([links.tiles_s, links.models_s])
     return EpochData(
+        start_s=epoch.previous.time_s,
         end_s=commit.time_s,
         leader=commit.leader,
         phases_s=_split_duration(epoch),

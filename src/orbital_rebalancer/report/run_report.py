@@ -12,7 +12,13 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.report import fleet_figures, run_findings, run_tables, training_figures
+from orbital_rebalancer.report import (
+    fleet_figures,
+    leaders,
+    run_findings,
+    run_tables,
+    training_figures,
+)
 from orbital_rebalancer.report.analyses import Analyses
 from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.content import (
@@ -42,6 +48,7 @@ from orbital_rebalancer.report.run_statistics import (
 from orbital_rebalancer.report.scenario_text import list_job_properties
 from orbital_rebalancer.report.style import Drawing, render_figures
 from orbital_rebalancer.report.time_findings import describe_time_use
+from orbital_rebalancer.runs.forks import UncommittedEpoch
 from orbital_rebalancer.runs.log_tables import RoundRow
 from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 
@@ -58,6 +65,12 @@ SECTION_TEXTS = {
         "round contains. Recovery is repeated collection and coordinator outage. An epoch is one "
         "plan and its commit; one without a round waits, only moves tiles, or fails.",
     ),
+    "leaders": (
+        "Leaders",
+        "The rounds that a satellite leads are provisional until they reach the ground. Abandoned "
+        "rounds were on a fork that lost. Undelivered rounds were trained after the last version's "
+        "checkpoint had left. Both cost energy, and neither is in any model version.",
+    ),
     "label-mix": (
         "Label mix",
         "Tiles of each class that each satellite holds at the start and at the end. White is none.",
@@ -71,7 +84,8 @@ SECTION_TEXTS = {
     "link-utilization": (
         "Receivers and links",
         "The busiest receivers and links. Utilization is scheduled transmission time over the time "
-        "for which a link direction was open. It includes hops that a fault prevented.",
+        "for which a link direction was open. It includes hops that a fault prevented. It omits "
+        "leases, checkpoints and the traffic to standbys.",
     ),
     "battery": (
         "Battery levels",
@@ -100,6 +114,15 @@ def build_run_report(
     tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
     drawings = _list_drawings(run, times, usage, effects)
     drawings["map"] = {"map": partial(draw_map, run, positions_deg, layout.is_geographic)}
+    leader_findings = []
+    if run.uncommitted_epochs or any(epoch.leader is not None for epoch in run.epochs):
+        tenures = leaders.list_tenures(run)
+        leader_findings.append(leaders.describe_leaders(run, tenures))
+        drawings["leaders"] = {"leaders": partial(leaders.draw_leaders, run, tenures)}
+        tables["leaders"] = [
+            build_table("leaders", leaders.Tenure._fields, tenures),
+            build_table("uncommitted-epochs", UncommittedEpoch._fields, run.uncommitted_epochs),
+        ]
     figures = render_figures(drawings, figure_format)
     sections = [
         Section(
@@ -132,6 +155,7 @@ def build_run_report(
             run_findings.describe_moves(run),
             run_findings.describe_payoff(run, times),
             *run_findings.describe_promises(run, check),
+            *leader_findings,
             describe_time_use(run),
         ],
         caveats=[*run_findings.list_caveats(run, check, effects), *notices],

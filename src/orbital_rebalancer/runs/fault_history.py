@@ -1,4 +1,4 @@
-"""The scheduled and unscheduled faults in a run's history."""
+"""The faults and the unplanned loads in a run's history."""
 
 import contextlib
 import mmap
@@ -13,6 +13,7 @@ from orbital_rebalancer.records.history import (
     DiskDamaged,
     FaultInjected,
     HistoryEvent,
+    LoadDebited,
     Recovered,
     Stored,
     UnscheduledFault,
@@ -41,6 +42,13 @@ def read_injected_faults(directory: RunDirectory) -> list[FaultInjected]:
     events = _find_events(directory, "host-0-*.jsonl", FaultInjected)
     faults = {fault.fault_id: fault for fault in events}
     return sorted(faults.values(), key=lambda fault: fault.time_s)
+
+
+def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, float]]:
+    """Return (start_s, end_s, power_w) of each parcel's hop and each standby's step."""
+    events = _find_events(directory, "host-*.jsonl", LoadDebited)
+    debits = {(event.satellite, event.key, *load) for event in events for load in event.loads}
+    return sorted(debit[2:] for debit in debits)
 
 
 def count_unscheduled_faults(directory: RunDirectory) -> int:

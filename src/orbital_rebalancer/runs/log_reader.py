@@ -10,12 +10,17 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import StoppingRule
+from orbital_rebalancer.records.chain import ChainResolver, decode_entry, get_author
 from orbital_rebalancer.records.log import (
     Commit,
+    Delivery,
     Finish,
     Genesis,
+    Lease,
+    LogRecord,
     ModelVersion,
     Plan,
+    Succession,
     decode_log_record,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -69,7 +74,10 @@ def read_genesis(directory: RunDirectory) -> Genesis:
 
 
 class LogReader:
-    """Reads a finished, stopped or running run, and changes no file."""
+    """Reads a finished, stopped or running run, and changes no file.
+
+    The attributes after genesis are complete once read_records has ended.
+    """
 
     def __init__(self, directory: RunDirectory) -> None:
         self.directory = directory
@@ -78,7 +86,12 @@ class LogReader:
         self.term_count = 0
         self.target_epoch: int | None = None
         self.finish: Finish | None = None
-        """None unless it is the last entry. read_records sets these three attributes."""
+        """None unless it is the last entry."""
+        self.successions: list[Succession] = []
+        """Those of the committed chain up to the result."""
+        self.provisional: dict[bytes, Plan | Commit | Succession] = {}
+        self.orbit_head_hash = b""
+        """The digest of the last committed entry that a satellite could extend."""
 
     def get_leader_name(self, leader: int | None) -> str:
         return "ground" if leader is None else self.genesis.node_names[leader]
@@ -91,25 +104,49 @@ class LogReader:
         committed, plans = CommittedState.from_genesis(self.genesis), []
         rule, horizon_s = StoppingRule(self.scenario, committed), self.scenario.training.horizon_s
         opening_plans: dict[int, Plan] = {}
+        self.successions = []
+        for record, time_s in self._read_chain():
+            self.finish = record if isinstance(record, Finish) else None
+            is_in_results = not rule.is_restoring and time_s <= horizon_s
+            if isinstance(record, Plan):
+                plans.append(record)
+            elif isinstance(record, Commit):
+                previous, committed = committed, committed.apply_commit(plans[0], record)
+                rule.add_commit(plans[0], record, committed)
+                opening_plans[record.epoch] = plans[0]
+                deliveries = _list_deliveries(opening_plans, record)
+                yield LoggedEpoch(
+                    plans, record, previous, committed, is_in_results, deliveries, time_s
+                )
+                if record.model is not None:
+                    yield LoggedVersion(record.model, time_s, committed, is_in_results)
+                epochs = np.unique(committed.ledger.transfers.rows["id"] >> ROW_BITS).tolist()
+                opening_plans = {epoch: opening_plans[epoch] for epoch in epochs}
+                plans = []
+            elif isinstance(record, Delivery):
+                committed = committed.apply_delivery(record)
+                rule.add_delivery(record, committed)
+                for checkpoint in record.checkpoints:
+                    yield LoggedVersion(checkpoint.model, time_s, committed, is_in_results)
+            elif isinstance(record, Lease | Succession):
+                committed = committed.apply_change_of_leader(record)
+                rule.add_change_of_leader(committed)
+                if isinstance(record, Succession) and is_in_results:
+                    self.successions.append(record)
+        self.target_epoch = rule.target_epoch
+
+    def _read_chain(self) -> Iterator[tuple[LogRecord, float]]:
+        """Yield each committed entry with the mission time at which the ground committed it."""
+        resolver, time_s = ChainResolver(), 0.0
+        self.provisional = resolver.provisional
         with open_log(self.directory) as (entries, terms):
             self.term_count = len(terms)
             for _, _, payload in entries:
-                record = decode_log_record(payload)
-                self.finish = record if isinstance(record, Finish) else None
-                if isinstance(record, Plan):
-                    plans.append(record)
-                elif isinstance(record, Commit):
-                    previous, committed = committed, committed.apply_commit(plans[0], record)
-                    is_in_results = not rule.is_restoring and record.time_s <= horizon_s
-                    rule.add_commit(plans[0], record, committed)
-                    opening_plans[record.epoch] = plans[0]
-                    deliveries = _list_deliveries(opening_plans, record)
-                    yield LoggedEpoch(
-                        plans, record, previous, committed, is_in_results, deliveries, record.time_s
-                    )
-                    if record.model is not None:
-                        yield LoggedVersion(record.model, record.time_s, committed, is_in_results)
-                    epochs = np.unique(committed.ledger.transfers.rows["id"] >> ROW_BITS).tolist()
-                    opening_plans = {epoch: opening_plans[epoch] for epoch in epochs}
-                    plans = []
-        self.target_epoch = rule.target_epoch
+                chain = resolver.add_entry(decode_entry(payload))
+                if chain and isinstance(last := chain[-1].record, Commit | Delivery):
+                    time_s = last.time_s
+                for record, digest in chain:
+                    leader = record.holder if isinstance(record, Lease) else get_author(record)
+                    if leader is not None:
+                        self.orbit_head_hash = digest
+                    yield record, time_s

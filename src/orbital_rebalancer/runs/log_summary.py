@@ -1,5 +1,6 @@
 """The tables and the summary of a run, as far as they need none of its input files."""
 
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -15,7 +16,12 @@ from orbital_rebalancer.runs.epoch_costs import (
     count_missed_updates,
     split_epoch_time,
 )
-from orbital_rebalancer.runs.fault_history import count_unscheduled_faults, read_injected_faults
+from orbital_rebalancer.runs.fault_history import (
+    count_unscheduled_faults,
+    read_injected_faults,
+    read_unplanned_loads,
+)
+from orbital_rebalancer.runs.forks import list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LoggedVersion, LogReader
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow, update_transfers
 from orbital_rebalancer.runs.missing_tiles import count_missing_tiles
@@ -60,6 +66,8 @@ class LogSummary:
         self._version_totals = dict(self.totals)
         """The totals at the newest version."""
         self._last_round: LoggedEpoch | None = None
+        self._late_charges: list[tuple[float, float, float]] = []
+        """(start_s, energy_wh, transfer_energy_wh) of orbit epochs delivered after the result."""
 
     @property
     def transfers(self) -> list[TransferRow]:
@@ -83,6 +91,9 @@ class LogSummary:
             self.restoration_s += commit.time_s - previous.time_s
             self.restoration_energy_wh += commit.energy_wh
         if not epoch.is_in_results:
+            if commit.leader is not None:
+                charge = schedule.start_s, commit.energy_wh, commit.transfer_energy_wh
+                self._late_charges.append(charge)
             return
         self.committed, self.mission_time_s = epoch.committed, epoch.ground_time_s
         self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
@@ -172,6 +183,8 @@ class LogSummary:
         paused_s = self.totals["paused_satellite_s"] - self._version_totals["paused_satellite_s"]
         cause = "no satellite could exchange the model with the ground within "
         cause += "training.max_contact_wait_s"
+        if self._reader.orbit_head_hash:
+            cause = "no leading satellite could train and deliver a checkpoint"
         if paused_s:
             cause += f" and afford it ({paused_s:,.0f} satellite-seconds paused for lack of energy)"
         return f"{reason}. No round committed in the last {idle_s:,.0f} s: {cause}"
@@ -181,6 +194,35 @@ class LogSummary:
         missing_counts = count_missing_tiles(self._reader.directory, self.final, has_finished)
         names = self._reader.genesis.node_names
         return {names[index]: int(missing_counts[index]) for index in missing_counts.nonzero()[0]}
+
+    def _summarize_orbit_work(self) -> dict[str, float]:
+        """Return the totals that include the work outside the committed epochs."""
+        reader, totals = self._reader, self.totals
+        epochs = list_uncommitted_epochs(reader, self._world)
+        loads = read_unplanned_loads(reader.directory) if reader.orbit_head_hash else []
+        charges = [
+            *self._late_charges,
+            *((row.start_s, row.energy_wh, row.transfer_energy_wh) for row in epochs),
+            *(
+                (start_s, (end_s - start_s) * power_w / 3600, 0)
+                for start_s, end_s, power_w in loads
+            ),
+        ]
+        starts_s, energies_wh, transfers_wh = np.array(charges).reshape(-1, 3).T
+        is_before = starts_s < self.mission_time_s
+        epochs_s = sum(totals[name] for name in TimeBreakdown._fields)
+        return {
+            "energy_wh": totals["energy_wh"] + float(energies_wh[is_before].sum()),
+            "transfer_energy_wh": totals["transfer_energy_wh"]
+            + float(transfers_wh[is_before].sum()),
+            "energy_after_target_wh": float(energies_wh[~is_before].sum()),
+            "store_and_forward_s": max(0.0, round(self.mission_time_s - epochs_s, 6)),
+            "abandoned_round_count": sum(row.has_round and row.is_abandoned for row in epochs),
+            "surplus_round_count": sum(row.has_round and not row.is_abandoned for row in epochs),
+            "leader_change_count": sum(
+                a.leader != b.leader for a, b in pairwise(reader.successions)
+            ),
+        }
 
     def build_summary(self) -> dict[str, Any]:
         """Return the keys of summary.json. Those that need the data set are None."""
@@ -216,6 +258,7 @@ class LogSummary:
             "restoration_s": self.restoration_s,
             "restoration_energy_wh": self.restoration_energy_wh,
             **self.totals,
+            **self._summarize_orbit_work(),
             "min_reserve_margin_wh": float(reserve_margins_wh.min()),
             "max_planning_wall_s": self.max_planning_wall_s,
             "max_plan_age_s": self.max_plan_age_s,

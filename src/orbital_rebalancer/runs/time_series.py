@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.records.arrays import CONTRIBUTION, HopKind
+from orbital_rebalancer.records.arrays import CONTRIBUTION, LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.runs.log_reader import LoggedEpoch
 
 
@@ -60,6 +60,7 @@ def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
 
 def compute_link_columns(epoch: LoggedEpoch) -> LinkColumns:
     hops = np.concatenate([plan.schedule.hops for plan in epoch.plans])
+    hops = hops[hops["contact"] != LOOPBACK_CONTACT]
     is_tiles, durations_s = hops["kind"] == HopKind.TILES, hops["end_s"] - hops["start_s"]
     by_hop = LinkColumns(
         hops["source"],

@@ -1,0 +1,72 @@
+"""Who led a run, and which rounds were abandoned."""
+
+from collections.abc import Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+from matplotlib.figure import Figure
+
+from orbital_rebalancer.report import style
+from orbital_rebalancer.report.content import Finding, format_count, format_number
+from orbital_rebalancer.report.run_data import RunData
+
+MAX_NAMED_LEADER_COUNT = 24
+
+
+class Tenure(NamedTuple):
+    """Consecutive committed epochs of one leader."""
+
+    leader: str
+    start_s: float
+    end_s: float
+    round_count: int
+
+
+def list_tenures(run: RunData) -> list[Tenure]:
+    tenures = []
+    for leader, group in groupby(run.epochs, lambda epoch: epoch.leader):
+        epochs, name = list(group), "ground" if leader is None else run.node_names[leader]
+        round_count = sum(epoch.contributor_count > 0 for epoch in epochs)
+        tenures.append(Tenure(name, epochs[0].start_s, epochs[-1].end_s, round_count))
+    return tenures
+
+
+def describe_leaders(run: RunData, tenures: Sequence[Tenure]) -> Finding:
+    """Describe a run in which a satellite led."""
+    summary = run.summary
+    names = {row.leader for row in tenures if row.round_count}
+    satellites = names - {"ground"}
+    leaders = list(satellites) if len(satellites) < 2 else [f"{len(satellites):,} satellites"]
+    answer = " and ".join(leaders + ["the ground"] * ("ground" in names))
+    detail = (
+        f"The ground committed {format_count(summary['round_count'], 'round')} in "
+        f"{format_count(len(run.rounds), 'model version')}. Lost forks held "
+        f"{format_count(summary['abandoned_round_count'], 'round')}."
+    )
+    if surplus_count := summary["surplus_round_count"]:
+        detail += f" The satellites trained {format_count(surplus_count, 'more round')} meanwhile."
+    if energy_wh := summary["energy_after_target_wh"]:
+        detail += f" They spent another {format_number(energy_wh)} Wh after the last version."
+    return Finding("Led by", f"{answer}." if answer else "", detail)
+
+
+def draw_leaders(run: RunData, tenures: Sequence[Tenure], figure: Figure) -> None:
+    """Draw one row per leader, in the order of their first epochs."""
+    axes, uncommitted = figure.subplots(), run.uncommitted_epochs
+    series = {
+        ("Committed", style.BLUE): [row[:3] for row in tenures],
+        ("Abandoned", style.VERMILION): [row[1:4] for row in uncommitted if row.is_abandoned],
+        ("Undelivered", style.GRAY): [row[1:4] for row in uncommitted if not row.is_abandoned],
+    }
+    spans = sorted((span for group in series.values() for span in group), key=lambda span: span[1])
+    names = list(dict.fromkeys(span[0] for span in spans))
+    for (label, color), group in series.items():
+        if group:
+            leaders, starts_s, ends_s = zip(*group, strict=True)
+            rows = [names.index(name) for name in leaders]
+            axes.hlines(rows, starts_s, ends_s, color, lw=3, capstyle="projecting", label=label)
+    if len(names) <= MAX_NAMED_LEADER_COUNT:
+        style.label_rows(axes, [style.format_label(name) for name in names])
+    axes.set(xlabel=style.TIME_LABEL, ylabel="Leader", ylim=(len(names) - 0.5, -0.5))
+    axes.set_xlim(0, 1.02 * max(run.end_s, *(span[2] for span in spans)))
+    style.add_legend(figure, column_count=3)
