@@ -85,7 +85,7 @@ def _check_ground_times(
         if spec is None or plan.format_version == 1:
             continue
         sums = hops[hops["has_model"] & (hops["target"] >= log.satellite_count)]
-        arrivals_s = sums["end_s"] + light_s.take(sums["contact"], mode="clip")
+        arrivals_s = sums["end_s"] + light_s[sums["contact"].clip(-1, len(contacts))]
         available_s = plan.schedule.deadline_s - arrivals_s.max(initial=-np.inf)
         required_s = ground.round_overhead_s + nominal_ratio * spec.server_flops / ground.flops
         if plan.schedule.leader is not None:

@@ -1,5 +1,6 @@
 """Integrates each battery from the debits, and compares the debits with the actions (P4)."""
 
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import chain
@@ -190,9 +191,9 @@ class EnergyCheck:
         findings: Findings,
     ) -> tuple[FloatArray, FloatArray]:
         """Check the account from mission time 0 on. Return the loads of plans, and the others."""
-        plan_loads, claims = self._collect_debits(e for e in events if type(e) is Debited)
-        bundle_loads, _ = self._collect_debits(e for e in events if type(e) is LoadDebited)
-        debits = np.concatenate((plan_loads, bundle_loads))
+        plan_loads = self._collect_loads(e for e in events if type(e) is Debited)
+        bundle_loads = self._collect_loads(e for e in events if type(e) is LoadDebited)
+        debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
         actions = np.concatenate((actions, self._parcel_loads[satellite]))
         logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
         loads = np.concatenate((debits, self._sunlit[satellite]))
@@ -206,26 +207,29 @@ class EnergyCheck:
         findings.counts["load_count"] += len(debits)
         return plan_loads, bundle_loads
 
-    def _collect_debits(
-        self, events: Iterable[Debited | LoadDebited]
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return the debited loads, and (time_s, level_wh) of each debit."""
-        loads: dict[int | str, list[tuple[float, float, float]]] = {}
-        claims: list[float] = []
-        plans = self._log.plans
+    def _collect_loads(self, events: Iterable[Debited | LoadDebited]) -> FloatArray:
+        loads: dict[object, list[tuple[float, float, float]]] = {}
         for debit in events:
-            if isinstance(debit, LoadDebited):
-                key: int | str = debit.key
-            elif logged := plans.get((debit.epoch, debit.attempt)):
-                key = logged.plan_index
-                claims += (logged.plan.schedule.start_s, debit.level_wh)
-            else:
-                continue
+            key = debit.key if isinstance(debit, LoadDebited) else (debit.epoch, debit.attempt)
             previous = loads.setdefault(key, debit.loads)
             if previous is not debit.loads and previous != debit.loads:
                 loads[key] = list((Counter(previous) | Counter(debit.loads)).elements())
         values = chain.from_iterable(chain.from_iterable(loads.values()))
-        return np.fromiter(values, np.float64).reshape(-1, 3), np.array(claims).reshape(-1, 2)
+        return np.fromiter(values, np.float64).reshape(-1, 3)
+
+    def _list_claims(self, events: Iterable[Debited | LoadDebited]) -> FloatArray:
+        """Return (time_s, level_wh) of each plan's debit, less the parcels that were under way."""
+        times_s: list[float] = []
+        levels_wh: list[float] = []
+        for debit in events:
+            if isinstance(debit, LoadDebited):  # a parcel is debited when its hop ends
+                for start_s, end_s, power_w in debit.loads:
+                    for index in range(bisect_right(times_s, start_s), len(times_s)):
+                        levels_wh[index] -= (min(end_s, times_s[index]) - start_s) * power_w / 3600
+            elif logged := self._log.plans.get((debit.epoch, debit.attempt)):
+                times_s.append(logged.plan.schedule.start_s)
+                levels_wh.append(debit.level_wh)
+        return np.column_stack((times_s, levels_wh))
 
     def _check_levels(
         self, satellite: int, loads: FloatArray, claims: FloatArray

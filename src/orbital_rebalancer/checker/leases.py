@@ -20,6 +20,7 @@ from orbital_rebalancer.records.log import Checkpoint, Commit, Lease, Plan, Succ
 class Reception(NamedTuple):
     departure_s: float
     arrival_s: float
+    kind: str
     origin: int
     tensor_byte_count: int
 
@@ -36,7 +37,7 @@ class LeaseCheck:
         """By node, in the order of departure."""
         for event in history.list_events(BundleReceived):
             if bundle := bundles.bundles.get(event.bundle):
-                fields = bundle.departure_s, event.time_s, bundle.origin
+                fields = bundle.departure_s, event.time_s, bundle.kind, bundle.origin
                 self._receptions[event.node].append(Reception(*fields, bundle.count_tensor_bytes()))
         for receptions in self._receptions.values():
             receptions.sort()
@@ -63,10 +64,10 @@ class LeaseCheck:
                 self._check_succession(state.record, state.parent)
                 self._findings.counts["succession_count"] += 1
         for time_s, states in self._log.deliveries:
-            if not any(self._list_receptions(self._ground, states[-1].time_s, time_s)):
+            if not self._has_bundle(self._ground, "Report", states[-1].time_s, time_s):
                 message = (
                     f"at {time_s} s the ground commits an entry of {states[-1].time_s} s, but no "
-                    "bundle that left after that had arrived"
+                    "Report that left after that had arrived"
                 )
                 self._bundles.report_absent(
                     "commit-before-arrival", message, states[-1].time_s, time_s
@@ -81,6 +82,9 @@ class LeaseCheck:
 
     def _list_receptions(self, node: int, start_s: float, end_s: float) -> Iterator[Reception]:
         return _select_receptions(self._receptions[node], start_s, end_s)
+
+    def _has_bundle(self, node: int, kind: str, start_s: float, end_s: float) -> bool:
+        return any(item.kind == kind for item in self._list_receptions(node, start_s, end_s))
 
     def _has_tensor(self, node: int, byte_count: int, start_s: float, end_s: float) -> bool:
         receptions = self._list_receptions(node, start_s, end_s)
@@ -144,8 +148,9 @@ class LeaseCheck:
     def _check_succession(self, succession: Succession, parent: ChainState) -> None:
         leader, time_s, cause = succession.leader, succession.time_s, succession.cause
         subject = f"satellite {leader} starts to lead at {time_s} s ({cause})"
-        if not self._is_entitled(succession, parent):
-            message = f"{subject}, but its chain does not name it for that"
+        # Any satellite that has the chain and the model may lead: the ground commits one fork.
+        if parent.lease is None:
+            message = f"{subject}, but its chain has no lease"
             self._findings.add_violation("leader-without-lease", message)
         elif not self._has_entry(leader, parent, time_s):
             message = f"{subject}, before the entry that it extends has reached it"
@@ -155,17 +160,6 @@ class LeaseCheck:
             message = f"{subject}, before the model of round {parent.round_count} has reached it"
             start_s = self._get_commit_time_s(parent.round_epoch)
             self._bundles.report_absent("leader-without-state", message, start_s, time_s)
-
-    def _is_entitled(self, succession: Succession, parent: ChainState) -> bool:
-        """Any satellite that has the state may take over, since the ground commits one fork."""
-        if parent.lease is None:
-            return False
-        if parent.leader is None or succession.cause == "lease":
-            return (parent.leader, parent.lease.holder) == (None, succession.leader)
-        if succession.cause == "handover" and parent.commit:
-            schedule = self._log.plans[parent.commit.epoch, 0].plan.schedule
-            return schedule.successor == succession.leader
-        return True
 
     def _has_entry(self, node: int, state: ChainState, time_s: float) -> bool:
         """Whether the last entry of state's chain that node did not write reached it in time."""
@@ -177,10 +171,8 @@ class LeaseCheck:
             hops = state.record.schedule.hops
             if (hops["end_s"][hops["target"] == node] <= time_s).any():
                 return True
-        return any(
-            (reception.origin == self._ground) == isinstance(state.record, Lease)
-            for reception in self._list_receptions(node, state.time_s, time_s)
-        )
+        kind = "Grant" if isinstance(state.record, Lease) else "Replication"
+        return self._has_bundle(node, kind, state.time_s, time_s)
 
     def _check_checkpoint(self, version: Version, checkpoint: Checkpoint) -> None:
         bundle, subject = self._bundles.bundles.get(checkpoint.bundle), version.model.version
