@@ -245,3 +245,13 @@ def test_workers_keep_order_and_propagate_errors(monkeypatch):
     with pytest.raises(ZeroDivisionError):
         map_in_workers(lambda value: 1 / value if value == 0 else signal.pause(), range(3), 3)
     assert psutil.Process().children() == children
+
+
+def test_images_with_an_orientation_are_only_cropped(
+    build_archive, build_scenario, image_directory
+):
+    origins = index_transforms(load_dataset(build_scenario(source=image_directory)))
+    archive = build_archive(has_orientation=True)
+    transforms = {origins[row[:-8].tobytes()][1] for row in archive.render_records(0, 1000)}
+    assert transforms == set(range(0, 200, 8))
+    assert archive.fingerprint != build_archive().fingerprint

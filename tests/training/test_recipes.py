@@ -109,3 +109,16 @@ def test_rare_class_widens_automatic_updates_only():
     assert get_update_bits(1) >= get_update_bits(1000) + 4
     assert get_update_bits(0) == get_update_bits(1000)
     assert get_update_bits(1, {"training.update_bits": 7}) == 7
+
+
+def test_a_baseline_can_have_every_part_that_is_not_the_algorithm(load_recipes):
+    keys = "algorithm=fedadam replay_share=0.5 whitening=true average_decay=0.9 weight_decay=0.1"
+    [recipe] = load_recipes(*(f"training.{key}" for key in keys.split()))
+    assert (recipe.replay_share, recipe.weight_decay, recipe.augments) == (0.5, 0.1, True)
+    fleet = Fleet(sample_counts=np.full((2, 3), 40))
+    assert [fleet.run_round(recipe) for _ in range(8)][-1].recalls.mean() > 0.9
+    assert {"average", "whitening/matrix"} <= fleet.state.keys()
+
+
+def test_images_with_an_orientation_are_not_augmented(load_recipes):
+    assert not any(recipe.augments for recipe in load_recipes("data.has_orientation=true"))

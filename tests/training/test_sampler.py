@@ -57,3 +57,11 @@ def test_pooled_samples_limit_the_reuse_of_a_scarce_class():
     held = np.array([[2000, 2000, 8], [2000, 2000, 0], [0, 0, 2000]])
     samples = compute_expected_samples(held, np.array([51, 51, 0]), "pooled")
     assert samples.sum(0) == pytest.approx([50, 50, 2], rel=1e-3)
+
+
+@pytest.mark.parametrize("satellite_count", [20, 600])
+def test_pooled_round_of_one_tile_a_satellite_is_balanced(satellite_count):
+    held = np.tile([18_000] + [200] * 9, (satellite_count, 1))
+    for seed in range(10):
+        counts = compute_sample_counts(held, 1, "pooled", np.random.default_rng(seed))
+        assert counts.sum(0).tolist() == [satellite_count // 10] * 10

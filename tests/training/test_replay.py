@@ -1,0 +1,47 @@
+"""Replay, flips and rotations."""
+
+import numpy as np
+import pytest
+from round_support import SPEC
+
+from orbital_rebalancer.training.augmentation import orient_randomly
+from orbital_rebalancer.training.replay import CAPACITY_ROUNDS, ReplayTable
+
+
+def test_replay_prefers_high_errors_and_takes_only_usable_tiles():
+    rng, tile_ids = np.random.default_rng(0), np.arange(1000)
+    table = ReplayTable().add_round(tile_ids, (tile_ids % 2).astype(np.float32))
+    drawn_ids = np.arange(5000, 5010)
+    chosen = np.ravel(
+        [table.substitute_tiles(drawn_ids, tile_ids < 500, 0.6, rng) for _ in range(200)]
+    )
+    repeated = chosen[chosen < 5000]
+    assert len(repeated) / len(chosen) == pytest.approx(0.6)
+    assert repeated.max() < 500
+    assert (repeated % 2).mean() > 0.95
+
+
+@pytest.mark.parametrize("tile_count", [10, 40, 10_000])
+def test_no_tile_is_used_twice_in_a_round_and_the_table_is_bounded(tile_count):
+    rng, table = np.random.default_rng(0), ReplayTable()
+    for _ in range(200):
+        drawn_ids = rng.choice(tile_count, 10, replace=False)
+        tile_ids = table.substitute_tiles(drawn_ids, table.tile_ids >= 0, 0.6, rng)
+        assert len(set(tile_ids)) == len(tile_ids) == 10
+        table = table.add_round(tile_ids, rng.random(10, np.float32))
+        table = ReplayTable.from_state(table.to_state())
+    assert len(set(table.tile_ids)) == len(table.errors) == min(tile_count, 10 * CAPACITY_ROUNDS)
+
+
+def test_a_tile_takes_exactly_its_eight_orientations():
+    rng = np.random.default_rng(0)
+    tile = rng.integers(0, 256, (1, SPEC.pixel_byte_count), np.uint8)
+    image = SPEC.to_images(tile)[0]
+    expected = {
+        view[::row_step, ::column_step].tobytes()
+        for view in (image, image.swapaxes(0, 1))
+        for row_step in (1, -1)
+        for column_step in (1, -1)
+    }
+    images = SPEC.to_images(orient_randomly(SPEC, tile.repeat(200, axis=0), rng))
+    assert {image.tobytes() for image in images} == expected
