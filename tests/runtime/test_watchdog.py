@@ -19,7 +19,7 @@ STATES = {
 def run_watchdog(codes, duration_s, is_leader_stopped=False):
     """Each code is the state in which a satellite stays inside a handler, or "." if idle."""
     counters, restarted = SharedCounters(len(codes), 1), []
-    host = mock.Mock(satellites=range(len(codes)), coordinators=[], counters=counters)
+    host = mock.Mock(satellites=range(len(codes)), coordinators=[], counters=counters, workers=None)
     host.topology.host_index, host.topology.host_count = 0, 1
     host.job.scenario.cluster = ClusterSettings(failure_timeout_s=1.5, stall_timeout_s=60)
 

@@ -16,6 +16,8 @@ CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
 _MIN_MAPPED_BYTES = 2**17
 _MALLOC_TRIM = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_MALLOPT = getattr(ctypes.CDLL(None), "mallopt", None)
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
 
 def _map_huge_pages(byte_count: int) -> tuple[mmap.mmap, ByteArray]:
@@ -40,6 +42,13 @@ def trim_heap() -> None:
     """Return the C heap's free pages to the kernel, which glibc does not do by itself."""
     if _MALLOC_TRIM is not None:
         _MALLOC_TRIM(0)
+
+
+def retain_heap() -> None:
+    """Have glibc keep all freed memory, so that repeating a computation causes no page fault."""
+    if _MALLOPT is not None:
+        _MALLOPT(_M_MMAP_MAX, 0)
+        _MALLOPT(_M_TRIM_THRESHOLD, -1)
 
 
 class Scratch:

@@ -7,7 +7,7 @@ TICK_S = 0.1
 """The interval at which launchers and coordinators look for failures."""
 
 
-def _allocate_counters(count: int) -> memoryview:
+def allocate_counters(count: int) -> memoryview:
     return memoryview(mmap.mmap(-1, 8 * count)).cast("q")
 
 
@@ -15,20 +15,20 @@ class SharedCounters:
     """Created before the forks. Each counter has one writer at a time."""
 
     def __init__(self, endpoint_count: int, host_count: int) -> None:
-        self.transitions = _allocate_counters(endpoint_count)
+        self.transitions = allocate_counters(endpoint_count)
         """Per endpoint. Odd while a satellite handles events, or while a coordinator leads."""
-        self.failures = _allocate_counters(endpoint_count)
+        self.failures = allocate_counters(endpoint_count)
         """Per endpoint, the unscheduled faults since it last trained or saw a new epoch."""
-        self.exclusions = _allocate_counters(host_count)
+        self.exclusions = allocate_counters(host_count)
         """Per host. Odd while the leader leaves the host out. A change ends older connections."""
-        self.launcher_ticks = _allocate_counters(2)
+        self.launcher_ticks = allocate_counters(2)
         """All ticks of the launcher, and those in which one of its processes worked."""
-        self.coordinator_tokens = _allocate_counters(endpoint_count)
+        self.coordinator_tokens = allocate_counters(endpoint_count)
         """Per coordinator, the random part of its id: 0 unless it runs, negated if impaired."""
-        self.cannot_lead = _allocate_counters(endpoint_count)
-        self.wait_kinds = _allocate_counters(endpoint_count)
-        self.wait_byte_counts = _allocate_counters(endpoint_count)
-        self.wait_counts = _allocate_counters(endpoint_count)
+        self.cannot_lead = allocate_counters(endpoint_count)
+        self.wait_kinds = allocate_counters(endpoint_count)
+        self.wait_byte_counts = allocate_counters(endpoint_count)
+        self.wait_counts = allocate_counters(endpoint_count)
         """These four are per coordinator, whose WaitTracker writes them."""
 
 

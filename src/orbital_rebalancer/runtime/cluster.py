@@ -27,6 +27,7 @@ from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
+from orbital_rebalancer.runtime.model_workers import ModelWorkers, count_model_workers
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import (
     ClusterTopology,
@@ -158,7 +159,10 @@ def run_host(
     truncate_at_holes(directory.history)
     history_path = directory.history / f"host-{topology.host_index}-{time.time_ns()}.jsonl"
     counters = SharedCounters(len(topology.routes), topology.host_count)
-    host = Host(job, deployment, topology, directory, history_path, counters)
+    workers = None
+    if worker_count := count_model_workers(job.trainer.model):
+        workers = ModelWorkers(job.trainer, job.dataset.validation, worker_count)
+    host = Host(job, deployment, topology, directory, history_path, counters, workers)
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
     has_entries, has_finished = _read_log_state(host)

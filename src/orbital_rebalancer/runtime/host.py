@@ -6,6 +6,7 @@ from pathlib import Path
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.activity import SharedCounters
+from orbital_rebalancer.runtime.model_workers import ModelWorkers
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
 
 
@@ -19,6 +20,7 @@ class Host:
     directory: RunDirectory
     history_path: Path
     counters: SharedCounters
+    workers: ModelWorkers | None = None
 
     @property
     def satellites(self) -> range:

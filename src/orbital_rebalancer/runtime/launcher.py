@@ -129,6 +129,8 @@ class Launcher:
             for service in self._services:
                 self._supervisor.cancel_task(service)
             self._supervisor.kill_children()
+            if self._host.workers is not None:
+                self._host.workers.listener.close()
             self._history.write(HostStopped())
             self._history.close()
             os.fsync(self._contacts)
@@ -161,6 +163,13 @@ class Launcher:
         start_service(
             Task("the history sync", function, timeout_s, DISK_TIMEOUT_FACTOR * timeout_s)
         )
+        if (workers := host.workers) is not None:
+            timeouts_s = timeout_s, self._settings.stall_timeout_s
+            for index in range(workers.worker_count):
+                function = partial(workers.serve_forever, index, *timeouts_s)
+                start_service(
+                    Task(f"model worker {index}", function, *timeouts_s, [workers.listener])
+                )
         if host.topology.host_count > 1:
             function = partial(send_heartbeats_forever, host, os.getpid())
             timeout_s *= STOPPED_TIMEOUT_SHARE

@@ -5,13 +5,13 @@ import math
 import select
 import socket
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import psutil
 
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
-from orbital_rebalancer.runtime.children import fork_child, read_process_state
+from orbital_rebalancer.runtime.children import fork_children, read_process_state
 from orbital_rebalancer.runtime.control import CHILD_DECODER, CHILD_MESSAGE_BYTES, StopRun
 from orbital_rebalancer.runtime.process_health import (
     DISK_TIMEOUT_FACTOR,
@@ -47,9 +47,10 @@ class Task:
         function: Callable[[], bytes | None],
         stopped_timeout_s: float,
         blocked_timeout_s: float,
+        kept_sockets: Sequence[socket.socket] = (),
     ) -> None:
         """blocked_timeout_s limits the time in which neither the process nor a descendant runs."""
-        self._name, self._function = name, function
+        self._name, self._function, self._kept_sockets = name, function, kept_sockets
         self._timeouts_s = {
             ProcessState.STOPPED: stopped_timeout_s,
             ProcessState.IN_DISK_WAIT: max(
@@ -110,7 +111,7 @@ class Task:
 
         self._timer, self._uptime_s = StallTimer(self._timeouts_s), 0.0
         self._tree: dict[int, tuple[ProcessState, int]] = {}
-        self.child = fork_child(send_result)
+        (self.child,) = fork_children([(send_result, self._kept_sockets)])
 
     def _restart_process(self, failure: ProcessFailure) -> None:
         has_progressed = self._uptime_s > 2 * max(self._timeouts_s.values())

@@ -69,6 +69,8 @@ class Watchdog:
         previous, self._counts = self._counts, self._shared_counts.copy()
         increments = self._counts - previous
         has_progressed = bool((increments > 2 * self._is_probed).any())
+        if self._host.workers is not None:  # satellites and the leader sleep while they compute
+            has_progressed |= self._host.workers.poll_activity() and not self._is_frozen()
         self._is_probed &= increments == 0
         pending = self._list_running(self._is_probed | (self._counts % 2 == 1))
         self.busy_s += elapsed_s if pending else 0.0

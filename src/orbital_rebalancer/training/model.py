@@ -18,6 +18,8 @@ LayerObserver: TypeAlias = Callable[[Matrix, Float32Array, Float32Array], None]
 The inputs have no column for the bias. Both arrays are valid only during the call. A batch that
 takes several passes gives one call for each, in the order of its tiles.
 """
+EVALUATION_CHUNK_SIZE = 64
+"""Splitting the tiles of compute_logits at a multiple of this changes no bit of the result."""
 
 
 class Model(Protocol):

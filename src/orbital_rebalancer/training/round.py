@@ -176,9 +176,24 @@ def compute_update(
     client_state: Tensors | None = None,
 ) -> ClientResult:
     """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
+    received = get_components(model.layout, recipe).broadcast_codec.decode(broadcast)
+    result = train_on_broadcast(model, recipe, received, tiles, labels, rng, client_state)
+    model.release_buffers()
+    return result
+
+
+def train_on_broadcast(
+    model: Model,
+    recipe: Recipe,
+    received: Broadcast,
+    tiles: ByteArray,
+    labels: IntArray,
+    rng: np.random.Generator,
+    client_state: Tensors | None = None,
+) -> ClientResult:
+    """compute_update for a process that serves many satellites, and decodes once for all."""
     layout = model.layout
     components = get_components(layout, recipe)
-    received = components.broadcast_codec.decode(broadcast)
     class_weights, logit_offsets = compute_class_balance(recipe, labels, received.class_mix)
     estimator = MomentEstimator(layout, recipe, rng)
     task = LocalTask(
@@ -219,7 +234,6 @@ def compute_update(
     if recipe.has_tally:
         tally = compute_tally(labels, class_weights, logit_offsets)
         packed = append_tally(packed, tally._replace(input_moments=estimator.moments))
-    model.release_buffers()
     client_state = add_prefix(task.state, recipe.algorithm)
     return ClientResult(packed, compute_checksum(packed), client_state, np.fmin(task.errors, 1))
 

@@ -61,7 +61,10 @@ class Trainer:
 
     def evaluate(self, parameters: Float32Array, tiles: ByteArray, labels: IntArray) -> FloatArray:
         """Return each class's recall (0 if it has no tile). Their mean is balanced accuracy."""
-        is_correct = self.predict_logits(parameters, tiles).argmax(axis=1) == labels
+        return self.compute_recalls(self.predict_logits(parameters, tiles).argmax(axis=1), labels)
+
+    def compute_recalls(self, predictions: IntArray, labels: IntArray) -> FloatArray:
+        is_correct = predictions == labels
         correct_counts = np.bincount(labels[is_correct], minlength=self._class_count)
         return correct_counts / np.maximum(np.bincount(labels, minlength=self._class_count), 1)
 

@@ -13,7 +13,12 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.training.model import LayerObserver, Tensors, split_tensors
+from orbital_rebalancer.training.model import (
+    EVALUATION_CHUNK_SIZE,
+    LayerObserver,
+    Tensors,
+    split_tensors,
+)
 from orbital_rebalancer.training.pytorch import checks
 from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError, seed_torch
 from orbital_rebalancer.training.pytorch.normalization import RunningStatistics
@@ -22,7 +27,6 @@ from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
 PROBE_TILE_COUNT = 3
-EVALUATION_BATCH_SIZE = 64
 
 
 class TorchModel:
@@ -97,8 +101,9 @@ class TorchModel:
         self._statistics.clamp_variances()
         logits = np.empty((len(tiles), self.spec.class_count), np.float32)
         with torch.no_grad(), seed_torch(0):
-            for start in range(0, len(tiles), EVALUATION_BATCH_SIZE):
-                part = slice(start, start + EVALUATION_BATCH_SIZE)
+            for start in range(0, len(tiles), EVALUATION_CHUNK_SIZE):
+                torch.default_generator.manual_seed(0)
+                part = slice(start, start + EVALUATION_CHUNK_SIZE)
                 logits[part] = self._module(self._convert_tiles(tiles[part])).float().numpy()
         return logits
 
