@@ -1,4 +1,4 @@
-"""A parallel map over forked processes that leaves no thread or process behind."""
+"""Parallel maps that leave no thread or process behind."""
 
 import ctypes
 import mmap
@@ -8,7 +8,9 @@ import signal
 import tempfile
 import traceback
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
+from contextvars import copy_context
 from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
@@ -60,6 +62,17 @@ def map_in_workers(
     """Return [function(item) for item in items], re-raising the first item's exception."""
     with start_map(function, items, max_worker_count) as results:
         return list(results)
+
+
+def map_in_threads(
+    function: Callable[[Item], Result], items: Sequence[Item], max_thread_count: int
+) -> list[Result]:
+    """Return [function(item) for item in items]. Each call has the caller's numpy.errstate."""
+    if (thread_count := min(max_thread_count, get_core_count(), len(items))) <= 1:
+        return list(map(function, items))
+    with ThreadPoolExecutor(thread_count) as executor:
+        futures = [executor.submit(copy_context().run, function, item) for item in items]
+    return [future.result() for future in futures]
 
 
 @contextmanager

@@ -242,8 +242,3 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     return [Child(process_id, pair[0]) for process_id, pair in zip(process_ids, pairs, strict=True)]
-
-
-def fork_child(main: Main) -> Child:
-    """Run main(control socket) in a process that has no other descriptors."""
-    return fork_children([(main, ())])[0]

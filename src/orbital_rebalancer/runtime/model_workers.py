@@ -28,6 +28,7 @@ from orbital_rebalancer.runtime.children import enter_batch_scheduling
 from orbital_rebalancer.training.broadcast import Broadcast
 from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, Tensors
 from orbital_rebalancer.training.network import Network
+from orbital_rebalancer.training.packing import precompute_keys
 from orbital_rebalancer.training.round import ClientResult, get_components, train_on_broadcast
 from orbital_rebalancer.training.trainer import Trainer
 
@@ -36,6 +37,8 @@ WORKER_BYTES_PER_PARAMETER = 48
 WORKER_MEMORY_BYTES = 6 * 2**30
 MAX_INLINE_PARAMETER_COUNT = 2**17
 """A smaller NumPy model trains in its satellite's process, within a time slice."""
+UPDATE_VALUES_PER_PARAMETER = 1.05
+"""Without Kronecker factors."""
 IDLE_WAKEUP_INTERVAL_US = 500_000
 """An idle worker runs this often, so that its supervisor does not take it for blocked."""
 
@@ -106,6 +109,7 @@ class ModelWorkers:
     def __init__(self, trainer: Trainer, validation: LabelledTiles, worker_count: int) -> None:
         self._trainer, self._validation = trainer, validation
         self.worker_count = worker_count
+        precompute_keys(round(UPDATE_VALUES_PER_PARAMETER * trainer.parameter_count))
         self.listener = socket.socket(socket.AF_UNIX)
         self.listener.bind("")  # the kernel assigns an abstract address
         self.listener.listen(socket.SOMAXCONN)
@@ -159,6 +163,10 @@ class ModelWorkers:
             for start, await_reply in replies.items()
         ]
         return self._trainer.compute_recalls(np.concatenate(predictions), labels)
+
+    def _predict_classes(self, parameters: Float32Array, start: int, stop: int) -> IntArray:
+        logits = self._trainer.predict_logits(parameters, self._validation.tiles[start:stop])
+        return np.asarray(logits.argmax(axis=1), np.int64)
 
     def _start_request(
         self, request: object, tensor: memoryview

@@ -1,11 +1,18 @@
 """The structure of a model's flat vector, which lets one optimizer serve every model."""
 
 import itertools
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array
+from orbital_rebalancer.base.parallel import map_in_threads
+
+MIN_ELEMENTS_PER_THREAD = 2**14
+Part = TypeVar("Part", bound="Matrix | Segment")
 
 
 @dataclass(frozen=True)
@@ -128,3 +135,12 @@ class ParameterLayout:
             for (_, start), (stop, _) in itertools.pairwise([(0, 0), *spans, (self.size, 0)])
             if start < stop
         )
+
+
+def write_parts(
+    vector: Float32Array, parts: Sequence[Part], compute_values: Callable[[Part], Float32Array]
+) -> None:
+    """Store compute_values(part) in vector for each part. Large models use several threads."""
+    ordered = sorted(parts, key=lambda part: -math.prod(part.shape))
+    thread_count = len(vector) // MIN_ELEMENTS_PER_THREAD
+    map_in_threads(lambda part: part.write(vector, compute_values(part)), ordered, thread_count)

@@ -22,6 +22,11 @@ from orbital_rebalancer.training.packing import (
 STEP_SIZES = np.exp2(np.arange(256, dtype=np.float32) / 6 - 32)
 """The step size that each one-byte code stands for."""
 
+FIRST_LAYER_EXTRA_BITS = 5
+"""Pixels are strongly correlated, so the first layer's rounding changes the logits 10x more."""
+MAX_FIRST_LAYER_SHARE = 0.1
+MAX_GRID_BITS = 16
+
 MatrixFactors: TypeAlias = Mapping[str, tuple[list[Float32Array], list[Float32Array]]]
 """The diagonal blocks of the input and output factors, by the matrix's name."""
 
@@ -44,37 +49,40 @@ class GridCodec:
     """
 
     def __init__(self, layout: ParameterLayout, bits: int) -> None:
-        self._bits, self._center = bits, (2**bits - 1) / 2
         self.matrices = () if bits == FLOAT_BITS else layout.matrices
+        self._widths = dict.fromkeys(self.matrices, bits)
+        for matrix in [matrix for matrix in self.matrices if matrix.rows_per_tile][:1]:
+            if matrix.input_count * matrix.output_count <= MAX_FIRST_LAYER_SHARE * layout.size:
+                self._widths[matrix] = min(bits + FIRST_LAYER_EXTRA_BITS, MAX_GRID_BITS)
         self.float_ranges = [part.ranges[0] for part in layout.vectors + layout.buffers]
         for matrix in layout.matrices:
             self.float_ranges += matrix.ranges if bits == FLOAT_BITS else matrix.ranges[1:]
         sizes = [4 * (span.stop - span.start) for span in self.float_ranges]
-        for matrix in self.matrices:
+        for matrix, width in self._widths.items():
             weight_count = matrix.input_count * matrix.output_count
-            sizes += [matrix.output_count, count_packed_bytes(weight_count, bits)]
+            sizes += [matrix.output_count, count_packed_bytes(weight_count, width)]
         self._boundaries = np.cumsum(sizes, dtype=np.int64)[:-1]
         self.byte_count = sum(sizes)
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
         parts = [vector[span].view(np.uint8) for span in self.float_ranges]
-        for matrix in self.matrices:
-            weights = matrix.get_weight(vector)
-            steps = np.maximum(weights.max(axis=0), -weights.min(axis=0)) / self._center
+        for matrix, width in self._widths.items():
+            weights, center = matrix.get_weight(vector), (2**width - 1) / 2
+            steps = np.maximum(weights.max(axis=0), -weights.min(axis=0)) / center
             codes = np.searchsorted(STEP_SIZES[:-1], steps).astype(np.uint8)
             levels = (weights / STEP_SIZES[codes]).ravel("F" if matrix.is_transposed else "C")
-            levels += self._center
-            np.rint(levels, out=levels).clip(0, 2 * self._center, out=levels)
-            parts += [codes, pack_values(levels.astype(get_unsigned_type(self._bits)), self._bits)]
+            levels += center
+            np.rint(levels, out=levels).clip(0, 2 * center, out=levels)
+            parts += [codes, pack_values(levels.astype(get_unsigned_type(width)), width)]
         return np.concatenate([np.empty(0, np.uint8), *parts])
 
     def decode(self, payload: ByteArray, vector: Float32Array) -> None:
         parts = iter(np.split(payload, self._boundaries))
         for span in self.float_ranges:
             vector[span] = next(parts).view(np.float32)
-        for matrix in self.matrices:
+        for matrix, width in self._widths.items():
             steps, stored = STEP_SIZES[next(parts)], vector[matrix.ranges[0]]
-            levels = unpack_values(next(parts), len(stored), self._bits)
-            np.subtract(levels, self._center, out=stored, dtype=np.float32)
+            levels = unpack_values(next(parts), len(stored), width)
+            np.subtract(levels, (2**width - 1) / 2, out=stored, dtype=np.float32)
             weights = matrix.get_weight(vector)
             weights *= steps

@@ -6,7 +6,6 @@ on chunks, so that no operation expands a large update in memory.
 """
 
 from collections.abc import Iterator, Sequence
-from functools import cache
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -20,6 +19,8 @@ UnsignedArray: TypeAlias = NDArray[np.unsignedinteger[Any]]
 
 CHUNK_LENGTH = 2**16
 """A multiple of 8, so that a chunk starts on a byte in every plane."""
+
+_stored_keys: NDArray[np.uint64] = np.empty(0, np.uint64)
 
 
 def count_packed_bytes(value_count: int, width: int) -> int:
@@ -49,16 +50,18 @@ class PackedValues:
             yield slice(start, min(start + CHUNK_LENGTH, self._value_count))
 
     def read_chunk(self, chunk: slice) -> UnsignedArray:
-        values = np.zeros(chunk.stop - chunk.start, self.dtype)
-        columns = values.view(np.uint8).reshape(len(values), -1).T
-        for column, plane in zip(columns, self._byte_planes, strict=False):
-            column[:] = plane[chunk]
+        count, digits = chunk.stop - chunk.start, list(self._byte_planes[:, chunk])
         if len(self._bit_planes):
-            top_bytes = np.zeros(len(values), np.uint8)
-            for plane in self._bit_planes[::-1]:
+            planes = self._bit_planes[:, chunk.start // 8 : -(-chunk.stop // 8)]
+            top_bytes = np.unpackbits(planes[-1], count=count)
+            for plane in planes[-2::-1]:
                 top_bytes += top_bytes
-                top_bytes += np.unpackbits(plane[chunk.start // 8 :], count=len(values))
-            columns[len(self._byte_planes)] = top_bytes
+                top_bytes += np.unpackbits(plane, count=count)
+            digits.append(top_bytes)
+        values: UnsignedArray = digits.pop().astype(self.dtype)
+        for digit in reversed(digits):
+            values <<= 8
+            values |= digit
         return values
 
     def write_chunk(self, chunk: slice, values: UnsignedArray) -> None:
@@ -108,8 +111,8 @@ def add_updates(updates: Sequence[PackedUpdate]) -> PackedUpdate:
     target = PackedValues(first.value_count, compute_sum_width(first.value_bits, term_count))
     sources = [_view_values(update) for update in updates]
     for chunk in target.iterate_chunks():
-        total = np.zeros(chunk.stop - chunk.start, target.dtype)
-        for source in sources:
+        total = sources[0].read_chunk(chunk).astype(target.dtype, copy=False)
+        for source in sources[1:]:
             total += source.read_chunk(chunk)
         target.write_chunk(chunk, total)
     exact = sum((update.exact for update in updates[1:]), first.exact)
@@ -133,15 +136,15 @@ def compute_checksum(update: PackedUpdate) -> int:
 
 
 def _get_keys(start: int, count: int) -> NDArray[np.uint64]:
-    if start + count <= CHUNK_LENGTH:
-        return get_leading_keys()[start : start + count]
-    return _compute_keys(start, count)
+    keys = _stored_keys[start : start + count]
+    return keys if len(keys) == count else _compute_keys(start, count)
 
 
-@cache
-def get_leading_keys() -> NDArray[np.uint64]:
-    """Return the first checksum keys. Call this before forking, so that satellites share them."""
-    return _compute_keys(0, CHUNK_LENGTH)
+def precompute_keys(count: int) -> None:
+    """Store the first checksum keys. Call this before forking, so that processes share them."""
+    global _stored_keys
+    if count > len(_stored_keys):
+        _stored_keys = _compute_keys(0, count)
 
 
 def _compute_keys(start: int, count: int) -> NDArray[np.uint64]:

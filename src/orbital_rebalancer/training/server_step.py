@@ -5,7 +5,7 @@ import numpy as np
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
 from orbital_rebalancer.training.initialization import condition_weights
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.recovery import get_backoff
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
@@ -76,10 +76,9 @@ def _apply_optimizer(
     )
     proposed_step, step = server.compute_step(task), np.zeros_like(previous)
     for part in layout.trainable:
-        part.write(step, part.read(proposed_step))
-    for matrix in layout.matrices if recipe.weight_decay else ():
-        shrinkage = scheduled_rate * recipe.weight_decay * matrix.read(previous)
-        matrix.write(step, matrix.read(step) - shrinkage)
+        shrinkage = scheduled_rate * recipe.weight_decay * isinstance(part, Matrix)
+        for span in part.ranges:
+            np.subtract(proposed_step[span], shrinkage * previous[span], out=step[span])
     parameters += step
 
     optimizer_state = task.state | build_scalars(step_count=step_count)

@@ -12,7 +12,7 @@ from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.initial_model import list_warm_start_notices, load_initial_model
 from orbital_rebalancer.training.model import Model, Tensors
-from orbital_rebalancer.training.packing import get_leading_keys
+from orbital_rebalancer.training.packing import CHUNK_LENGTH, precompute_keys
 
 EVALUATION_BATCH_SIZE = 32
 
@@ -77,5 +77,5 @@ class Trainer:
 def build_trainer(scenario: Scenario, spec: TileSpec) -> Trainer:
     """Build the trainer. Call this before forking, so that satellites share its constants."""
     model = build_model(scenario.training.model, spec, EVALUATION_BATCH_SIZE)
-    get_leading_keys()
+    precompute_keys(CHUNK_LENGTH)
     return Trainer(model, scenario, spec)

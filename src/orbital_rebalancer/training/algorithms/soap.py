@@ -10,7 +10,7 @@ from orbital_rebalancer.base.arrays import Float32Array
 from orbital_rebalancer.training.algorithms.factors import get_layer_ratio
 from orbital_rebalancer.training.algorithms.fedadam import divide_by_deviation
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
-from orbital_rebalancer.training.layout import Matrix, Segment
+from orbital_rebalancer.training.layout import Matrix, Segment, write_parts
 
 MAX_DIRECTION = 2.0
 """Bound on each rotated element, for directions whose variance the new basis underestimates."""
@@ -26,7 +26,8 @@ class ServerSoap(ServerOptimizer):
     def compute_step(self, task: ServerTask) -> Float32Array:
         mean = task.update_average("mean", task.change, self.recipe.server_momentum)
         step = np.zeros_like(mean)
-        for part in self.layout.trainable:
+
+        def compute_part_step(part: Matrix | Segment) -> Float32Array:
             ratio = self.recipe.vector_ratio
             if isinstance(part, Matrix):
                 ratio = get_layer_ratio(self.layout, self.recipe, part)
@@ -34,7 +35,9 @@ class ServerSoap(ServerOptimizer):
             rate = task.learning_rate * ratio
             if self.layout.is_pretrained and part in self.layout.matrices[:-1]:
                 rate *= self._compute_fine_tuning_ratio(part.read(task.parameters), direction)
-            part.write(step, rate * direction)
+            return rate * direction
+
+        write_parts(step, self.layout.trainable, compute_part_step)
         return step
 
     def _compute_fine_tuning_ratio(self, weights: Float32Array, direction: Float32Array) -> float:
