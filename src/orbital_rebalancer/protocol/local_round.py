@@ -1,5 +1,6 @@
 """A satellite's training step: sample owned tiles, and compute an update from them."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -28,7 +29,7 @@ from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.model import Model
 from orbital_rebalancer.training.replay import ReplayTable
-from orbital_rebalancer.training.round import ClientResult, compute_update, read_class_mix
+from orbital_rebalancer.training.round import ClientResult, read_class_mix
 
 
 class Contribution(NamedTuple):
@@ -71,6 +72,7 @@ def train_round(
     quotas: list[int],
     rng: np.random.Generator,
     end_s: float,
+    compute_update: Callable[..., ClientResult],
 ) -> Effects[Contribution | None]:
     """Train on intact owned tiles, at most quotas[c] for class c. None if there are none.
 

@@ -60,6 +60,7 @@ from orbital_rebalancer.records.history import Debited, LoadDebited, ReceiptIssu
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.store import Account, Reservation, TransferBuffer
 from orbital_rebalancer.training.model import Model
+from orbital_rebalancer.training.round import ClientResult, compute_update
 
 SHORTFALL_DIGITS = 9
 """A smaller difference between a plan's level and the satellite's own is a rounding error."""
@@ -78,6 +79,8 @@ class SatelliteConfig:
     """The model of this satellite alone."""
     model: Model
     is_link_open: Callable[[Hop], bool]
+    compute_update: Callable[..., ClientResult] = compute_update
+    """Any function with the results of training.round.compute_update."""
 
 
 @dataclass
@@ -193,6 +196,7 @@ class SatelliteMachine:
                 quotas,
                 rng,
                 end_s,
+                config.compute_update,
             )
         except DivergenceError:
             contribution, self._result.has_diverged = None, True

@@ -14,7 +14,7 @@ from orbital_rebalancer.base.parallel import call_in_worker, get_core_count
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runtime.trainer_slots import count_trainer_slots
+from orbital_rebalancer.runtime.model_workers import count_model_workers
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
 from orbital_rebalancer.training.network import Network
@@ -116,13 +116,13 @@ def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
 
 def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
-    slot_count = count_trainer_slots(parameter_count)
+    slot_count = count_model_workers(inputs.trainer.model)
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
     tensor_bytes = _count_tensor_bytes(inputs, recipe)
     satellite_bytes = SATELLITE_MEMORY_BYTES + TENSOR_COPY_COUNT * tensor_bytes
     training_bytes: float = NETWORK_BYTES_PER_PARAMETER * parameter_count
     is_torch_model = not isinstance(inputs.trainer.model, Network)
-    if is_torch_model or slot_count is not None:  # Only a small NumPy model needs no trial.
+    if is_torch_model or slot_count:  # Only a small NumPy model needs no trial.
         shared_bytes += TORCH_LIBRARY_BYTES * is_torch_model
         slot_count = slot_count or get_core_count()
         retained_bytes, peak_bytes = call_in_worker(partial(_measure_training, inputs, recipe))

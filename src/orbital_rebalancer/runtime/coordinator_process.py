@@ -8,6 +8,7 @@ import socket
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -62,6 +63,8 @@ class CoordinatorProcess:
         endpoint = topology.satellite_count + slot
         self._waits = WaitTracker(host.counters, endpoint, settings.stall_timeout_s)
         self._config = host.job.build_leader_config(slot)
+        if host.workers is not None:
+            self._config = replace(self._config, evaluate=host.workers.evaluate)
         self._log = host.deployment.open_log(host.job.scenario, host.directory.commit_log)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record

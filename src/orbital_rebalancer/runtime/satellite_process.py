@@ -1,11 +1,14 @@
 """A satellite's process: its sockets, store and event loop."""
 
+import fcntl
 import os
 import socket
 import sys
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -33,17 +36,14 @@ from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults,
 from orbital_rebalancer.runtime.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.trainer_slots import (
-    LOCK_FILE,
-    count_trainer_slots,
-    hold_trainer_slot,
-)
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
+from orbital_rebalancer.training.round import ClientResult, compute_update
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
 from orbital_rebalancer.transport.poller import EpollPoller
 
+TRAINING_LOCK_FILE = "training.lock"
 CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
 SEND_WAIT_S = 0.5
@@ -73,6 +73,9 @@ class SatelliteProcess:
         self.build_leader_config = partial(job.build_leader_config, 0)
         if is_fresh:
             gauge.write_gauge(job.build_initial_gauge(satellite))
+        if host.workers is not None:
+            compute = partial(host.workers.compute_update, self._compute_update_locally)
+            config = replace(config, compute_update=compute)
         machine = SatelliteMachine(config, self._store.account)
         self._executor = SatelliteExecutor(
             machine, self._store, self, satellite, topology.satellite_count, job.has_faults
@@ -85,7 +88,6 @@ class SatelliteProcess:
             host.get_exclusion_count,
         )
         self.send_frame = self._links.queue_frame
-        self._slot_count = count_trainer_slots(job.trainer.parameter_count)
         self._gate: FaultGate | None = None
         self._armed_tag = Tag(0, 0, 0)
 
@@ -122,17 +124,22 @@ class SatelliteProcess:
 
     def _run_training(self) -> None:
         self._dispatch_while(self._links.is_connecting, CONNECT_WAIT_S)
-        if self._slot_count is None:
+        if self._host.workers is None:
             os.sched_yield()  # relays go first, and training starts a new time slice
-            self._executor.train()
         else:
             self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
-            with hold_trainer_slot(self._host.directory.root / LOCK_FILE, self._slot_count):
-                self._executor.train()
-                trim_heap()
+        self._executor.train()
         self._host.counters.failures[self._satellite] = 0
         self._flush_buffers()
         trim_heap()
+
+    def _compute_update_locally(self, *arguments: Any) -> ClientResult:
+        """After a worker's failure. The lock bounds the host's memory if all requests fail."""
+        with (self._host.directory.root / TRAINING_LOCK_FILE).open("w") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX)
+            result = compute_update(*arguments)
+            trim_heap()
+        return result
 
     def _dispatch_while(self, condition: Callable[[], bool], timeout_s: float) -> None:
         deadline_s = time.monotonic() + timeout_s

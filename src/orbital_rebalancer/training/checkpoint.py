@@ -3,30 +3,25 @@
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model_codec import GridCodec
-from orbital_rebalancer.training.whitening import can_whiten, exempt_first_matrix
 
 CHECKPOINT_BITS = 8
 """The narrowest width that costs no accuracy (journal/broadcast-quantization.md)."""
 
 
-def _build_codec(layout: ParameterLayout, bits: int) -> GridCodec:
-    return GridCodec(exempt_first_matrix(layout) if can_whiten(layout) else layout, bits)
-
-
 def count_checkpoint_bytes(layout: ParameterLayout, bits: int) -> int:
-    return _build_codec(layout, bits).byte_count
+    return GridCodec(layout, bits).byte_count
 
 
 def encode_checkpoint(layout: ParameterLayout, parameters: Float32Array, bits: int) -> ByteArray:
     """Round the weights to bits (2 to 16, or 32 for float32). Frozen weights are left out."""
-    return _build_codec(layout, bits).encode(parameters, {})
+    return GridCodec(layout, bits).encode(parameters, {})
 
 
 def decode_checkpoint(
     layout: ParameterLayout, data: ByteArray, bits: int, initial_parameters: Float32Array
 ) -> Float32Array:
     """Return the flat vector, with the frozen weights of initial_parameters."""
-    codec, parameters = _build_codec(layout, bits), initial_parameters.copy()
+    codec, parameters = GridCodec(layout, bits), initial_parameters.copy()
     if len(data) != codec.byte_count:
         raise ValueError(f"expected a checkpoint of {codec.byte_count} bytes, got {len(data)}")
     codec.decode(data, parameters)

@@ -59,8 +59,6 @@ from orbital_rebalancer.training.update_codec import (
 )
 from orbital_rebalancer.training.whitening import (
     MomentEstimator,
-    count_moment_values,
-    exempt_first_matrix,
     needs_moments,
 )
 
@@ -104,8 +102,6 @@ def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
         matrix.rows_per_tile for matrix in layout.matrices
     )
     sent_layout = replace(layout, vectors=layout.vectors + layout.frozen)
-    if count_moment_values(layout, recipe):
-        sent_layout = exempt_first_matrix(sent_layout)
     model_codec: ModelCodec
     if is_shaped:
         client, model_codec = (

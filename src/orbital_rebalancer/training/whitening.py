@@ -5,14 +5,13 @@ as exact integers, since the small eigenvalues matter most and would not survive
 """
 
 import math
-from dataclasses import replace
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.factors import pack_factor, unpack_factor
-from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.server_state import ServerState
 
 ROWS_PER_UPDATE = 32
@@ -46,16 +45,6 @@ def count_whitening_flops(layout: ParameterLayout, recipe: Recipe) -> tuple[floa
         return 0.0, 0.0
     size, output_count = layout.matrices[0].shape
     return ROWS_PER_UPDATE * size**2, 11.0 * size**3 + 6 * size**2 * output_count
-
-
-def exempt_first_matrix(layout: ParameterLayout) -> ParameterLayout:
-    """Return a layout whose ModelCodec keeps the first matrix as float32.
-
-    Whitened filters nearly cancel on the inputs' largest directions, which rounding would undo.
-    """
-    first = layout.matrices[0]
-    spans = [Segment(first.name, span.start, span.stop - span.start) for span in first.ranges]
-    return replace(layout, matrices=layout.matrices[1:], vectors=(*layout.vectors, *spans))
 
 
 def needs_moments(state: ServerState) -> bool:

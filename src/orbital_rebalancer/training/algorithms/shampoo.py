@@ -25,7 +25,7 @@ from orbital_rebalancer.training.algorithms.factors import (
     unpack_factor,
 )
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
-from orbital_rebalancer.training.layout import Matrix, Segment
+from orbital_rebalancer.training.layout import Matrix, Segment, write_parts
 from orbital_rebalancer.training.server_state import ServerState
 
 MOMENTUM_WEIGHT_POWER = 0.35
@@ -117,9 +117,12 @@ class ServerShampoo(ServerOptimizer):
         decay = recipe.second_moment_decay ** (task.weight**FACTOR_WEIGHT_POWER)
         decay = min(decay, (task.step_count - 1) / (task.step_count + FACTOR_RAMP_ROUNDS))
         step = np.zeros_like(task.change)
-        for matrix in self.layout.matrices:
-            if matrix.read(task.change).any():
-                matrix.write(step, self._compute_matrix_step(task, matrix, mean, decay))
+        changed = [
+            matrix
+            for matrix in self.layout.matrices
+            if any(task.change[span].any() for span in matrix.ranges)
+        ]
+        write_parts(step, changed, lambda part: self._compute_matrix_step(task, part, mean, decay))
         for vector in self.layout.vectors:
             vector.write(step, self._compute_vector_step(task, vector, mean, decay))
         decrease = float(np.vdot(mean, step)) / max(task.loss, MIN_LOSS)
