@@ -1,7 +1,6 @@
 """Follows each bundle's parcels from its origin, and checks their sizes and contacts."""
 
 import math
-from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -11,7 +10,7 @@ from orbital_rebalancer.checker.charges import RELATIVE_TOLERANCE
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.records.history import BundleReceived, ParcelSent
+from orbital_rebalancer.records.history import BundleReceived, LoadDebited, ParcelSent
 
 
 def describe_parcel(parcel: ParcelSent) -> str:
@@ -32,20 +31,18 @@ class Bundle:
     fragment_count: int
     sizes: dict[int, tuple[int, int]] = field(default_factory=dict)
     """By fragment, its byte_count and tensor_byte_count."""
-    arrivals: dict[int, dict[int, tuple[float, ParcelSent]]] = field(
-        default_factory=lambda: defaultdict(dict)
-    )
-    """By node and fragment, the first arrival."""
+    arrivals_s: dict[tuple[int, int], float] = field(default_factory=dict)
+    """By node and fragment, the first arrival, early by TIME_TOLERANCE_S."""
 
     def count_tensor_bytes(self) -> int:
         return sum(tensor_byte_count for _, tensor_byte_count in self.sizes.values())
 
+    def get_arrival_s(self, node: int, index: int) -> float:
+        return -math.inf if node == self.origin else self.arrivals_s.get((node, index), math.inf)
+
     def find_completion_s(self, node: int) -> float:
-        """Return when the last fragment reached node, early by TIME_TOLERANCE_S."""
-        arrivals = self.arrivals.get(node, {})
-        if len(arrivals) < self.fragment_count:
-            return math.inf
-        return max(time_s for time_s, _ in arrivals.values())
+        """Return when the last fragment reached node."""
+        return max(self.get_arrival_s(node, index) for index in range(self.fragment_count))
 
 
 class BundleCheck:
@@ -63,8 +60,13 @@ class BundleCheck:
         self._nominal_ratio, self._findings = nominal_ratio, findings
         self.bundles: dict[str, Bundle] = {}
         self.parcels: list[ParcelSent] = []
-        self.used_parcels: dict[int, ParcelSent] = {}
-        """By id, the parcels that their receiver forwarded or read."""
+        self.received_parcels: list[ParcelSent] = []
+        """A satellite receives a parcel only if it debits a load that starts with it."""
+        self._load_starts = {
+            (debit.satellite, load[0])
+            for debit in history.list_events(LoadDebited)
+            for load in debit.loads[:1]
+        }
         parcels = sorted(
             history.list_events(ParcelSent),
             key=lambda parcel: (parcel.segments, parcel.contact, parcel.bundle, parcel.index),
@@ -129,12 +131,14 @@ class BundleCheck:
         is_same = bundle.sizes.setdefault(parcel.index, sizes) == sizes
         if not is_same or (parcel.kind, parcel.count) != (bundle.kind, bundle.fragment_count):
             self._report_parcel("implausible-byte-count", parcel, "differs from an earlier hop")
-        if not self._use_fragment(bundle, source, parcel.index, start_s):
+        if bundle.get_arrival_s(source, parcel.index) > start_s:
             message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
             self.report_absent("causality", message, bundle.departure_s, start_s)
-        arrivals = bundle.arrivals[target]
-        if arrival_s < arrivals.get(parcel.index, (math.inf,))[0] and not self._is_cut(parcel):
-            arrivals[parcel.index] = arrival_s, parcel
+        is_received = target == ground or (target, start_s) in self._load_starts
+        if is_received and not self._is_cut(parcel):
+            self.received_parcels.append(parcel)
+            arrival_s = min(arrival_s, bundle.get_arrival_s(target, parcel.index))
+            bundle.arrivals_s[target, parcel.index] = arrival_s
 
     def _is_cut(self, parcel: ParcelSent) -> bool:
         """Whether an injected link fault covers the whole transmission."""
@@ -153,21 +157,9 @@ class BundleCheck:
             if fault.time_s <= start_s and end_s < fault.time_s + fault.duration_s
         )
 
-    def _use_fragment(self, bundle: Bundle, node: int, index: int, time_s: float) -> bool:
-        """Return whether node has the fragment at time_s."""
-        if node == bundle.origin:
-            return True
-        arrival = bundle.arrivals[node].get(index)
-        if arrival is not None:
-            self.used_parcels[id(arrival[1])] = arrival[1]
-        return arrival is not None and arrival[0] <= time_s
-
     def _check_reception(self, event: BundleReceived) -> None:
         bundle = self.bundles.get(event.bundle)
-        if bundle is None or not all(
-            self._use_fragment(bundle, event.node, index, event.time_s)
-            for index in range(bundle.fragment_count)
-        ):
+        if bundle is None or bundle.find_completion_s(event.node) > event.time_s:
             message = f"{event} precedes the arrival of one of its parcels"
             start_s = bundle.departure_s if bundle else 0.0
             self.report_absent("causality", message, start_s, event.time_s)

@@ -98,7 +98,7 @@ class EnergyCheck:
         sunlit_rows = np.column_stack((sunlight["start_s"], ends_s, -gains_w))
         self._sunlit = _group_rows(sunlight["satellite"], sunlit_rows, log.satellite_count)
         radios = [(parcel, parcel.source, world.transmit_w) for parcel in bundles.parcels]
-        radios += [(item, item.target, world.receive_w) for item in bundles.used_parcels.values()]
+        radios += [(item, item.target, world.receive_w) for item in bundles.received_parcels]
         loads = [
             (node, *segment, powers_w[node])
             for parcel, node, powers_w in radios

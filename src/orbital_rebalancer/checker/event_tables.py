@@ -12,6 +12,7 @@ from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.records.history import (
     Debited,
     HistoryEvent,
+    LoadDebited,
     SatelliteEvent,
     Sent,
     StepRepeated,
@@ -87,7 +88,7 @@ def build_block(events: Iterable[HistoryEvent]) -> EventBlock:
                 )
             elif isinstance(event, SatelliteEvent):
                 store_events += pack_store_event(index, event.satellite)
-                if type(event) is StepRepeated:
+                if isinstance(event, StepRepeated | LoadDebited):
                     host_events.append((index, event))
             else:
                 host_events.append((index, event))

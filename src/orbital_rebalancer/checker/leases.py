@@ -104,12 +104,15 @@ class LeaseCheck:
         start_s = self._get_commit_time_s(round_epoch)
         return self._has_tensor(node, self._model_byte_count, start_s, time_s)
 
-    def _has_checkpoint(self, node: int, round_epoch: int, time_s: float) -> bool:
-        """Whether node has relayed all of the checkpoint of that round."""
-        return any(
-            bundle.origin == node or bundle.find_completion_s(node) <= time_s
+    def _has_version(self, node: int, lease: ChainState, time_s: float) -> bool:
+        """Whether the model of lease came with its Grant, or node has relayed that checkpoint."""
+        if lease.round_epoch == 0:
+            return self._has_state(node, 0, time_s)
+        byte_count = min((event.byte_count for event in self._encodings.values()), default=0)
+        return self._has_tensor(node, byte_count, lease.time_s, time_s) or any(
+            bundle.find_completion_s(node) <= time_s
             for version in self._log.versions
-            if version.checkpoint and version.state.round_epoch == round_epoch
+            if version.checkpoint and version.state.round_epoch == lease.round_epoch
             if (bundle := self._bundles.bundles.get(version.checkpoint.bundle))
         )
 
@@ -155,8 +158,11 @@ class LeaseCheck:
         elif not self._has_entry(leader, parent, time_s):
             message = f"{subject}, before the entry that it extends has reached it"
             self._bundles.report_absent("leader-without-lease", message, parent.time_s, time_s)
-        arguments = leader, parent.round_epoch, time_s
-        if not (self._has_state(*arguments) or self._has_checkpoint(*arguments)):
+        if not (
+            self._has_version(leader, parent, time_s)
+            if parent.leader is None
+            else self._has_state(leader, parent.round_epoch, time_s)
+        ):
             message = f"{subject}, before the model of round {parent.round_count} has reached it"
             start_s = self._get_commit_time_s(parent.round_epoch)
             self._bundles.report_absent("leader-without-state", message, start_s, time_s)

@@ -41,7 +41,10 @@ class StepCheck:
         for step in history.list_events(Stepped):
             self._steps[step.update_checksum].add(step)
         self._encodings: dict[int, list[ModelEncoded]] = defaultdict(list)
+        self._roundings: dict[int, set[int]] = defaultdict(set)
         for encoding in history.list_events(ModelEncoded):
+            if encoding.bits >= MIN_GRID_BITS and _is_within_bound(encoding, is_grid=True):
+                self._roundings[encoding.source_hash].add(encoding.decoded_hash)
             self._encodings[encoding.data_hash].append(encoding)
         self._stored = {event.name: event.digest for event in history.list_events(StateStored)}
         self._results = {0: self._read_digests(log.genesis.files.state)}
@@ -76,9 +79,10 @@ class StepCheck:
         return self._results.get(epoch.base.round_epoch, set())
 
     def _list_restart_hashes(self, epoch: Epoch) -> set[int]:
-        """A new leader may restart the optimizer from the version of its chain's last round."""
+        """A new leader may restart the optimizer from its chain's version, rounded or not."""
         states = self._versions.get(epoch.base.round_epoch, ()) if epoch.base.has_new_leader else ()
-        return {value for state in states for value in (state.parameter_hash, state.published_hash)}
+        hashes = {key for state in states for key in (state.parameter_hash, state.published_hash)}
+        return hashes.union(*(self._roundings[key] for key in hashes))
 
     def _report_absent(self, code: str, epoch: Epoch, subject: str) -> None:
         message = f"epoch {epoch.number}: no event describes {subject}"

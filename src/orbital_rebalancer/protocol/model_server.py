@@ -147,14 +147,17 @@ class ModelServer:
         data = np.frombuffer(checkpoint, np.uint8)
         return decode_checkpoint(self._layout, data, CHECKPOINT_BITS, self._config.initialize())
 
-    def encode_weights(self, round_count: int) -> bytes:
+    def publish_weights(self, round_count: int) -> Effects[bytes]:
         """Return the model for a lease's holder. An untrained one follows from the seed."""
         if self._layout.is_pretrained:
             return get_published_parameters(self.state).tobytes()
-        return self.encode_checkpoint() if round_count else b""
+        if round_count == 0:
+            return b""
+        yield from self.publish_checkpoint(weights := self.encode_checkpoint())
+        return weights
 
     def restart_from_weights(self, weights: bytes, round_count: int) -> None:
-        """Start with an empty optimizer from the result of encode_weights."""
+        """Start with an empty optimizer from the result of publish_weights."""
         if self._layout.is_pretrained:
             self._restart_optimizer(np.frombuffer(weights, np.float32).copy(), round_count)
         elif round_count:

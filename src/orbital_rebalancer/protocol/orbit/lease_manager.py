@@ -306,9 +306,12 @@ class LeaseManager:
         committed, courier, previous = self._log.committed, self._courier, self._state
         assert committed.lease_holder is not None
         keeper = self._find_keeper()
+        weights = (
+            b"" if keeper else (yield from self._log.server.publish_weights(committed.round_count))
+        )
         grant = Grant(
             lease=committed.lease,
-            tensors=b"" if keeper else self._log.server.encode_weights(committed.round_count),
+            tensors=weights,
             checkpoint=keeper[0] if keeper else "",
             state=zlib.compress(encode(committed)),
             notice=replace(self._build_notice(), expiry_s=self._compute_expiry_s(courier.time_s)),
