@@ -22,8 +22,8 @@ JOURNAL_NAME = "journal-v1"
 CLIENT_STATE_PREFIX = "client-state-"
 PART_PREFIX = "part-"
 FRAME_HEADER = struct.Struct("<II")
-_PAYLOAD_START = re.compile(rb"[\x81-\x8f]\xa4type")
-"""Every record is a MessagePack map of at most 15 keys, and the first one is "type"."""
+_PAYLOAD_START = re.compile(rb"(?:[\x81-\x8f]|\xde..)\xa4type", re.DOTALL)
+"""Every record is a MessagePack fixmap or map 16 whose first key is "type"."""
 
 
 def find_frames(journal: bytes) -> Iterator[tuple[int, int]]:
