@@ -42,9 +42,20 @@ def fault_run(tmp_path_factory):
     (root / "faults.csv").write_text("time_s,kind,target,duration_s\n1,link_drop,sat0;sat1,4\n")
     schedule = f"faults.schedule={root / 'faults.csv'}"
     options = [*QUICK_OPTIONS, "--set", schedule, "--policy", "full"]
+    options.append("--set=training.aggregator=ground")
     run_command("run", *options, "--output", root / "run")
     run_command("report", root / "run", "--figures", "svg")
     return root / "run"
+
+
+@pytest.fixture(scope="session")
+def orbit_run(tmp_path_factory):
+    """A satellite leads, and the downlinks are too slow for a checkpoint of every round."""
+    directory = tmp_path_factory.mktemp("orbit")
+    options = ["--set=training.aggregator=orbit", "--set=ground.rate_bps=2e6"]
+    run_command("run", *QUICK_OPTIONS, *options, "--output", directory)
+    write_report(directory, figure_format="svg")
+    return directory
 
 
 @pytest.fixture(scope="session")

@@ -3,7 +3,7 @@ from typing import get_args
 
 import pytest
 
-from orbital_rebalancer.records.store import JOURNAL_NAME, JournalRecord, TilesRemoved
+from orbital_rebalancer.records.store import JOURNAL_NAME, JournalRecord, TilesRemoved, find_frames
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.storage.journal import Journal
 
@@ -73,4 +73,5 @@ def test_failed_append_does_not_hide_later_records(kind, restarts):
 def test_every_record_type_has_the_prefix_that_find_frames_searches_for(record_type):
     config = record_type.__struct_config__
     assert (config.tag_field, config.array_like) == ("type", False)
-    assert len(record_type.__struct_fields__) < 15
+    data = write_journal([record_type(**dict.fromkeys(record_type.__struct_fields__, 1))])
+    assert list(find_frames(data)) == [(0, len(data))]

@@ -44,9 +44,9 @@ def describe_leaders(run: RunData, tenures: Sequence[Tenure]) -> Finding:
         f"{format_count(summary['abandoned_round_count'], 'round')}."
     )
     if surplus_count := summary["surplus_round_count"]:
-        detail += f" The satellites trained {format_count(surplus_count, 'more round')} meanwhile."
+        detail += f" The job ended with {format_count(surplus_count, 'round')} undelivered."
     if energy_wh := summary["energy_after_target_wh"]:
-        detail += f" They spent another {format_number(energy_wh)} Wh after the last version."
+        detail += f" The satellites spent {format_number(energy_wh)} Wh after the last version."
     return Finding("Led by", f"{answer}." if answer else "", detail)
 
 

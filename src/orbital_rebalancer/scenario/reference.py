@@ -18,7 +18,7 @@ _INTRODUCTION = """\
 # Scenario reference
 
 A scenario is a UTF-8 TOML file. Every key has a default, so a file holds only what differs.
-`orbital-rebalancer init` writes a commented one, and `examples/lab.toml` is the reference
+`orbital-rebalancer init` writes a commented one, and `examples/orbit.toml` is the reference
 scenario. This page is generated from the schema with
 `python -m orbital_rebalancer.scenario.reference > docs/scenario.md`.
 

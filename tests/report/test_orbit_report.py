@@ -1,0 +1,50 @@
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+import orbital_rebalancer as orbital
+from orbital_rebalancer.checker.run_files import read_world
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.time_findings import TIME_CAUSES
+from orbital_rebalancer.runs.forks import list_uncommitted_epochs
+from orbital_rebalancer.runs.log_reader import LogReader
+
+
+def test_the_summary_separates_rounds_from_versions(orbit_run):
+    result = orbital.open_run(orbit_run)
+    summary, versions, epochs = result.summary, result.rounds, result.epochs
+    assert summary["model_version"] == len(versions) < summary["round_count"]
+    assert summary["round_count"] == versions["round"].iloc[-1] == epochs["round"].count()
+    assert summary["trained_sample_count"] == versions["sample_count"].sum()
+    assert summary["trained_sample_count"] == result.satellites["sample_count"].sum()
+    assert summary["mission_time_s"] == versions["mission_time_s"].iloc[-1]
+    assert summary["mission_time_s"] == pytest.approx(sum(summary[key] for key in TIME_CAUSES))
+    assert summary["surplus_round_count"] == result.uncommitted_epochs["has_round"].sum() > 0
+    assert summary["energy_wh"] > epochs["energy_wh"].sum()
+    assert summary["abandoned_round_count"] == summary["unscheduled_fault_count"] == 0
+
+
+def test_only_the_rounds_of_other_forks_are_abandoned(orbit_run):
+    directory = RunDirectory(orbit_run)
+    epoch = next(epoch for epoch in LogReader(directory).read_epochs() if epoch.commit.round)
+    entries = {}
+    for number, parent in [(7, b"old"), (8, b"head"), (9, b"head"), (10, b"commit 9")]:
+        plan_hash = b"plan %d" % number
+        entries[plan_hash] = replace(epoch.plans[0], epoch=number, previous_hash=parent)
+        entries[b"commit %d" % number] = replace(
+            epoch.commit, epoch=number, previous_hash=plan_hash
+        )
+    del entries[b"commit 10"]
+    reader = SimpleNamespace(provisional=entries, orbit_head_hash=b"head", get_leader_name=str)
+    rows = list_uncommitted_epochs(reader, read_world(directory))
+    assert [row.epoch for row in rows if row.is_abandoned] == [7, 8]
+    assert [row.has_round for row in rows] == [True, True, True, False]
+    assert [row.energy_wh for row in rows] == pytest.approx([epoch.commit.energy_wh] * 4)
+
+
+def test_the_page_names_the_leader(open_report, orbit_run):
+    page, result = open_report(orbit_run), orbital.open_run(orbit_run)
+    counts = f"{result.summary['round_count']} rounds in {len(result.rounds)} model versions"
+    assert counts in page.inner_text(".findings")
+    assert result.rounds["leader"][0] in page.locator("#table-leaders td").all_text_contents()
