@@ -25,3 +25,11 @@ def test_corruption_damages_the_same_epochs_after_rewinds(tmp_path, fault_id):
     expected = list_surviving_epochs(tmp_path / "uninterrupted", (), fault_id)
     assert len(expected) < 100
     assert list_surviving_epochs(tmp_path / "resumed", range(20), fault_id) == expected
+
+
+def test_corruption_of_a_segment_does_not_depend_on_its_number(tmp_path):
+    paths, content = [tmp_path / "segment-1.tiles", tmp_path / "segment-2.tiles"], bytes(range(256))
+    for path in paths:
+        path.write_bytes(content)
+    corrupt_directory(tmp_path, 16, "row-0")
+    assert paths[0].read_bytes() == paths[1].read_bytes() != content

@@ -56,7 +56,8 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
         is_journal = path.name == JOURNAL_NAME
         records = _list_frames(data) if is_journal else _list_tiles(data, record_byte_count)
         if records:
-            rng = np.random.default_rng(zlib.crc32(f"{fault_id} {path.name}".encode()))
+            # A segment's number is no part of the seed, since it differs after a resume.
+            rng = np.random.default_rng(zlib.crc32(f"{fault_id} {len(records)}".encode()))
             indices = rng.integers(len(records), size=CORRUPT_BYTE_COUNT)
             firsts, stops = np.concatenate([records[index] for index in indices]).T
             data[rng.integers(firsts, stops)] ^= 0xFF
