@@ -19,6 +19,9 @@ Skipping had two unexpected effects. `corrupt_disk` damaged only the first copy 
 which no longer matched an uninterrupted run. It now damages every copy. And it chose the bytes of a segment by the
 file's name, which can differ after a resume. That had been invisible while the cut journal lost those segments anyway.
 
+The first search pattern matched only maps of up to 15 keys. When `Account` grew beyond that, its frames counted as
+damaged. The pattern now matches both map headers.
+
 ## The audit
 
 | Place | Finding | Change |

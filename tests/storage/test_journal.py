@@ -1,9 +1,17 @@
+import zlib
 from random import Random
 from typing import get_args
 
 import pytest
 
-from orbital_rebalancer.records.store import JOURNAL_NAME, JournalRecord, TilesRemoved, find_frames
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.store import (
+    FRAME_HEADER,
+    JOURNAL_NAME,
+    JournalRecord,
+    TilesRemoved,
+    find_frames,
+)
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.storage.journal import Journal
 
@@ -71,7 +79,6 @@ def test_failed_append_does_not_hide_later_records(kind, restarts):
 
 @pytest.mark.parametrize("record_type", get_args(JournalRecord))
 def test_every_record_type_has_the_prefix_that_find_frames_searches_for(record_type):
-    config = record_type.__struct_config__
-    assert (config.tag_field, config.array_like) == ("type", False)
-    data = write_journal([record_type(**dict.fromkeys(record_type.__struct_fields__, 1))])
-    assert list(find_frames(data)) == [(0, len(data))]
+    payload = encode(record_type(**dict.fromkeys(record_type.__struct_fields__)))
+    frame = FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
+    assert list(find_frames(b"\xde" + frame)) == [(1, 1 + len(frame))]
