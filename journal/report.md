@@ -87,3 +87,25 @@ the copies of the contacts that each figure's worker received. The three largest
 1,300 MiB each: the map and both forecasts each parsed the CSV. Parsing it once before they fork
 gives 1,518 MiB, all of it in the parser. `benchmarks/report_stages.py` was removed with the process
 pool that it timed.
+
+## Sentences that disagreed with the tables
+
+| The report said | Cause | Now |
+|---|---|---|
+| Faults lost 73 updates, but the rounds lacked 82 | It took the larger of two overlapping counts, and ignored a satellite that answered but had no tiles. | One set per round, stored in `rounds.csv` and summed for the sentence. |
+| Moving took 175 Wh | That included restorations, but the bytes did not. | `move_energy_wh`. The restoration is a cost of its fault. |
+| Tiles moved to 8 satellites, to train with `soap` | That was the first of 79 proposals. | The measured receivers. The proposals are only a table. |
+| 9.08 s and 15.6 s are a tie | Two seeds give a wide interval. | "Undecided". A tie needs equal times on every seed. |
+| Equal times differ | The offsets chosen above put two equal sloping lines side by side, which reads as a gap. | No offsets. The unfilled shapes suffice. |
+
+## Runs led from orbit
+
+`rounds.csv` could have one row per round or per version. It keeps one per version, because every reader of it
+plots or searches the accuracy, which other rounds lack. The API's `epochs` table has the rounds.
+
+A run without faults always ends with a few rounds that never reached the ground: 4 after 17 in a short run of
+`fast`. Counting those as abandoned would make every run look faulty, so they are `surplus_round_count`. Their
+energy counts: with the bundles, they raised that run from 354 Wh to 451 Wh.
+
+The map's labels are placed greedily at one of four corners, and dropped if none is free. Cutting long names
+at 22 characters made settings with a common prefix look equal, so labels wrap and the figure grows.
