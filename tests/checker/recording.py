@@ -1,8 +1,10 @@
 """A recorded run in a form that tests can edit."""
 
+import copy
 import hashlib
 from dataclasses import dataclass
 
+import pytest
 from msgspec.structs import replace
 
 from orbital_rebalancer.checker import run_files
@@ -13,6 +15,10 @@ from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 
 FIRST_REMOTE_SATELLITE = 8
+
+
+def index_payloads(payloads):
+    return {hashlib.sha256(payload).digest(): index for index, payload in enumerate(payloads)}
 
 
 @dataclass
@@ -26,6 +32,8 @@ class Recording:
     contacts: object
     stores: dict
     tensor_files: dict
+    entry_indices: dict
+    """By the hash that each entry was recorded with."""
 
     @staticmethod
     def from_directory(path):
@@ -45,6 +53,23 @@ class Recording:
                 for store in directory.satellites.iterdir()
             },
             {file.name: file.read_bytes() for file in directory.tensors.iterdir()},
+            index_payloads(payloads),
+        )
+
+    @staticmethod
+    def from_cluster(cluster):
+        _, entry_terms, payloads = zip(*cluster.log.read_entries(), strict=True)
+        return Recording(
+            cluster.job.scenario,
+            cluster.read_records(),
+            list(entry_terms),
+            cluster.log.read_terms(),
+            [[*cluster.events, HostStopped()]],
+            copy.deepcopy(cluster.job.build_world_record()),
+            cluster.job.world.contacts.rows.copy(),
+            {satellite: disk.copy_files() for satellite, disk in enumerate(cluster.disks)},
+            dict(cluster.tensors.archive),
+            index_payloads(payloads),
         )
 
     @property
@@ -56,7 +81,8 @@ class Recording:
         entries = []
         for index, (record, term) in enumerate(zip(self.records, self.entry_terms, strict=False)):
             if entries:
-                record = replace(record, previous_hash=hashlib.sha256(entries[-1][2]).digest())
+                *_, parent = entries[min(self.entry_indices[record.previous_hash], index - 1)]
+                record = replace(record, previous_hash=hashlib.sha256(parent).digest())
             entries.append((index, term, encode(record)))
         return entries
 
@@ -75,6 +101,15 @@ class Recording:
 
     def edit_event(self, original, **changes):
         self.events[self.events.index(original)] = replace(original, **changes)
+
+    def edit_events(self, event_type, build_changes):
+        self.files[0] = [
+            replace(event, **build_changes(event)) if type(event) is event_type else event
+            for event in self.events
+        ]
+
+    def find_record(self, record_type, predicate=lambda record: True):
+        return next(item for item in self.records if type(item) is record_type and predicate(item))
 
     def remove_events(self, event_type, predicate=lambda event: True):
         kept = [
@@ -102,6 +137,16 @@ class Recording:
     def edit_scenario(self, section, **changes):
         settings = replace(getattr(self.scenario, section), **changes)
         self.scenario = replace(self.scenario, **{section: settings})
+
+
+def register_edit(edits, code):
+    """Return a decorator that adds an edit, which must cause the violation code, to edits."""
+
+    def append_edit(edit):
+        edits.append(pytest.param(code, edit, id=edit.__name__))
+        return edit
+
+    return append_edit
 
 
 def get_codes(result):

@@ -1,10 +1,12 @@
 """Each edit of a real recording must raise its violation code."""
 
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
-from checker.recording import get_codes
+from checker.recording import get_codes, register_edit
+from checker.test_orbit import EDITS as ORBIT_EDITS
 from msgspec.structs import replace
 
 from orbital_rebalancer.checker.findings import PROMISES
@@ -29,15 +31,8 @@ from orbital_rebalancer.records.tiles import compute_checksums, get_stored_check
 
 COMPLETE_JOURNAL_BYTES = 2**40
 EDITS = []
-CODES_TESTED_SEPARATELY = {"broken-hash-chain", "summary-mismatch"}
-
-
-def expect_code(code):
-    def register_edit(edit):
-        EDITS.append(pytest.param(code, edit, id=edit.__name__))
-        return edit
-
-    return register_edit
+expect_code = partial(register_edit, EDITS)
+CODES_TESTED_SEPARATELY = {"summary-mismatch", "restored-without-archive"}
 
 
 def find_handoff(run):
@@ -602,6 +597,8 @@ def test_disk_fault_explains_only_the_next_recovery(run):
 
 
 def test_every_code_is_tested_and_documented():
-    assert {edit.values[0] for edit in EDITS} | CODES_TESTED_SEPARATELY == set(PROMISES)
+    assert {edit.values[0] for edit in EDITS + ORBIT_EDITS} | CODES_TESTED_SEPARATELY == set(
+        PROMISES
+    )
     manual = (Path(__file__).parents[2] / "docs" / "checker.md").read_text()
     assert [code for code in PROMISES if f"`{code}`" not in manual] == []

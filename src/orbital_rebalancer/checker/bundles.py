@@ -135,18 +135,14 @@ class BundleCheck:
             message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
             self.report_absent("causality", message, bundle.departure_s, start_s)
         is_received = target == ground or (target, start_s) in self._load_starts
-        if is_received and not self._is_cut(parcel):
+        if is_received and not self._is_cut(parcel, arrival_s):
             self.received_parcels.append(parcel)
             arrival_s = min(arrival_s, bundle.get_arrival_s(target, parcel.index))
             bundle.arrivals_s[target, parcel.index] = arrival_s
 
-    def _is_cut(self, parcel: ParcelSent) -> bool:
-        """Whether an injected link fault covers the whole transmission."""
-        start_s, end_s, ground = (
-            parcel.segments[0][0],
-            parcel.segments[-1][1],
-            self._log.satellite_count,
-        )
+    def _is_cut(self, parcel: ParcelSent, end_s: float) -> bool:
+        """Whether an injected link fault lasts from the parcel's start to its arrival at end_s."""
+        start_s, ground = parcel.segments[0][0], self._log.satellite_count
         return any(
             sum(
                 node in fault.targets or (node >= ground and fault.includes_coordinator)

@@ -108,6 +108,16 @@ class EnergyCheck:
         rows = np.reshape(loads, (-1, 4))
         self._parcel_loads = _group_rows(rows[:, 0].astype(int), rows[:, 1:], log.satellite_count)
 
+    def drop_lost_steps(self, steps: RecordArray, findings: Findings) -> RecordArray:
+        """The log implies a leader's step even if the debit for it was lost with a host."""
+        plans = self._traffic.find_plans(steps["epoch"], 0)
+        is_lost = self.admissions[plans, steps["satellite"]] == _NOT_DEBITED
+        rows = steps[is_lost][["satellite", "epoch"]].tolist()
+        is_lost[is_lost.nonzero()] = [self._history.has_gap(*row) for row in rows]
+        findings.unverified["uncharged-energy"] += int(is_lost.sum())
+        kept_steps: RecordArray = steps[~is_lost]
+        return kept_steps
+
     def list_actions(self, satellites: range, trainings: RecordArray) -> list[FloatArray]:
         """Return, for each of satellites, (start_s, end_s, power_w) rows of what it did."""
         world, traffic, hops = self._world, self._traffic, self._traffic.hops

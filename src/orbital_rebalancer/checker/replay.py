@@ -75,6 +75,7 @@ class Replay:
         self._bundles = BundleCheck(log, history, contacts, nominal_ratio, findings)
         self._leases = LeaseCheck(log, history, self._bundles, findings)
         self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
+        self._debited_steps = self._energy.drop_lost_steps(self._steps, findings)
 
     def check_all(self, terms: Sequence[Term], stores: Stores, max_worker_count: int) -> FloatArray:
         """Check the satellites in workers, and meanwhile what concerns several nodes.
@@ -132,7 +133,7 @@ class Replay:
         history, faults, findings = self._history, self._scenario.faults, Findings()
         has_faults = bool(faults.schedule or faults.random_per_epoch)
         context = CustodyContext(self._log, self._ownership, history, self._leases, has_faults)
-        computations, debited_wh = np.concatenate((self._intervals, self._steps)), 0.0
+        computations, debited_wh = np.concatenate((self._intervals, self._debited_steps)), 0.0
         actions, bundle_loads = self._energy.list_actions(satellites, computations), []
         for satellite, own_actions in zip(satellites, actions, strict=True):
             capacity = self._world.storage_bytes[satellite] / self._scenario.data.tile_bytes

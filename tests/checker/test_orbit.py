@@ -1,0 +1,399 @@
+"""Each edit of a passing run with a leader in orbit, a fork and a handover breaks one rule."""
+
+import dataclasses
+from functools import partial
+
+import numpy as np
+import pytest
+from checker.recording import Recording, get_codes, register_edit
+from msgspec.structs import replace
+
+from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT
+from orbital_rebalancer.records.chain import ChainResolver
+from orbital_rebalancer.records.history import (
+    BundleReceived,
+    Debited,
+    Deleted,
+    FaultInjected,
+    LoadDebited,
+    ModelEncoded,
+    ParcelSent,
+    ReceiptIssued,
+    Sent,
+    Stepped,
+    StepRepeated,
+    Trained,
+)
+from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, Succession
+from orbital_rebalancer.scenario.faults import Fault
+from orbital_rebalancer.simulation.driver import InProcessCluster
+from orbital_rebalancer.simulation.jobs import build_custom_job
+
+SETTINGS = {
+    "training.aggregator": "orbit",
+    "constellation.satellites_per_plane": 8,
+    "data.tiles_per_satellite": 100,
+    "training.samples_per_round": 32,
+    "training.flops": 1e9,
+    "training.stop_on_plateau": False,
+    "training.horizon_s": 110,
+}
+LEADER_PARTITION = Fault(60.0, "partition", (), False, 20.0, roles=("leader",))
+HANDOVER_S = 20.0
+
+EDITS = []
+expect_code = partial(register_edit, EDITS)
+
+
+class HandoverPlanner:
+    """It sees no accuracy, so that no schedule depends on float32 rounding."""
+
+    def __init__(self, original):
+        self._original = original
+
+    def schedule_epoch(self, snapshot):
+        schedule = self._original.schedule_epoch(
+            replace(snapshot, accuracies=(), version_rounds=())
+        )
+        if schedule.start_s <= HANDOVER_S < schedule.deadline_s:
+            return replace(schedule, standbys=(), successor=schedule.leader ^ 1)
+        return schedule
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    job = dataclasses.replace(build_custom_job(SETTINGS), faults=[LEADER_PARTITION])
+    cluster = InProcessCluster(job, planner=HandoverPlanner(job.planner))
+    cluster.run_until_epoch(1000)
+    return cluster
+
+
+@pytest.fixture
+def run(cluster):
+    return Recording.from_cluster(cluster)
+
+
+def find_abandoned_commit(run):
+    """Return the hash and the record of the first commit with reports that lost to a takeover."""
+    resolver = ChainResolver()
+    list(resolver.iterate_committed(payload for _, _, payload in run.build_entries()))
+    return next(
+        (digest, run.records[run.entry_indices[digest]])
+        for digest, record in resolver.provisional.items()
+        if type(record) is Commit and record.reported.any()
+    )
+
+
+def find_checkpoint(run):
+    delivery = run.find_record(Delivery, lambda record: record.checkpoints)
+    return delivery, delivery.checkpoints[0]
+
+
+def find_succession(run, cause):
+    return run.find_record(Succession, lambda record: record.cause == cause)
+
+
+def remove_receptions(run, kind):
+    keys = {
+        event.bundle for event in run.events if type(event) is ParcelSent and event.kind == kind
+    }
+    run.remove_events(BundleReceived, lambda event: event.bundle in keys)
+
+
+def halve_tensors(run, kind, max_byte_count=np.inf):
+    run.edit_events(
+        ParcelSent,
+        lambda event: (
+            {"tensor_byte_count": int(min(event.tensor_byte_count // 2, max_byte_count))}
+            if event.kind == kind
+            else {}
+        ),
+    )
+
+
+@expect_code("broken-hash-chain")
+def deliver_abandoned_fork(run):
+    delivery = [record for record in run.records if type(record) is Delivery][-1]
+    run.edit_record(delivery, previous_hash=find_abandoned_commit(run)[0])
+
+
+@expect_code("round-without-version")
+def commit_rounds_without_checkpoint(run):
+    run.edit_record(find_checkpoint(run)[0], checkpoints=())
+
+
+@expect_code("version-not-consecutive")
+def version_uncommitted_round(run):
+    delivery, checkpoint = find_checkpoint(run)
+    checkpoint = replace(checkpoint, round_count=checkpoint.round_count + 1)
+    run.edit_record(delivery, checkpoints=(checkpoint,))
+
+
+@expect_code("commit-before-arrival")
+def commit_checkpoint_early(run):
+    delivery, _ = find_checkpoint(run)
+    run.edit_record(delivery, time_s=delivery.time_s - 0.01)
+
+
+@expect_code("commit-before-arrival")
+def commit_without_report(run):
+    remove_receptions(run, "Report")
+
+
+@expect_code("wrong-checkpoint")
+def downlink_model_of_another_round(run):
+    delivery, checkpoint = find_checkpoint(run)
+    later = run.find_record(Delivery, lambda item: item.checkpoints and item is not delivery)
+    checkpoint = replace(checkpoint, data_hash=later.checkpoints[0].data_hash)
+    run.edit_record(delivery, checkpoints=(checkpoint,))
+
+
+@expect_code("wrong-checkpoint")
+def store_another_model_than_arrived(run):
+    delivery, checkpoint = find_checkpoint(run)
+    model = replace(checkpoint.model, files=run.records[0].files)
+    run.edit_record(delivery, checkpoints=(replace(checkpoint, model=model),))
+
+
+@expect_code("wrong-checkpoint")
+def round_checkpoint_too_coarsely(run):
+    run.edit_events(ModelEncoded, lambda event: {"max_error": 4 * event.max_error})
+
+
+@expect_code("wrong-broadcast")
+def broadcast_initial_model_in_every_round(run):
+    _, step = run.find_event(Stepped)
+    run.edit_events(ModelEncoded, lambda event: {"source_hash": step.before.parameter_hash})
+
+
+@expect_code("wrong-server-step")
+def step_from_initial_state_in_every_round(run):
+    _, step = run.find_event(Stepped)
+    hashes = {"parameter_hash": step.before.parameter_hash}
+    run.edit_events(Stepped, lambda event: {"before": event.before._replace(**hashes)})
+
+
+@expect_code("leader-without-lease")
+def lead_before_grant_arrives(run):
+    succession = find_succession(run, "lease")
+    run.edit_record(succession, time_s=succession.time_s - 0.001)
+
+
+@expect_code("leader-without-lease")
+def lead_under_revocation(run):
+    run.edit_record(run.find_record(Lease), holder=None)
+
+
+@expect_code("leader-without-lease")
+def lead_after_expiry(run):
+    lease = run.find_record(Lease)
+    run.edit_record(lease, expiry_s=lease.time_s + 1)
+
+
+@expect_code("leader-without-lease")
+def plan_without_succession(run):
+    previous = run.find_record(Plan, lambda plan: plan.schedule.deadline_s > HANDOVER_S)
+    run.edit_record(find_succession(run, "handover"), leader=previous.schedule.leader)
+
+
+@expect_code("leader-without-state")
+def hand_over_without_model(run):
+    halve_tensors(run, "Replication", run.records[0].parameter_count)
+
+
+@expect_code("leader-without-state")
+def omit_pretrained_weights_from_grant(run):
+    run.edit_events(ModelEncoded, lambda event: {"is_pretrained": True})
+
+
+@expect_code("unreported-knowledge")
+def close_inherited_plan_with_reports(run):
+    commit = run.records[run.entry_indices[find_succession(run, "takeover").previous_hash]]
+    run.edit_record(commit, round=run.find_record(Commit, lambda record: record.round).round)
+
+
+@expect_code("unplanned-traffic")
+def root_plan_at_station(run):
+    hops = run.find_record(Plan, lambda plan: plan.round).schedule.hops
+    hops["contact"][hops["contact"] == LOOPBACK_CONTACT] = 0
+
+
+@expect_code("trained-unowned-tile")
+def train_on_foreign_tiles_on_abandoned_fork(run):
+    epoch = find_abandoned_commit(run)[1].epoch
+    run.edit_events(Trained, lambda event: {"ranges": [(0, 1)]} if event.epoch == epoch else {})
+
+
+@expect_code("unplanned-handoff")
+def return_intact_tile(run):
+    run.edit_record(run.find_record(Commit, lambda commit: commit.round), returns=((1, 0, 1),))
+
+
+@expect_code("delete-before-commit")
+def delete_without_notice(run):
+    remove_receptions(run, "Notice")
+
+
+@expect_code("delete-before-release")
+def delete_before_owner_reports(run):
+    for commit in (record for record in run.records if type(record) is Commit):
+        commit.reported[:] = False
+
+
+@expect_code("deleted-owned-tile")
+def delete_after_provisional_handoff(run):
+    plan, commit = run.find_commit(lambda commit: len(commit.handoffs))
+    opening_plan = run.find_record(Plan, lambda plan: plan.epoch == commit.handoff_epochs[0])
+    transfer, *tiles = commit.handoffs.item(0)
+    source = int(opening_plan.schedule.transfers["source"][transfer])
+    index, _ = run.find_event(Sent, lambda event: event.epoch == commit.epoch + 1)
+    run.events.insert(index, Deleted(source, plan.get_delivered_epoch(), [tuple(tiles)]))
+
+
+@expect_code("deleted-owned-tile")
+def delete_receipted_copy_before_its_commit(run):
+    plan, commit = run.find_commit(lambda commit: len(commit.handoffs))
+    _, receipt = run.find_event(ReceiptIssued, lambda event: event.epoch == commit.epoch)
+    index, _ = run.find_event(Sent, lambda event: event.epoch == commit.epoch + 1)
+    run.events.insert(index, Deleted(receipt.satellite, plan.get_delivered_epoch(), receipt.ranges))
+
+
+@expect_code("wrong-nominal-size")
+def charge_parcel_at_real_size(run):
+    run.edit_events(ParcelSent, lambda event: {"bits": 8.0 * event.byte_count})
+
+
+@expect_code("wrong-nominal-size")
+def charge_half_of_checkpoint_as_tensor(run):
+    halve_tensors(run, "Report")
+
+
+@expect_code("implausible-byte-count")
+def shrink_parcel_at_relay(run):
+    run.edit_events(ParcelSent, lambda event: {"byte_count": event.byte_count - event.source})
+
+
+@expect_code("history-malformed")
+def send_parcel_without_segments(run):
+    run.edit_event(run.find_event(ParcelSent)[1], segments=[])
+
+
+@expect_code("rate-exceeded")
+def send_parcel_too_fast(run):
+    run.edit_events(ParcelSent, lambda event: {"bits": 1.1 * event.bits})
+
+
+@expect_code("closed-link")
+def send_parcel_on_another_contact(run):
+    _, parcel = run.find_event(ParcelSent)
+    run.edit_event(parcel, contact=parcel.contact ^ 1)
+
+
+@expect_code("link-overlap")
+def send_parcel_during_hops(run):
+    run.edit_events(
+        ParcelSent, lambda event: {"segments": [(event.segments[0][0], event.segments[-1][1])]}
+    )
+
+
+@expect_code("causality")
+def skip_last_hop_of_report(run):
+    ground = len(run.stores)
+    run.remove_events(ParcelSent, lambda event: event.kind == "Report" and event.target >= ground)
+
+
+@expect_code("causality")
+def receive_parcels_without_debit(run):
+    run.remove_events(LoadDebited, lambda event: event.key.startswith("receive"))
+
+
+@expect_code("causality")
+def repeat_step_before_sum_arrives(run):
+    _, step = run.find_event(StepRepeated)
+    run.edit_event(step, start_s=run.find_commit(lambda item: item.epoch == step.epoch)[1].time_s)
+
+
+@expect_code("causality")
+def deliver_parcel_across_link_drop(run):
+    _, parcel = run.find_event(ParcelSent)
+    link, (start_s, _) = (parcel.source, parcel.target), parcel.segments[0]
+    run.events.insert(1, FaultInjected("row-9", "link_drop", link, False, start_s, 1.0))
+
+
+@expect_code("uncharged-energy")
+def send_parcels_without_debit(run):
+    run.remove_events(LoadDebited, lambda event: event.key.startswith("send"))
+
+
+@expect_code("uncharged-energy")
+def repeat_steps_without_debit(run):
+    run.remove_events(LoadDebited, lambda event: event.key.startswith("step"))
+
+
+@expect_code("below-reserve")
+def spend_reserve_on_parcel(run):
+    run.events.insert(-1, LoadDebited(0, "send", [(100.0, 101.0, 1e6)]))
+
+
+@expect_code("budget-exceeded")
+def leave_bundles_out_of_budget(run):
+    loads = [load for event in run.events if type(event) is Debited for load in event.loads]
+    plan_energy_wh = sum((end_s - start_s) * power_w for start_s, end_s, power_w in loads) / 3600
+    run.edit_scenario("training", energy_budget_wh=plan_energy_wh + 0.001)
+
+
+@expect_code("uncharged-step-time")
+def step_faster_than_processor(run):
+    run.edit_scenario("training", flops=0.9 * run.scenario.training.flops)
+
+
+@expect_code("uncharged-step-time")
+def repeat_step_in_no_time(run):
+    run.edit_events(StepRepeated, lambda event: {"end_s": event.start_s})
+
+
+@expect_code("uncharged-step-time")
+def step_before_sum_arrives(run):
+    plan = run.find_record(Plan, lambda plan: plan.round)
+    duration_s = plan.schedule.deadline_s - plan.schedule.start_s
+    run.edit_record(plan, schedule=replace(plan.schedule, step_s=duration_s))
+
+
+@expect_code("uncharged-planning-time")
+def grant_before_first_plan(run):
+    run.edit_scenario("planner", planning_s=1.01 * run.find_record(Lease).time_s)
+
+
+@expect_code("uncharged-planning-time")
+def solve_flows_at_ground_speed(run):
+    plan = run.find_record(
+        Plan, lambda plan: plan.schedule.transfers["tile_count"].any() and plan.epoch > 2
+    )
+    plan_age_s = run.scenario.planner.planning_s
+    run.edit_record(plan, schedule=replace(plan.schedule, plan_age_s=plan_age_s))
+
+
+@expect_code("processor-overlap")
+def repeat_step_during_training(run):
+    _, trained = run.find_event(Trained)
+    step = StepRepeated(trained.satellite, trained.epoch, trained.start_s, trained.end_s)
+    run.events.insert(-1, step)
+
+
+@pytest.mark.parametrize(("code", "edit"), EDITS)
+def test_edit_raises_its_code(run, code, edit):
+    edit(run)
+    assert code in get_codes(run.check())
+
+
+def test_unedited_recording_passes(run):
+    result = run.check()
+    assert (result.violations, result.verdict) == ([], "passed")
+    assert find_abandoned_commit(run)[1].time_s < LEADER_PARTITION.end_s
+
+
+def test_lost_end_of_the_history_is_unverified(run):
+    del run.events[len(run.events) // 2 :]
+    result = run.check()
+    assert result.violations == []
+    assert result.unverified.keys() >= {"commit-before-arrival", "wrong-server-step"}
