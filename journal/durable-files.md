@@ -15,9 +15,10 @@ it looked for the source of the new link. Every unlink, truncation and append wa
 | Reread the journal whenever it has grown by half, and append the state again if a frame is damaged | Chosen too. The cost is linear. With both, the reproduction loses no tile, including the 441 that arrive after the fault. |
 | Rebuild a lost record from its segment, by solving each tile's checksum for its id | Not built. It would also save the tiles of a frame that is damaged while the satellite is down, but it cannot tell confirmed tiles from staged ones. |
 
-Skipping had two unexpected effects. `corrupt_disk` damaged only the first copy of a record that a rewind had repeated,
+Skipping had three unexpected effects. `corrupt_disk` damaged only the first copy of a record that a rewind had repeated,
 which no longer matched an uninterrupted run. It now damages every copy. And it chose the bytes of a segment by the
 file's name, which can differ after a resume. That had been invisible while the cut journal lost those segments anyway.
+Finally, a resume logs removals that a full disk had refused, which shifted the choice of frames. Each record type now has its own draw.
 
 The first search pattern matched only maps of up to 15 keys. When `Account` grew beyond that, its frames counted as
 damaged. The pattern now matches both map headers.

@@ -3,6 +3,7 @@
 import os
 import shutil
 import zlib
+from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -18,13 +19,20 @@ from orbital_rebalancer.records.store import (
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
 CORRUPT_BYTE_COUNT = 8
-"""Bytes that corrupt_disk inverts in each file."""
+"""Bytes that corrupt_disk inverts in each file other than the journal."""
+CORRUPT_FRAME_COUNT = 2
+"""Records of each type that it damages in the journal."""
+
+
+class _RecordType(msgspec.Struct):
+    type: str
 
 
 class _AccountDebits(msgspec.Struct):
     debits: dict[bytes, msgspec.Raw]
 
 
+_TYPE_DECODER = msgspec.msgpack.Decoder(_RecordType)
 _ACCOUNT_DECODER = msgspec.msgpack.Decoder(_AccountDebits)
 
 
@@ -54,15 +62,17 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
     for path in sorted(directory.iterdir()):
         data = np.fromfile(path, np.uint8)
         is_journal = path.name == JOURNAL_NAME
-        records = _list_frames(data) if is_journal else _list_tiles(data, record_byte_count)
-        if records:
-            # A segment's number is no part of the seed, since it differs after a resume.
+        groups = _group_frames(data) if is_journal else [_list_tiles(data, record_byte_count)]
+        for records in filter(None, groups):
+            # A segment's number is no part of the seed, since it can differ after a resume.
             rng = np.random.default_rng(zlib.crc32(f"{fault_id} {len(records)}".encode()))
-            indices = rng.integers(len(records), size=CORRUPT_BYTE_COUNT)
-            firsts, stops = np.concatenate([records[index] for index in indices]).T
+            indices = rng.integers(
+                len(records), size=CORRUPT_FRAME_COUNT if is_journal else CORRUPT_BYTE_COUNT
+            )
+            firsts, stops = np.concatenate([records[index] for index in np.unique(indices)]).T
             data[rng.integers(firsts, stops)] ^= 0xFF
-            path.unlink()  # never write through a hard link into the cache
-            data.tofile(path)
+        path.unlink()  # never write through a hard link into the cache
+        data.tofile(path)
 
 
 def _list_tiles(segment: ByteArray, record_byte_count: int) -> list[Ranges]:
@@ -73,14 +83,17 @@ def _list_tiles(segment: ByteArray, record_byte_count: int) -> list[Ranges]:
     return [[(first, first + record_byte_count)] for first in firsts.tolist()]
 
 
-def _list_frames(journal: ByteArray) -> list[Ranges]:
-    """Return the byte ranges of each record: its frame, and the repeats after a rewind."""
-    frames: dict[object, Ranges] = {}
+def _group_frames(journal: ByteArray) -> list[list[Ranges]]:
+    """Return, per record type, each record's byte ranges: its frame and any repeats.
+
+    A resume repeats records and can add removals, which must not change the other types' damage.
+    """
+    groups: dict[str, dict[object, Ranges]] = defaultdict(lambda: defaultdict(list))
     data = journal.tobytes()
     for first, stop in find_frames(data):
-        identity = _identify_record(data[first + FRAME_HEADER.size : stop])
-        frames.setdefault(identity, []).append((first, stop))
-    return list(frames.values())
+        payload = data[first + FRAME_HEADER.size : stop]
+        groups[_TYPE_DECODER.decode(payload).type][_identify_record(payload)].append((first, stop))
+    return [list(frames.values()) for frames in groups.values()]
 
 
 def _identify_record(payload: bytes) -> object:
