@@ -37,7 +37,7 @@ def run_seeds(
             for failure in result.failures[:MAX_PRINTED_FAILURE_COUNT]:
                 print(f"seed {result.seed}: {failure}", flush=True)
     for name, count in sorted(coverage.items()):
-        print(f"{name:<26}{count:>14,}")
+        print(f"{name:<34}{count:>14,}")
     elapsed_s = time.perf_counter() - started_s
     print(f"{len(seeds) - len(failed_seeds)} of {len(seeds)} seeds passed in {elapsed_s:.0f} s")
     if failed_seeds:

@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray
-from orbital_rebalancer.constellation.world import build_world
-from orbital_rebalancer.datasets.dataset import load_dataset
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
+from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
@@ -20,7 +20,8 @@ from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.tiles import get_stored_checksums
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.trainer import build_trainer
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 OVERESTIMATE_WH = 0.3
 """The energy of about three rounds."""
@@ -186,9 +187,16 @@ def build_custom_job(overrides: dict[str, Any]) -> Job:
     class_names = dataset.spec.class_names
     counts = build_label_counts(scenario, class_names, world)
     trainer = build_trainer(scenario, dataset.spec)
-    planner = Planner(scenario, world, counts, class_names, JobProfile(trainer.model.layout))
+    planner = build_planner(scenario, world, dataset, counts, trainer)
     job_id = f"simulation-{scenario.seed}"
     return Job(job_id, scenario, world, dataset, counts, trainer, planner, [])
+
+
+def build_planner(
+    scenario: Scenario, world: World, dataset: Dataset, counts: IntArray, trainer: Trainer
+) -> Planner:
+    profile = JobProfile(trainer.model.layout)
+    return Planner(scenario, world, counts, dataset.spec.class_names, profile)
 
 
 def render_initial_segments(job: Job) -> tuple[list[bytes], list[int]]:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.protocol import effects
@@ -11,6 +12,7 @@ from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
+    CallMessage,
     Notification,
     Tick,
     Timeout,
@@ -70,7 +72,7 @@ class SimulatedSatellite(SimulatedNode):
         self.disk = MemoryDisk(simulation.rng, self.reach_crash_point, self._draw_disk_fault)
         self.old_copies: list[dict[str, bytes]] = []
         self.is_disk_full = False
-        gauge = MemoryGauge(simulation.job.build_initial_gauge(satellite))
+        gauge = self.gauge = MemoryGauge(simulation.job.build_initial_gauge(satellite))
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(simulation.build_leader_config, 0)
 
@@ -86,7 +88,7 @@ class SimulatedSatellite(SimulatedNode):
     def start(self) -> None:
         """Recover from the disk. That can crash too."""
         job, satellite = self.simulation.job, self.endpoint
-        store = TileStore(
+        store = self._store = TileStore(
             self.disk, satellite, job.dataset.spec.record_byte_count, self.record_event
         )
         try:
@@ -103,6 +105,10 @@ class SimulatedSatellite(SimulatedNode):
         )
         self.is_alive, self.is_paused = True, False
 
+    @property
+    def held_ranges(self) -> Ranges:
+        return self._store.held
+
     def admit_effect(self, effect: effects.Effect) -> bool:
         self.reach_crash_point()
         return self.simulation.build_gate(self._executor.machine.tag, self.endpoint).admit_effect(
@@ -114,12 +120,15 @@ class SimulatedSatellite(SimulatedNode):
         self.simulation.notify_coordinators(notification)
 
     def receive_frame(self, frame: bytes) -> None:
-        self._executor.handle_event(MESSAGE_DECODER.decode(frame))
+        message = MESSAGE_DECODER.decode(frame)
+        if isinstance(message, CallMessage) or not self.simulation.is_obsolete(message.tag):
+            self._executor.handle_event(message)
         if self._executor.machine.needs_training:
             self.post_call("training", lambda: self._executor.train())
 
     def receive_timer_event(self, event: Timeout | Tick) -> None:
-        self._executor.handle_event(event)
+        if not self.simulation.is_obsolete(event.tag):
+            self._executor.handle_event(event)
 
     def handle_link_failure(self, endpoint: int) -> None:
         self._executor.handle_link_failure(endpoint)
@@ -145,7 +154,8 @@ class SimulatedCoordinator(SimulatedNode):
         try:
             effect = self._handler.send(result)
         except StopIteration as stop:
-            raise AssertionError(f"the job ended: {stop.value.reason}") from None
+            self.simulation.handle_finish(stop.value)
+            return
         except (ConflictError, FencedError):
             if self.simulation.log.get_leadership().term == self._term:
                 raise

@@ -13,6 +13,9 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import HostStarted, Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.transfers import get_spans
+from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
+from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
+from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
 from orbital_rebalancer.simulation.simulator import Simulation
 
 
@@ -43,7 +46,7 @@ class SeedResult:
 
 def run_seed(seed: int) -> SeedResult:
     """Simulate seed. The checker examines the history even if the run ends in an error."""
-    simulation, error = Simulation(seed), None
+    simulation, error = (Simulation if seed < FIRST_ORBIT_SEED else OrbitSimulation)(seed), None
     try:
         simulation.run()
     except Exception:
@@ -59,6 +62,9 @@ def run_seed(seed: int) -> SeedResult:
         job.scenario, entries, log.read_terms(), files, world, contacts, stores, tensors
     )
     coverage = _count_coverage(simulation)
+    if seed >= FIRST_ORBIT_SEED:
+        features = list_orbit_features((entry.payload for entry in entries), events)
+        coverage.update(f"seeds.{feature}" for feature in features)
     coverage["examined_events"] = check.event_count
     digest = hashlib.sha256(encode([entries, events, stores])).hexdigest()
     return SeedResult(seed, error, check, coverage, digest)
@@ -83,13 +89,13 @@ def _count_coverage(simulation: Simulation) -> Counter[str]:
         elif isinstance(record, Plan):
             coverage["amendments"] += 1
         elif isinstance(record, Commit):
-            if record.model is not None:
+            if record.get_round() is not None:
                 coverage[f"rounds.{schedule.get_recipe().algorithm}"] += 1
             sizes = record.handoffs["stop"] - record.handoffs["first"]
             is_restored = np.isin(record.get_handoff_ids(), restoration_ids)
             coverage.update(
                 epochs=1,
-                rounds=int(record.model is not None),
+                rounds=int(record.get_round() is not None),
                 rewinds=sum(count > 0 for _, count in record.rewinds),
                 later_handoffs=int(np.sum(record.handoff_epochs != record.epoch)),
                 missed_hops=sum(len(hops or ()) for hops in record.missed_hops),

@@ -3,16 +3,18 @@
 from collections import Counter
 from collections.abc import Hashable
 from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 from random import Random
 from typing import cast
 
 import msgspec
 
 from orbital_rebalancer.execution.fault_gate import FaultGate
+from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.random_faults import draw_faults
 from orbital_rebalancer.protocol.effects import AdvanceClock, AttemptConditions, BeginAttempt
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -28,6 +30,7 @@ from orbital_rebalancer.records.history import (
     HostStarted,
     HostStopped,
 )
+from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.simulation.jobs import (
@@ -86,44 +89,46 @@ PIECE_BYTE_COUNTS = (2**18, 2**12)
 """With the second, a tensor takes several messages on each hop."""
 
 
-@cache
-def _provision_tiles(job_index: int) -> tuple[list[bytes], list[int]]:
-    return render_initial_segments(build_small_job(job_index))
-
-
 class Simulation:
     """Fails with AssertionError on a deadlock, or if the cluster does not recover."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(
+        self, seed: int, job: Job | None = None, rates: dict[str, float] | None = None
+    ) -> None:
         self.rng = Random(seed)
-        self.job = build_small_job(get_job_index(seed))
+        self.job = job or build_small_job(get_job_index(seed))
         self._has_long_transfers = get_job_index(seed) >= JOB_COUNT
         self.network = Network(self.rng)
         self.log = MemoryLog()
         self.tensors = MemoryTensors()
         self.fault_counts: Counter[str] = Counter()
-        rates = FAULT_RATES if seed < FIRST_EXTENDED_SEED else EXTENDED_FAULT_RATES
+        rates = rates or (FAULT_RATES if seed < FIRST_EXTENDED_SEED else EXTENDED_FAULT_RATES)
         self._rates = {kind: rate * self.rng.choice([0, 0.3, 1, 3]) for kind, rate in rates.items()}
         self._cut_links: set[tuple[int, int]] = set()
         self._links: dict[tuple[int, int], None] = {}
         """The established connections, as an ordered set."""
         self._piece_byte_count = PIECE_BYTE_COUNTS[seed // JOB_COUNT % len(PIECE_BYTE_COUNTS)]
         self._announced_term = 0
+        self._monitor: RecoveryMonitor | None = None
         self._outages_s: dict[int, float] = {}
         self._begun_plans: set[tuple[int, int]] = set()
         self._scheduled_faults: dict[Tag, list[Fault]] = {}
         self.has_barrier = self._rates.get("scheduled", 0) > 0
         epochs = range(1, FAULT_EPOCH_COUNT + 1)
         self._planner = OverestimatingPlanner(
-            self.job.planner, [epoch for epoch in epochs if self.draw_fault("energy_overestimate")]
+            self._build_planner(),
+            [epoch for epoch in epochs if self.draw_fault("energy_overestimate")],
         )
-        segments, checksum_sums = _provision_tiles(get_job_index(seed))
+        segments, checksum_sums = render_initial_segments(self.job)
         count = self.job.world.satellite_count
         self.events: list[HistoryEvent] = [HostStarted(FORMAT_VERSION, 0, 0, count, checksum_sums)]
         self.satellites = [SimulatedSatellite(self, index) for index in range(count)]
         self.coordinators: list[SimulatedCoordinator] = []
         for node, segment in zip(self.satellites, segments, strict=True):
             node.disk.replace_files({get_segment_name(0): segment})
+
+    def _build_planner(self) -> EpochPlanner:
+        return self.job.planner
 
     def run(self) -> None:
         """Run until the faults are over and the cluster has recovered."""
@@ -136,18 +141,24 @@ class Simulation:
         self._elect_leader()
         for node in self.satellites:
             node.start()
-        monitor = None
         for step in range(MAX_STEP_COUNT):
-            committed = self.coordinators[-1].leader.committed
-            if committed.epoch >= FAULT_EPOCH_COUNT or step >= FAULT_STEP_COUNT:
-                self._rates.clear()
-            if monitor is None and committed.epoch > FAULT_EPOCH_COUNT:
-                monitor = RecoveryMonitor(self.job.world, committed, self._has_long_transfers)
-            if monitor is not None and monitor.has_recovered(committed):
+            if self._update_phase(step):
                 return
             self._inject_step_faults()
-            assert self.network.deliver_next(self._is_blocked), f"deadlock after {committed.epoch=}"
+            assert self.network.deliver_next(self._is_blocked), f"deadlock at {step=}"
         raise AssertionError(f"livelock: more than {MAX_STEP_COUNT} steps")
+
+    def _update_phase(self, step: int) -> bool:
+        """End the faults when that is due, and return whether the cluster has recovered."""
+        committed = self.coordinators[-1].leader.committed
+        if committed.epoch >= FAULT_EPOCH_COUNT or step >= FAULT_STEP_COUNT:
+            self._rates.clear()
+        if self._monitor is None and committed.epoch > FAULT_EPOCH_COUNT:
+            self._monitor = RecoveryMonitor(self.job.world, committed, self._has_long_transfers)
+        return self._monitor is not None and self._monitor.has_recovered(committed)
+
+    def handle_finish(self, finish: Finish) -> None:
+        raise AssertionError(f"the job ended: {finish.reason}")
 
     def draw_fault(self, kind: str) -> bool:
         """Return whether a fault of kind strikes now."""
@@ -230,6 +241,10 @@ class Simulation:
         """Return the scheduled faults of the attempt tag, for satellite or the leader."""
         return FaultGate(self._scheduled_faults.get(tag, ()), satellite, len(self.satellites))
 
+    def is_obsolete(self, tag: Tag) -> bool:
+        """Whether a satellite's process discards the events of the attempt tag."""
+        return False
+
     def find_down_satellites(self) -> set[int]:
         return {node.endpoint for node in self.satellites if node.is_paused or not node.is_alive}
 
@@ -240,6 +255,12 @@ class Simulation:
         scenario = msgspec.structs.replace(scenario, seed=self.rng.getrandbits(32), faults=settings)
         return list(draw_faults(scenario, effect.plan, len(self.satellites)).values())
 
+    def _arm_faults(self, effect: BeginAttempt | AdvanceClock) -> set[int]:
+        """Return the satellites that scheduled faults keep down."""
+        if isinstance(effect, BeginAttempt) and self.draw_fault("scheduled"):
+            self._scheduled_faults[effect.tag] = self._draw_scheduled_faults(effect)
+        return set()
+
     def begin_attempt(self, effect: BeginAttempt | AdvanceClock) -> AttemptConditions:
         """End some faults, as launchers do at a boundary."""
         tag = effect.tag
@@ -247,8 +268,7 @@ class Simulation:
         if is_repeat and tag.term < self._announced_term:
             raise SimulatedCrashError  # a launcher lets one term execute a plan
         self._begun_plans.add(tag[1:])
-        if isinstance(effect, BeginAttempt) and self.draw_fault("scheduled"):
-            self._scheduled_faults[tag] = self._draw_scheduled_faults(effect)
+        stopped_satellites = self._arm_faults(effect)
         if tag.term > self._announced_term > 0:
             self._outages_s[tag.epoch] = self.rng.choice([0, self.rng.uniform(0, MAX_OUTAGE_S)])
         if tag.term >= self._announced_term:
@@ -259,6 +279,8 @@ class Simulation:
         for node in self.satellites:
             node.old_copies.append(node.disk.copy_files())
             node.is_disk_full = self.draw_fault("full_disk")
+            if node.endpoint in stopped_satellites:
+                continue
             if not self._rates or self.rng.random() < 0.6:
                 node.is_paused = False
                 if not node.is_alive:

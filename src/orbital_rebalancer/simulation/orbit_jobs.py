@@ -1,0 +1,105 @@
+"""The simulator's jobs that a satellite leads."""
+
+from dataclasses import replace as replace_fields
+from functools import cache
+from random import Random
+from typing import Any
+
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.simulation.jobs import build_custom_job, build_planner
+
+FIRST_ORBIT_SEED = 3_000_000
+
+_COMMON: dict[str, Any] = {
+    "training.aggregator": "orbit",
+    "training.min_participation": 0.3,
+    "training.samples_per_round": 16,
+    "training.tiles_per_s": 2,
+    "training.stop_on_plateau": False,
+    "training.max_contact_wait_s": 30,
+    "data.tiles_per_satellite": 40,
+    "energy.allowance_wh_per_orbit": 1000,
+}
+_LARGE = {"constellation.satellites_per_plane": 3}
+_NO_ARCHIVE = {"ground.archive": False}
+_LONG_TRANSFERS = {"data.tile_bytes": 2e9, "data.tiles_per_satellite": 16}
+_SHORT_CONTACTS = {
+    "ground.stations": [[46.0, -119.0]],
+    "links.max_contact_s": 50,
+    "links.setup_s": 20,
+    "training.max_contact_wait_s": 5,
+}
+_SLOW_GROUND = {"ground.rate_bps": 2e7, "ground.uplink_rate_bps": 2e7, "data.tile_bytes": 1e5}
+"""A model is cut into several parcels, and tiles change hands again before they are committed."""
+_SHORT_LEASE = {"constellation.period_s": 10, "energy.allowance_wh_per_orbit": 0.6}
+ORBIT_OVERRIDES: tuple[dict[str, Any], ...] = (
+    {},
+    _NO_ARCHIVE,
+    _LARGE | _NO_ARCHIVE,
+    _LONG_TRANSFERS,
+    _LONG_TRANSFERS | _SHORT_CONTACTS | _NO_ARCHIVE,
+    {"energy.initial_wh": 48.6, "energy.allowance_wh_per_orbit": 230},
+    {"training.energy_budget_wh": 8},
+    _SLOW_GROUND | _NO_ARCHIVE | {"ground.rate_bps": 6e6},
+    _SLOW_GROUND | {"is_pretrained": True},
+    _SHORT_LEASE,
+    {"training.algorithm": "scaffold"},
+)
+
+
+@cache
+def build_orbit_job(index: int) -> Job:
+    overrides = _COMMON | {"seed": index} | ORBIT_OVERRIDES[index]
+    is_pretrained = overrides.pop("is_pretrained", False)
+    job = build_custom_job(overrides)
+    job.trainer.model.layout = replace_fields(job.trainer.model.layout, is_pretrained=is_pretrained)
+    return job
+
+
+@cache
+def _build_variant_planner(index: int, is_in_orbit: bool, moves_tiles: bool) -> EpochPlanner:
+    job = build_orbit_job(index)
+    scenario = job.scenario
+    if not is_in_orbit:
+        scenario = replace(scenario, training=replace(scenario.training, aggregator="ground"))
+    if not moves_tiles:
+        scenario = replace(scenario, planner=replace(scenario.planner, policy="none"))
+    return build_planner(scenario, job.world, job.dataset, job.initial_counts, job.trainer)
+
+
+class RotatingPlanner:
+    """Adds standbys, handovers and ground-led epochs to the production planner's schedules."""
+
+    def __init__(self, job_index: int, rng: Random) -> None:
+        self._job_index, self._seed = job_index, rng.getrandbits(32)
+        self._handover_probability = rng.choice([0, 0.15, 0.4])
+        self._ground_probability = rng.choice([0, 0.5])
+        self.is_settling = False
+        """Once set, no further tiles move, and the leader changes only when it has to."""
+
+    def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
+        rng = Random(self._seed + snapshot.epoch)
+        is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
+        planner = _build_variant_planner(self._job_index, is_in_orbit, not self.is_settling)
+        schedule = planner.schedule_epoch(snapshot)
+        if snapshot.leader is None or schedule.successor is not None:
+            return schedule
+        if rng.random() < self._handover_probability and not self.is_settling:
+            nodes = set(range(len(snapshot.silent) + 1)) - {snapshot.leader}
+            return replace(schedule, standbys=(), successor=rng.choice(sorted(nodes)))
+        members = schedule.hops["target"][schedule.hops["kind"] == HopKind.BROADCAST].tolist()
+        members = [
+            node for node in members if node != snapshot.leader and not snapshot.silent[node]
+        ]
+        members.sort(key=lambda node: rng.random() - 0.8 * (node in snapshot.standbys))
+        return replace(schedule, standbys=tuple(members[:2]))
+
+    def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
+        planner = _build_variant_planner(self._job_index, False, False)
+        return planner.schedule_amendment(snapshot, targets)

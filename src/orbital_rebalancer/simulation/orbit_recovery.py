@@ -1,0 +1,50 @@
+"""The liveness condition of a job that satellites lead."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from orbital_rebalancer.base.ranges import subtract_ranges
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.retention import list_intervals
+from orbital_rebalancer.simulation.nodes import SimulatedSatellite
+
+RECOVERY_EPOCH_COUNT = 60
+"""Fault-free epochs, over all forks, in which the cluster must recover and the job may end."""
+
+
+class OrbitRecoveryMonitor:
+    """Watches the committed chain after first_epoch, the last epoch that a fault can strike."""
+
+    def __init__(self, satellites: Sequence[SimulatedSatellite], first_epoch: int) -> None:
+        self._satellites, self._first_epoch = satellites, first_epoch
+        self._committed: CommittedState | None = None
+        self._has_version = False
+        self._pending = ["no new version"]
+
+    def has_recovered(self, committed: CommittedState, epoch: int) -> bool:
+        """Whether there is a new version, no silent satellite and no surplus copy.
+
+        Raise AssertionError once epoch, the newest of any fork, is too late for that.
+        """
+        previous = self._committed = self._committed or committed
+        if self._pending and committed.epoch > previous.epoch:
+            self._committed = committed
+            if committed.epoch > self._first_epoch:
+                self._has_version |= committed.model_version > previous.model_version
+            if self._has_version:
+                self._pending = self._list_pending(committed)
+        assert epoch < self._first_epoch + RECOVERY_EPOCH_COUNT, (
+            f"no recovery by epoch {epoch}: {', '.join(self._pending) or 'the job does not end'}"
+        )
+        return not self._pending
+
+    def _list_pending(self, committed: CommittedState) -> list[str]:
+        """A former owner's copy of a lost tile is surplus too, until the tile returns to it."""
+        ownership = committed.ownership
+        pending = [f"satellite {node} is silent" for node in np.flatnonzero(committed.silent)]
+        for node in self._satellites:
+            owned = list_intervals(ownership, ownership.owners == node.endpoint)
+            if surplus := subtract_ranges(node.held_ranges, owned):
+                pending.append(f"satellite {node.endpoint} has surplus copies {surplus}")
+        return pending
