@@ -13,7 +13,7 @@ from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.storage.client_state import load_client_state, save_client_state
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.training.recipes import build_recipe
-from orbital_rebalancer.training.round import build_broadcast
+from orbital_rebalancer.training.round import build_broadcast, compute_update
 from orbital_rebalancer.training.tally import split_tally
 
 RECIPE = build_recipe("shampoo", TrainingSettings())
@@ -27,7 +27,9 @@ def run_round(disk, version, owned=((0, 15_000),), quotas=(2, 2, 2)):
     header = SimpleNamespace(round=SimpleNamespace(recipe=RECIPE), model_version=version)
     broadcast = build_broadcast(FLEET.layout, FLEET.state, RECIPE, np.array([quotas]))
     rng, owned = np.random.default_rng(version), list(owned)
-    handler = train_round(FLEET.model, header, broadcast, owned, CLASS_OFFSETS, quotas, rng, 0.0)
+    handler = train_round(
+        FLEET.model, header, broadcast, owned, CLASS_OFFSETS, quotas, rng, 0.0, compute_update
+    )
     result = None
     try:
         while True:
@@ -53,6 +55,7 @@ def run_round(disk, version, owned=((0, 15_000),), quotas=(2, 2, 2)):
 
 def test_replay_repeats_only_owned_tiles_of_planned_classes(tmp_path):
     disk = DirectoryDisk(tmp_path)
+    disk.open_directory()
     used_ids = set().union(*(run_round(disk, version)[0] for version in range(40)))
     for version in range(40, 45):
         tile_ids, _ = run_round(disk, version, [(2500, 15_000)], (3, 3, 0))
@@ -62,6 +65,7 @@ def test_replay_repeats_only_owned_tiles_of_planned_classes(tmp_path):
 
 def test_repeated_round_is_identical_and_a_lost_table_only_ends_the_replay(tmp_path):
     disk = DirectoryDisk(tmp_path)
+    disk.open_directory()
     used_ids = set().union(*(run_round(disk, version)[0] for version in range(20)))
     tile_ids, checksum = run_round(disk, 20)
     assert tile_ids & used_ids

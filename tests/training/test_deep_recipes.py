@@ -6,7 +6,9 @@ from round_support import SPEC, Fleet
 
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.algorithms import shampoo
 from orbital_rebalancer.training.recipes import build_recipe, list_recipes
+from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import initialize_state
 
 torch = pytest.importorskip("torch")
@@ -54,7 +56,7 @@ def test_local_muon_follows_its_equations():
     np.testing.assert_allclose(matrix.read(fleet.state["parameters"]), weights, atol=1e-5)
 
 
-@pytest.mark.parametrize("algorithm", ["soap", "kfac", "local_muon"])
+@pytest.mark.parametrize("algorithm", ["shampoo", "kfac", "local_muon"])
 @pytest.mark.parametrize("policy", ["planned", "free"])
 def test_each_candidate_trains_batch_norm_which_a_skewed_start_freezes(algorithm, policy):
     fleet = Fleet("conv_net_bn", np.full((2, 3), 12))
@@ -65,15 +67,20 @@ def test_each_candidate_trains_batch_norm_which_a_skewed_start_freezes(algorithm
     assert (variances == 1).all() == (policy == "planned")
 
 
-def test_fine_tuning_steps_are_bounded_relative_to_the_weights():
+@pytest.mark.parametrize("algorithm", ["soap", "shampoo"])
+def test_fine_tuning_steps_are_bounded_relative_to_the_weights(algorithm, monkeypatch):
+    monkeypatch.setattr(shampoo, "MAX_LOSS_DECREASE", np.inf)
     fleet = Fleet("conv_net")
     fleet.layout = fleet.model.layout = replace(fleet.layout, is_pretrained=True)
     matrix, start = fleet.layout.matrices[3], fleet.state["parameters"]
     matrix.write(start, matrix.read(start) / 10)
-    recipe = list_auto_recipes(fleet.layout)["soap"]
+    recipe = build_recipe(
+        algorithm, TrainingSettings(), {"max_relative_step": 0.04, "weight_decay": 0.0}
+    )
     step = matrix.read(fleet.run_round(recipe).parameters - start)
     relative_step = np.linalg.norm(step) / np.linalg.norm(matrix.read(start))
-    expected = recipe.max_relative_step / (recipe.warmup_rounds + 1)
+    expected = 0.04 * compute_schedule({}, recipe, fleet.sample_counts.sum(0)).rate_factor
+    expected *= recipe.server_learning_rate if algorithm == "shampoo" else 1
     assert relative_step == pytest.approx(expected, rel=0.01)
 
 
@@ -87,12 +94,3 @@ def test_a_variance_of_thousands_is_averaged_and_is_no_divergence():
         variances.append(fleet.layout.buffers[1].read(result.parameters))
     assert variances[1].max() > 5000
     np.testing.assert_allclose(variances[1], 1e4 * variances[0], rtol=0.03)
-
-
-def test_the_soap_rate_falls_with_the_root_of_the_inputs():
-    layout = Fleet("conv_net").layout
-    first, second = (
-        list_auto_recipes(replace(layout, matrices=layout.matrices * count))["soap"]
-        for count in (1, 16)
-    )
-    assert second.server_learning_rate == pytest.approx(first.server_learning_rate / 4, rel=0.02)

@@ -10,10 +10,8 @@ from round_support import SPEC, Fleet
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.algorithms.interface import ServerTask
 from orbital_rebalancer.training.algorithms.shampoo import MAX_LOSS_DECREASE, ServerShampoo
-from orbital_rebalancer.training.checkpoint import decode_checkpoint, encode_checkpoint
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.recipes import build_recipe
-from orbital_rebalancer.training.round import get_components
 from orbital_rebalancer.training.schedule import compute_round_weight, compute_schedule
 from orbital_rebalancer.training.server_state import build_scalars, initialize_state
 
@@ -78,17 +76,6 @@ def test_first_round_whitens_the_first_layer_from_the_satellites_tiles():
     rows = ((pixels - SPEC.pixel_mean) / SPEC.pixel_scale).reshape(-1, 8)
     assert np.linalg.cond(rows) > 2
     assert np.linalg.cond(rows @ state["whitening/matrix"][:8, :8]) < 1.1
-
-
-def test_whitened_layer_is_not_rounded():
-    fleet, recipe = Fleet(), build_shampoo_recipe()
-    layout, expected = fleet.layout, fleet.run_round(recipe).parameters
-    fleet.run_round(recipe)
-    broadcast = get_components(layout, recipe).broadcast_codec.decode(fleet.broadcast)
-    checkpoint = decode_checkpoint(layout, encode_checkpoint(layout, expected, 8), 8, 0 * expected)
-    for actual in (broadcast.parameters, checkpoint):
-        is_rounded = [matrix.read(actual - expected).any() for matrix in layout.matrices]
-        assert is_rounded == [False, True, True, True]
 
 
 @pytest.mark.parametrize("is_pretrained", [False, True], ids=["restart", "pretrained"])

@@ -7,8 +7,6 @@ from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_SHALLOW_MATRIX_COUNT = 4
 MAX_SHALLOW_WIDTH = 128
-TUNED_INPUT_COUNT = 1400
-"""Inputs of all matrices of conv_net. SOAP's step per weight is shorter in a model with more."""
 
 SOAP_SETTINGS = {
     "batch_size": 64,
@@ -44,7 +42,6 @@ KFAC_SETTINGS = {
     "max_relative_step": 0.15,
 }
 DEEP_SETTINGS = {"soap": SOAP_SETTINGS, "kfac": KFAC_SETTINGS}
-FINE_TUNING_SETTINGS = SOAP_SETTINGS | {"server_learning_rate": 0.01, "max_relative_step": 0.04}
 
 
 def is_deep(layout: ParameterLayout) -> bool:
@@ -63,19 +60,17 @@ def list_deep_settings(
     scenario: Scenario, layout: ParameterLayout, has_slow_uplink: bool
 ) -> dict[str, dict[str, Any]]:
     """Return each candidate algorithm, with the settings that replace its defaults."""
-    input_count = max(sum(matrix.input_count for matrix in layout.matrices), TUNED_INPUT_COUNT)
-    rate = SOAP_SETTINGS["server_learning_rate"] * (TUNED_INPUT_COUNT / input_count) ** 0.5
-    candidates: dict[str, dict[str, Any]] = {"soap": SOAP_SETTINGS | {"server_learning_rate": rate}}
-    # K-FAC saves a third of the rounds, and its factors make an update five times as large.
+    candidates: dict[str, dict[str, Any]] = {"shampoo": {}}
+    # K-FAC's factors narrow the broadcast to a third, and make an update five times as large.
     if has_slow_uplink and all(matrix.rows_per_tile for matrix in layout.matrices):
         candidates["kfac"] = KFAC_SETTINGS
     candidates["local_muon"] = {}
     if layout.is_pretrained:
-        candidates = {"soap": FINE_TUNING_SETTINGS}
+        candidates = {"shampoo": {}}
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.
     is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
     is_frozen = layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)
-    return {"shampoo": {}} | {
+    return {
         name: {**values, "freezes_statistics": is_frozen} for name, values in candidates.items()
     }

@@ -20,7 +20,7 @@ DEFAULT_BITS = 8
 BITS_PER_WEIGHT_OCTAVE = 1.75
 """For each doubling of the largest class weight (journal/update-quantization.md)."""
 MAX_AUTO_UPDATE_BITS = 18
-AUTO_ALGORITHMS = ("shampoo", "kfac", "soap", "local_soap", "local_kfac")
+AUTO_ALGORITHMS = ("shampoo", "kfac", "local_soap", "local_kfac")
 TALLY_FIELDS = ("has_recovery", "whitening_power", "critical_sample_count")
 """The settings that read the tally."""
 MIN_UPLINK_ASYMMETRY = 6

@@ -12,11 +12,11 @@ from orbital_rebalancer.base.arrays import BoolArray, Float32Array, IntArray
 from orbital_rebalancer.training.server_state import ServerState, add_prefix, select_prefix
 
 ERROR_FLOOR = 0.015
-REPEAT_DECAY = 0.77
+REPEAT_DECAY = 0.78
 """A tile's priority is (error + ERROR_FLOOR) * REPEAT_DECAY ** repeats."""
-COOLDOWN_ROUNDS = 9.6
+COOLDOWN_ROUNDS = 10
 """A tile regains its full priority over this many of the satellite's rounds."""
-RAMP_ROUNDS = 16.0
+RAMP_ROUNDS = 16
 """The replayed share is full once the table holds this many rounds of samples."""
 MIN_CAPACITY = 256
 CAPACITY_ROUNDS = 32

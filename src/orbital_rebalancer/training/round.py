@@ -64,6 +64,8 @@ from orbital_rebalancer.training.whitening import (
 
 MIN_GRID_BITS = 6
 """Narrower broadcasts use ShapedCodec."""
+MIN_NORMALIZED_SAMPLE_COUNT = 4
+"""On a satellite with fewer samples, BatchNorm uses its running statistics."""
 
 
 class ClientResult(NamedTuple):
@@ -205,9 +207,8 @@ def train_on_broadcast(
         class_weights=class_weights,
         observe=estimator.observe if received.needs_moments and len(estimator.moments) else None,
     )
-    model.start_training(
-        rng, components.client.get_batch_size(len(labels)), recipe.freezes_statistics
-    )
+    freezes_statistics = recipe.freezes_statistics or len(labels) < MIN_NORMALIZED_SAMPLE_COUNT
+    model.start_training(rng, components.client.get_batch_size(len(labels)), freezes_statistics)
     model.parameters[:] = received.parameters
     with np.errstate(all="ignore"):
         change = components.client.train(task)

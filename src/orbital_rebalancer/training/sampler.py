@@ -13,7 +13,10 @@ SAMPLERS = ("quota", "uniform", "pooled")
 
 SCALING_ITERATION_COUNT = 12
 MIN_FULL_SUPPORT = 32
-"""A satellite with fewer tiles of a class draws it less often, to limit their reuse."""
+"""With one sample a round, a satellite that has fewer tiles of a class draws it less often.
+
+That limits their reuse. The bound falls with the samples, since local steps need a uniform mix.
+"""
 MAX_POOLED_SHARE = 0.25
 """Share of a class's held tiles that "pooled" aims to draw at most, to limit their reuse."""
 
@@ -85,8 +88,9 @@ def _compute_pooled_samples(held: FloatArray, totals: FloatArray) -> FloatArray:
 
 
 def _compute_preferences(held: FloatArray, totals: FloatArray) -> FloatArray:
-    """Scale the columns of each satellite's support until they are balanced (Sinkhorn)."""
-    support = np.minimum(held, np.maximum(totals, MIN_FULL_SUPPORT)[:, None])
+    """Scale the classes of each satellite's own quotas until the round is balanced (Sinkhorn)."""
+    caps = np.maximum(_compute_quotas(held, totals), MIN_FULL_SUPPORT / np.sqrt(totals))
+    support = np.minimum(held, caps[:, None])
     limits = MAX_POOLED_SHARE * held.sum(0)
     targets = np.minimum(limits, _compute_quotas(limits, np.asarray(totals.sum())))
     weights = np.ones_like(targets)

@@ -13,8 +13,8 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.server_state import ServerState, get_scalar
 
-RATE_WEIGHT_POWER = 0.72
-COVERAGE_POWER = 0.91
+RATE_WEIGHT_POWER = 0.7
+COVERAGE_POWER = 0.7
 MIN_WEIGHT = 1e-4
 
 

@@ -21,7 +21,7 @@ MAX_MOMENT_SHARE = 0.05
 MOMENT_SCALE = 2**20
 MAX_INPUT = 2.0**10
 """With this bound on an input, the moments of 2^17 updates cannot overflow."""
-DAMPING = 0.0012
+DAMPING = 0.001
 """Added to each eigenvalue, relative to their mean."""
 
 

@@ -14,7 +14,7 @@ from orbital_rebalancer.training.algorithms.scaffold import ScaffoldClient, Scaf
 from orbital_rebalancer.training.algorithms.shampoo import ServerShampoo
 from orbital_rebalancer.training.algorithms.soap import ServerSoap
 
-WHITENING_SETTINGS = {"whitening_power": 0.38, "initial_scale": 0.5}
+WHITENING_SETTINGS = {"whitening_power": 0.4, "initial_scale": 0.45}
 """What training.whitening turns on or off."""
 
 ALGORITHMS = {
@@ -33,6 +33,9 @@ ALGORITHMS = {
         KfacClient,
         KfacServer,
         {
+            **WHITENING_SETTINGS,
+            "initial_scale": 0.8,
+            "replay_share": 0.6,
             "update_bits": 10,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
@@ -58,31 +61,31 @@ ALGORITHMS = {
         ServerShampoo,
         {
             **WHITENING_SETTINGS,
-            "update_bits": 14,
+            "update_bits": 13,
             "range_headroom": 3.0,
             "freezes_statistics": True,
             "replay_share": 0.6,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
-            "server_learning_rate": 0.4,
-            "critical_sample_count": 680.0,
-            "server_momentum": 0.63,
-            "second_moment_decay": 0.58,
+            "server_learning_rate": 0.44,
+            "critical_sample_count": 670.0,
+            "server_momentum": 0.6,
+            "second_moment_decay": 0.59,
             "weight_decay": 0.04,
-            "rate_decay": 0.074,
-            "rate_decay_power": 0.84,
+            "rate_decay": 0.07,
+            "rate_decay_power": 0.82,
             "average_decay": 0.98,
-            "average_ramp": 11.0,
-            "first_layer_ratio": 0.8,
-            "last_layer_ratio": 0.8,
-            "vector_ratio": 0.17,
+            "average_ramp": 10,
+            "first_layer_ratio": 0.9,
+            "last_layer_ratio": 0.91,
+            "vector_ratio": 0.12,
             "max_factor_size": 160,
             "refresh_rounds": 3,
-            "input_power": 0.65,
+            "input_power": 0.7,
             "output_power": 0.47,
-            "input_damping": 0.0059,
+            "input_damping": 0.0045,
             "output_damping": 0.01,
-            "max_relative_step": 0.2,
+            "max_relative_step": 0.3,
         },
     ),
     "soap": Algorithm(

@@ -30,7 +30,7 @@ from orbital_rebalancer.training.server_state import ServerState
 
 MOMENTUM_WEIGHT_POWER = 0.35
 """A moving average's decay is raised to this power of the round's weight."""
-FACTOR_WEIGHT_POWER = 0.71
+FACTOR_WEIGHT_POWER = 0.7
 MAX_LOSS_DECREASE = 0.28
 """Soft bound on the share of the loss that a step would remove if the loss were linear."""
 MIN_LOSS = 1e-6
