@@ -137,5 +137,7 @@ def restore_state(snapshot: PlannerInput, target_accuracy: float) -> PlannerStat
         state.progress = record_progress(state.progress, state.predicted_rounds)
     for accuracy in snapshot.accuracies[state.accuracy_count :]:
         state.progress = record_accuracy(state.progress, accuracy, target_accuracy)
-    state.round_count, state.accuracy_count = snapshot.round_count, len(snapshot.accuracies)
+    state.round_count = snapshot.round_count
+    # The ground leaves out the newest accuracy, which a leader in orbit may have recorded.
+    state.accuracy_count = max(state.accuracy_count, len(snapshot.accuracies))
     return state

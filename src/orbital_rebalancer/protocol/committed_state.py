@@ -86,9 +86,9 @@ class CommittedState:
         ownership = self.ownership.assign_ranges(commit.lost, commit.lost["satellite"], True)
         sizes = commit.handoffs["stop"] - commit.handoffs["first"]
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
-        is_verified = commit.reported.copy()
-        is_verified[commit.lost["satellite"]] = False
-        retained = release_copies(self.retained, ownership, is_verified, plan.get_delivered_epoch())
+        retained = release_copies(
+            self.retained, ownership, commit.reported, plan.get_delivered_epoch()
+        )
         if commit.leader is not None:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
             added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))

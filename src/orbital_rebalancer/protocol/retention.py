@@ -27,7 +27,7 @@ def list_intervals(ownership: Ownership, is_selected: BoolArray) -> Ranges:
 def release_copies(
     retained: IntArray, ownership: Ownership, is_verified: BoolArray, delivered_epoch: int
 ) -> IntArray:
-    """Return what stays retained after the satellites in is_verified have reported no loss."""
+    """Return what stays retained after the satellites in is_verified have reported their losses."""
     is_delivered = retained[:, 3] <= delivered_epoch
     if not is_delivered.any():
         return retained
