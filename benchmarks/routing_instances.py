@@ -28,8 +28,8 @@ class Instance:
         self._snapshot = self.planner.build_initial_snapshot()
         schedule = self.planner.schedule_epoch(self._snapshot)
         self._planner_state = decode_state(advance_snapshot(self._snapshot, schedule, self.world))
-        self._remaining_work = self.planner.estimate_remaining_work(
-            self._snapshot, self._planner_state
+        self._remaining_work = self._planner_state.estimate_remaining_work(
+            scenario.training.horizon_s
         )
 
     def build_state(self, held_counts, start_s, duration_s=None):
@@ -53,11 +53,8 @@ class Instance:
 
     def compute_demand(self, state):
         snapshot = replace(self._snapshot, time_s=state.start_s, held_counts=state.held_counts)
-        redistributor, hop_cost_s = self.planner.redistributor, self.router.estimate_hop_cost(state)
-        context = redistributor.build_context(
-            snapshot, self._planner_state, self._remaining_work, 0.0, hop_cost_s
-        )
-        return redistributor.policy.compute_demand(context)
+        hop_cost_s = self.router.estimate_hop_cost(state)
+        return self.planner.strategy.compute_demand(snapshot, self._planner_state, 0.0, hop_cost_s)
 
 
 def apply_transfers(held_counts, transfers):

@@ -7,23 +7,22 @@ import numpy as np
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
-from orbital_rebalancer.prediction.defaults import NUMPY_MODELS, ONE_GRADIENT_ALGORITHMS
+from orbital_rebalancer.prediction.defaults import NUMPY_MODELS
 from orbital_rebalancer.prediction.placements import raise_to_floor
 from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 
-MAX_ROUND_SAMPLES = 120_000
-MAX_DEEP_ROUND_SAMPLES = 16_000
 SKEWS = (
     {"data.skew": "iid"},
     {"data.skew": "ocean"},
-    {"data.skew": "ocean"},
-    {"data.skew": "hot_spot"},
     {"data.skew": "hot_spot"},
     {"data.skew": "dirichlet", "data.alpha": 0.1},
     {"data.skew": "shards", "data.classes_per_satellite": 2},
     {"data.skew": "shards", "data.classes_per_satellite": 2},
     {"data.skew": "shards", "data.classes_per_satellite": 4},
 )
+COHORT_SAMPLE_COUNT = 5000
+"""Samples for which the same classes are absent."""
 
 
 class Design(NamedTuple):
@@ -34,40 +33,65 @@ class Design(NamedTuple):
     skew: dict
     satellite_count: int
     sample_total: int
-    floor_count: int
+    floor_count: int = 0
     has_slow_uplink: bool = False
     """The recipes then round the broadcast to about 3 bits."""
+    tile_count: int = 20000
+    water_share: float = 0.0
+    """Share of the satellites that start with water only."""
+    absent_count: int = 0
+    absent_round_count: int = 12
 
 
 def draw_design(seed, sources, models, algorithms):
     rng = np.random.default_rng(seed)
 
-    def draw_log_uniform(low, high):
-        return float(np.exp(rng.uniform(np.log(low), np.log(high))))
+    def draw_count(low, high):
+        return max(round(float(np.exp(rng.uniform(np.log(low), np.log(max(high, low)))))), 1)
 
-    algorithm = algorithms[seed % len(algorithms)]
-    is_one_gradient = algorithm in ONE_GRADIENT_ALGORITHMS
-    satellite_count = round(draw_log_uniform(8, 600 if is_one_gradient else 200))
-    low, high = (8, 1024) if is_one_gradient else (48, 4096)
-    high = min(high, MAX_ROUND_SAMPLES / satellite_count / (4 if is_one_gradient else 1))
-    sample_total = round(draw_log_uniform(max(low, 300 / satellite_count), high))
-    floor_count = round(sample_total / 10 * draw_log_uniform(1 / 16, 4)) * (rng.random() < 0.55)
     source, model, skew = (values[rng.integers(len(values))] for values in (sources, models, SKEWS))
-    if model not in NUMPY_MODELS:  # These cost ten times as much a sample.
-        max_count = 60 if is_one_gradient else 24
-        max_samples = MAX_DEEP_ROUND_SAMPLES // (2 if is_one_gradient else 1)
-        satellite_count = max(min(satellite_count, max_count, max_samples // sample_total), 8)
-    return Design(
-        seed,
-        source,
-        model,
-        algorithm,
-        skew,
-        satellite_count,
-        sample_total,
-        floor_count,
-        rng.random() < 0.3,
+    algorithm, satellite_count = algorithms[seed % len(algorithms)], draw_count(8, 60)
+    design = Design(seed, source, model, algorithm, skew, satellite_count, 0, 0, rng.random() < 0.2)
+    max_batch = 40_000 if model in NUMPY_MODELS else 12_000
+    if not sends_one_gradient(algorithm):
+        total = draw_count(48, max_batch / satellite_count)
+        floor_count = draw_count(total / 160, total / 2) * (rng.random() < 0.55)
+        return design._replace(sample_total=total, floor_count=floor_count)
+    batch = draw_count(32, max_batch / 3)
+    satellite_count = min(satellite_count, max(batch // 16, 4))
+    design = design._replace(
+        satellite_count=satellite_count,
+        sample_total=round(batch / satellite_count),
+        skew=skew if satellite_count >= 20 else SKEWS[0],
     )
+    return [
+        design,
+        design,
+        design._replace(
+            skew=SKEWS[0],
+            absent_count=draw_count(0.7, 6),
+            absent_round_count=6 + COHORT_SAMPLE_COUNT // batch,
+        ),
+        design._replace(tile_count=max(draw_count(300, 30_000) // satellite_count, 20)),
+        design._replace(
+            skew=SKEWS[0],
+            water_share=round(rng.uniform(0.4, 0.95), 2),
+            floor_count=draw_count(100, 3000) // satellite_count * (rng.random() < 0.5),
+        ),
+    ][rng.integers(5)]
+
+
+def build_scenario(design, source):
+    overrides = {
+        "seed": design.seed % 200,  # Seeds from 200 on are kept for measurements.
+        "data.source": source,
+        "training.model": design.model,
+        "training.algorithm": design.algorithm,
+        "training.aggregator": "ground",
+        "ground.rate_bps": 1e9,
+        "ground.uplink_rate_bps": 250e3 if design.has_slow_uplink else 1e9,
+    }
+    return load_scenario(None, overrides)
 
 
 def build_held_counts(design):
@@ -76,9 +100,16 @@ def build_held_counts(design):
         "constellation.planes": 1,
         "constellation.phasing": 0,
         "constellation.satellites_per_plane": design.satellite_count,
-        "data.tiles_per_satellite": 20000,
+        "data.tiles_per_satellite": design.tile_count,
         "training.horizon_s": 1,
     }
     scenario = load_scenario(None, overrides | design.skew)
     counts = build_label_counts(scenario, CLASS_NAMES, build_world(scenario))
+    water_counts = design.tile_count * (np.array(CLASS_NAMES) == scenario.data.water_class)
+    counts[: int(design.water_share * len(counts))] = water_counts
     return raise_to_floor(counts, design.floor_count)
+
+
+def remove_absent_classes(design, held_counts, round_index):
+    rng = np.random.default_rng([design.seed, round_index // design.absent_round_count])
+    return held_counts * (rng.permutation(held_counts.shape[1]) >= design.absent_count)

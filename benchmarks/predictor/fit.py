@@ -1,90 +1,61 @@
-"""Fit one table of defaults.json per algorithm to collected trials, and print held-out errors."""
+"""Fit defaults.json to collected trials, and print each algorithm's held-out errors."""
 
 import argparse
+import copy
 import json
-from collections import defaultdict
 from functools import cache
 from pathlib import Path
 
 import msgspec
 import numpy as np
-from designs import Design, build_held_counts
+from designs import Design, build_held_counts, build_scenario, remove_absent_classes
 
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
-from orbital_rebalancer.prediction import defaults, formula
+from orbital_rebalancer.prediction import defaults
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
+from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
-from orbital_rebalancer.prediction.trials import count_rounds_to_target, extrapolate_curve
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.prediction.trials import count_rounds_to_target
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
+from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.sampler import compute_expected_samples
 from orbital_rebalancer.training.trainer import build_trainer
 
-TARGET_GAPS = (0.25, 0.16, 0.11, 0.08, 0.06, 0.05)
+TARGET_GAPS = (0.25, 0.16, 0.115, 0.085, 0.065, 0.05, 0.04, 0.03)
 """Each trial is observed at these distances below its model's ceiling."""
-FOLD_COUNT = 5
-MODEL_TERMS = {"mlp": 0.5, "synthetic": 0.5, "deep": 1.0}
-SKEW_TERMS = {"1": 1.5, "target": 0.5, "batch_norm": 1.0} | MODEL_TERMS
-SCALE_TERMS = {"1": 2, "target": 0.5, "target*target": 0.1, "mlp": 1, "synthetic": 1, "deep": 1} | {
-    "batch_norm": 0.3,
-    "narrow": 0.2,
-    "mlp*synthetic": 0.5,
-    "mlp*target": 0.2,
-    "synthetic*target": 0.2,
-    "deep*target": 0.3,
-    "deep*narrow": 0.15,
+FOLD_COUNT = 4
+JOB_TERMS = {"mlp": (0, 1), "synthetic": (0, 1), "deep": (0, 1)}
+SHARED_PRIORS = {
+    "level": {"1": (3, 1), "mlp*synthetic": (0, 0.5), "deep*target": (0, 0.3)}
+    | JOB_TERMS
+    | {"batch_norm": (-0.4, 0), "pretrained": (-0.8, 0), "narrow": (0.1, 0.1)},
+    "level_power": {"1": (1, 0.3)},
+    "batch": {"1": (6, 1)} | JOB_TERMS,
+    "batch_power": {"1": (1, 0.3)},
+    "imbalance": {"1": (0, 0.3)},
+    "absence": {"1": (-2, 0.2)},
+    "reuse": {"1": (-1.5, 1)} | JOB_TERMS,
+    "serial": {"1": (-2, 1)},
+    "step_gain": {"1": (-0.2, 0.3)},
+    "skew": {"1": (0, 1), "target": (0, 0.3), "batch_norm": (0.5, 0)} | JOB_TERMS,
+    "skew_power": {"1": (0.2, 0.1)},
+    "concentration": {"1": (1, 1)},
 }
-SHARED_DEVIATIONS = {
-    ("level", "floor"): SCALE_TERMS,
-    ("imbalance",): {"1": 1.5, "target": 0.5, "deep": 0.5},
-    ("sample_noise",): {"1": 1.5, "target": 0.7} | MODEL_TERMS,
-    ("noise_power",): {"1": 0.3},
-    ("noise_imbalance",): {"1": 0.7},
-    ("reuse",): {"1": 1, "target": 0.7} | MODEL_TERMS,
-    ("reuse_power",): {"1": 0.5},
+"""The prior mean and deviation of each term of each constant. A deviation of 0 fixes the term."""
+ALGORITHM_PRIORS = {
+    "level": {"1": (0, 1.5), "deep": (0, 0.3), "mlp": (0, 0.3), "synthetic": (0, 0.3)},
+    "level_power": {"1": (0, 0.3)},
+    "batch": {"1": (0, 1)},
 }
-"""The prior deviation of each fitted term, by the constants that it is added to."""
-ONE_GRADIENT_DEVIATIONS = {("deficit",): {"1": 1, "batch_norm": 1}}
-LOCAL_STEP_DEVIATIONS = {
-    ("floor",): {"1": 1, "target": 0.3, "deep": 0.5, "synthetic": 0.3},
-    ("step_gain",): {"1": 0.4, "deep": 0.2},
-    ("floor_penalty",): {"1": 1.5},
-    ("deficit", "squared_deficit", "drift"): SKEW_TERMS,
-    ("squared_deficit",): {"1": 1},
-    ("drift",): {"1": 1},
-    ("deficit_slope", "squared_deficit_slope", "drift_slope"): {"1": 0.2},
-    ("satellite_noise",): {"1": 1, "target": 0.5, "deep": 0.5},
-    ("satellite_noise_slope",): {"1": 0.2},
+ONE_GRADIENT_PRIORS = {"reuse": {"1": (0, 0.5)}}
+LOCAL_STEP_PRIORS = {"serial": {"1": (0, 1.5)}, "skew": {"1": (0, 1)}}
+SGD_TERMS = {
+    "level": {"momentum": -0.8, "rate": -0.44, "batch": -0.33},
+    "skew": {"unadjusted": 0.2},
 }
-
-
-def build_prior_table(algorithm):
-    """Return the coefficients that the fit starts from."""
-    table = {name: {"1": 0.0} for name in defaults.load_coefficients()[defaults.SGD_TABLE]}
-    scale = {"target": 0.9, "extrapolation": 1.0, "deep": 1.0, "pretrained": -0.8}
-    table |= {
-        "pair_exponent": {"1": 0.6},
-        "sharing": {"1": -10.0},
-        "step_power": {"1": 2.0},
-        "pair_floor": {"1": -3.6},
-        "imbalance": {"1": -0.5},
-        "sample_noise": {"1": 2.5, "target": 1.0},
-        "reuse": {"1": 0.4, "target": 1.0},
-    }
-    if algorithm in defaults.ONE_GRADIENT_ALGORITHMS:
-        unused_names = ("step_gain", "floor", "squared_deficit", "drift", "satellite_noise")
-        table |= {name: {"1": -20.0} for name in unused_names}
-        return table | {"level": {"1": 2.5} | scale, "deficit": {"1": -5.0, "batch_norm": 5.7}}
-    return table | {
-        "level": {"1": 1.5} | scale,
-        "floor": {"1": 1.0} | scale,
-        "step_gain": {"1": -0.3},
-        "deficit": {"1": -0.5, "batch_norm": 1.0},
-        "squared_deficit": {"1": -1.5, "batch_norm": 1.0},
-        "drift": {"1": -1.0},
-        "satellite_noise": {"1": -0.8},
-    }
+"""From sweeps over the settings of local SGD (journal/predictor-form.md). Trials vary none."""
 
 
 @cache
@@ -93,90 +64,82 @@ def build_layout(model):
     return build_trainer(Scenario(training=TrainingSettings(model=model)), spec).model.layout
 
 
-def list_outcomes(trial, ceiling):
-    """Yield the target, the rounds, whether they are a lower bound, and the weight in the fit."""
-    # The few runs that took the PyTorch models to 0.90 were recorded without their curves.
-    for target, round_count in trial.get("round_counts", {}).items():
-        yield float(target), round_count, False, 1.5
-    accuracies = trial.get("accuracies")
-    for target in (ceiling - gap for gap in TARGET_GAPS if accuracies):
-        round_count = count_rounds_to_target(accuracies, target)
-        # A curve that is flat below the target would stay there for longer than it was trained.
-        lower_bound = extrapolate_curve(accuracies, target)[1] / 2
-        lower_bound = np.clip(lower_bound, len(accuracies), 3 * len(accuracies))
-        yield target, round_count or lower_bound, not round_count, 0.3
-
-
 def list_observations(trial):
     """Yield an Observation and its covariates for each target."""
-    design = Design(**trial["design"])
-    held_counts, recipe = (
-        build_held_counts(design).astype(float),
-        Recipe(algorithm=design.algorithm),
-    )
-    samples = compute_expected_samples(held_counts, design.sample_total, "quota")
-    data, layout = DataSettings(source=design.source), build_layout(design.model)
-    profile = defaults.get_profile(
-        Scenario(data=data, training=TrainingSettings(model=design.model))
-    )
-    for target, *outcome in list_outcomes(trial, profile.ceiling):
+    design, accuracies = Design(**trial["design"]), trial["accuracies"]
+    rounds, layout = trial.get("rounds", range(1, len(accuracies) + 1)), build_layout(design.model)
+    held_counts = remove_absent_classes(design, build_held_counts(design), 0).astype(float)
+    recipe = list_recipes(build_scenario(design, "synthetic"), layout)[-1]
+    data, training = DataSettings(source=design.source), TrainingSettings(model=design.model)
+    samples = compute_expected_samples(held_counts, design.sample_total, training.sampler)
+    ceiling = defaults.get_profile(Scenario(data=data, training=training)).ceiling
+    for target in (ceiling - gap for gap in TARGET_GAPS):
         training = TrainingSettings(model=design.model, target_accuracy=target)
         scenario = Scenario(data=data, training=training)
-        predictor = build_builtin_predictor(scenario, 10, recipe, layout, None)
+        predictor = build_builtin_predictor(scenario, JobProfile(layout), recipe)
         summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
+        count = count_rounds_to_target(accuracies, target)
         yield (
-            Observation(summary, predictor.constants, *outcome),
+            Observation(summary, predictor.constants, rounds[(count or 0) - 1], not count, 0.3),
             defaults.compute_covariates(scenario, recipe, layout),
         )
 
 
-def fit_table(algorithm, trials):
-    """Add the fitted coefficients to the algorithm's prior table, and print the errors."""
-    table = defaults.load_coefficients()[algorithm] = build_prior_table(algorithm)
+def fit_tables(trials):
+    """Replace the loaded coefficients by fitted ones, and print the held-out errors."""
+    algorithms = np.array([trial["design"]["algorithm"] for trial in trials])
+    priors = {defaults.SHARED_TABLE: SHARED_PRIORS}
+    for name in sorted(set(algorithms.tolist())):
+        is_local = not sends_one_gradient(name)
+        priors[name] = copy.deepcopy(
+            ALGORITHM_PRIORS | (LOCAL_STEP_PRIORS if is_local else ONE_GRADIENT_PRIORS)
+        )
+    for name, terms in SGD_TERMS.items():
+        priors[defaults.SGD_TABLE][name] |= {term: (value, 0) for term, value in terms.items()}
+    tables, fitted_terms = defaults.load_coefficients(), []
+    tables.clear()
+    for table, constants in priors.items():
+        for name, terms in constants.items():
+            tables.setdefault(table, {})[name] = {term: mean for term, (mean, _) in terms.items()}
+            fitted_terms += [(table, name, term) for term in terms if terms[term][1]]
     rows = [(index, *row) for index, trial in enumerate(trials) for row in list_observations(trial)]
     trial_indices, observations, covariates = zip(*rows, strict=True)
-    is_one_gradient = algorithm in defaults.ONE_GRADIENT_ALGORITHMS
-    deviations = ONE_GRADIENT_DEVIATIONS if is_one_gradient else LOCAL_STEP_DEVIATIONS
-    terms, effects = [], []
-    for names, term_deviations in (SHARED_DEVIATIONS | deviations).items():
-        assert not set(names) & set(formula.SUMMARY_CONSTANT_NAMES)
-        for term, deviation in term_deviations.items():
-            values = np.array([defaults.evaluate_term(term, row) for row in covariates])
-            terms.append(term)
-            effects.append(Effect(names, values, deviation))
+    algorithms, folds = algorithms[list(trial_indices)], np.array(trial_indices) % FOLD_COUNT
+    effects = []
+    for table, name, term in fitted_terms:
+        values = np.array([defaults.evaluate_term(term, row) for row in covariates])
+        values *= (algorithms == table) | (table == defaults.SHARED_TABLE)
+        effects.append(Effect((name,), values, priors[table][name][term][1]))
 
-    folds, residuals = np.array(trial_indices) % FOLD_COUNT, np.zeros(len(rows))
+    residuals = np.zeros(len(rows))
     for fold in range(FOLD_COUNT):
         weighted = [
             observation._replace(weight=observation.weight * (other_fold != fold))
             for observation, other_fold in zip(observations, folds, strict=True)
         ]
         residuals[folds == fold] = fit_effects(weighted, effects)[1][folds == fold]
-    is_censored = np.array([observation.is_censored for observation in observations])
-    median, high = np.percentile(np.expm1(np.abs(residuals[~is_censored])), [50, 90])
-    missed_count = int((residuals[is_censored] > np.log(1.35)).sum())
-    print(
-        f"| `{algorithm}` | {len(trials)} | {(~is_censored).sum()} | {median:.0%} | {high:.0%} "
-        f"| {missed_count} |"
-    )
+    print_errors(algorithms, residuals, np.array([entry.is_censored for entry in observations]))
     coefficients = fit_effects(observations, effects)[0].tolist()
-    for term, effect, coefficient in zip(terms, effects, coefficients, strict=True):
-        for name in effect.constant_names:
-            table[name][term] = round(table[name].get(term, 0) + coefficient, 3)
+    for (table, name, term), coefficient in zip(fitted_terms, coefficients, strict=True):
+        tables[table][name][term] = round(tables[table][name][term] + coefficient, 2)
+
+
+def print_errors(algorithms, residuals, is_censored):
+    print("| Algorithm | Targets reached | Median error | 90th percentile | Missed |")
+    for algorithm in np.unique(algorithms):
+        errors = np.expm1(np.abs(residuals[(algorithms == algorithm) & ~is_censored]))
+        median, high = np.percentile(errors, [50, 90])
+        missed_count = (residuals[(algorithms == algorithm) & is_censored] > np.log(1.35)).sum()
+        print(f"| `{algorithm}` | {len(errors)} | {median:.0%} | {high:.0%} | {missed_count} |")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("trials", type=Path, nargs="+")
-    parser.add_argument("--write", action="store_true", help="replace the tables in defaults.json")
+    parser.add_argument("--write", action="store_true", help="replace defaults.json")
     arguments = parser.parse_args()
-    trials = defaultdict(list)
-    for path in arguments.trials:
-        for row in map(json.loads, path.read_text().splitlines()):
-            trials[row["design"]["algorithm"]].append(row)
-    print("| Algorithm | Trials | Targets reached | Median error | 90th percentile | Missed |")
-    for algorithm in sorted(trials):
-        fit_table(algorithm, trials[algorithm])
+    lines = [line for path in arguments.trials for line in path.read_text().splitlines()]
+    fit_tables([json.loads(line) for line in lines])
     if arguments.write:
         tables = (
             f'  "{algorithm}": {{\n'

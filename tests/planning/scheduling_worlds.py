@@ -31,6 +31,7 @@ def build_scenario(overrides=None):
     defaults = {
         "training.horizon_s": 20000,
         "planner.policy": "none",
+        "training.aggregator": "ground",
         "training.algorithm": "fedavgm",
         "training.min_participation": 0.8,
     }

@@ -57,14 +57,6 @@ def test_expensive_rounds_move_tiles_for_local_steps():
     assert all(move.gain_s > move.cost_s > 0 for move in planned.move_details[:10])
 
 
-def test_the_first_round_waits_for_tiles_that_take_less_time_than_it():
-    overrides = AUTO | {"ground.uplink_rate_bps": 40e3, "data.tile_bytes": 3e6}
-    (delivery, first_round), _ = run_epochs(*build_walker_case(overrides), 2)
-    assert len(delivery.training) == 0 < len(delivery.transfers)
-    assert delivery.deadline_s < (first_round.deadline_s - first_round.start_s) / 2
-    assert first_round.recipe.algorithm == "local_kfac"
-
-
 def test_small_stores_are_neither_emptied_nor_churned():
     scenario, world, _ = build_walker_case({"planner.policy": "planned"})
     rng = np.random.default_rng(5)

@@ -6,20 +6,18 @@ from planning.routing_cases import apply_transfers, build_state, route_demand
 from planning.scheduling_worlds import (
     build_planner,
     build_scenario,
-    build_sgd_predictor,
     build_shard_counts,
     build_table_world,
     connect_pairs,
 )
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.planning.demand import Demand, PlanningContext
+from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import (
     build_policy,
     get_initial_counts,
-    moves_before_training,
 )
 from orbital_rebalancer.planning.policies.table import write_move_table
 from orbital_rebalancer.planning.routing.router import Router
@@ -38,32 +36,25 @@ def build_named_policy(name, counts=SHARDS):
     return build_policy(scenario, SATELLITE_NAMES, CLASS_NAMES, counts)
 
 
-def run_policy(name, initial_counts=SHARDS, overrides=None, price_s_per_wh=0.0, remaining_s=2000.0):
-    """Route until nothing moves. Return the final counts and all transfers."""
-    scenario, world = build_table_world(20, MESH, {"planner.policy": name} | (overrides or {}))
-    policy = build_policy(scenario, SATELLITE_NAMES, CLASS_NAMES, initial_counts)
+def run_policy(name, initial_counts=SHARDS, overrides=None):
+    """Route the first decision until nothing moves. Return the final counts and all transfers."""
+    overrides = {"planner.policy": name, "ground.round_overhead_s": 10} | (overrides or {})
+    scenario, world = build_table_world(20, MESH + connect_pairs([(20, 0)]), overrides)
     router, held_counts, transfers = Router(world, scenario.data.tile_bytes), initial_counts, []
-    selector = build_planner(scenario, world, initial_counts).selector
+    strategy, planner_state = (
+        build_planner(scenario, world, initial_counts).strategy,
+        PlannerState(),
+    )
+    strategy.review_decision(build_initial_snapshot(world, held_counts), planner_state)
     for start_s in np.arange(0.0, 6000, 100):
-        prices = [price_s_per_wh] * 20
-        state = build_state(held_counts, start_s, start_s + 100, energy_prices_s_per_wh=prices)
-        snapshot = build_initial_snapshot(world, held_counts)
-        planner_state = PlannerState(overheads=((10.0, 0.01),))
-        context = PlanningContext(
-            job_model=selector.build_model(snapshot, planner_state, 50.0, remaining_s),
-            scenario=scenario,
-            predictor=build_sgd_predictor(scenario, 10),
-            time_s=start_s,
-            round_count=0,
-            initial_counts=initial_counts,
-            held_counts=held_counts,
-            sample_totals=np.full(20, 2000),
-            round_s=50.0,
-            remaining_s=remaining_s,
-            arrival_s=50.0,
-            hop_cost_s=router.estimate_hop_cost(state),
+        state, demand = (
+            build_state(held_counts, start_s, start_s + 100),
+            Demand.from_counts(held_counts, 0, 0),
         )
-        transfers.append(route_demand(router, policy.compute_demand(context), state).transfers)
+        if strategy.may_move(planner_state):
+            snapshot = build_initial_snapshot(world, held_counts)
+            demand = strategy.compute_demand(snapshot, planner_state, 0.0, 0.0)
+        transfers.append(route_demand(router, demand, state).transfers)
         if len(transfers[-1]) == 0:
             return held_counts, np.concatenate(transfers)
         held_counts = apply_transfers(held_counts, transfers[-1])
@@ -82,12 +73,11 @@ def test_balanced_counts_preserve_every_row_and_column_sum():
     assert abs(balanced - np.outer(counts.sum(1), counts.sum(0)) / counts.sum()).max() < 3
 
 
-def test_only_free_starts_balanced_and_only_full_first_delays_training():
+def test_only_free_starts_balanced():
     for name in "planned", "none", "free", "full", "full-first", "floor:5":
-        policy = build_named_policy(name)
+        scenario = build_scenario({"planner.policy": name})
         expected = compute_balanced_counts(SHARDS) if name == "free" else SHARDS
-        assert np.array_equal(get_initial_counts(policy, SHARDS), expected)
-        assert moves_before_training(policy) == (name == "full-first")
+        assert np.array_equal(get_initial_counts(scenario, SHARDS), expected)
 
 
 @pytest.mark.parametrize("name", ["none", "free", "fraction:0", "floor:0"])
@@ -139,12 +129,17 @@ def test_planned_moves_more_than_a_small_quota_so_that_tiles_are_not_reused():
 
 
 def test_planned_moves_less_when_energy_costs_more():
-    counts = [count_moved("planned", price_s_per_wh=price) for price in (0, 10, 1e5)]
-    assert counts[0] > counts[1] > counts[2] == 0
+    counts = [
+        count_moved(
+            "planned", overrides={"energy.transmit_w": power_w, "training.model_bytes": 1e3}
+        )
+        for power_w in (6, 6000)
+    ]
+    assert counts[0] > counts[1]
 
 
 def test_planned_moves_nothing_that_would_arrive_after_the_target():
-    assert count_moved("planned", remaining_s=50.0) == 0
+    assert count_moved("planned", overrides={"planner.planning_s": 1e6}) == 0
 
 
 @pytest.mark.parametrize("sampler", ["quota", "uniform"])
@@ -195,7 +190,21 @@ def test_a_misspelled_policy_gets_a_suggestion():
 
 def test_the_example_policy_fills_the_quota(monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
-    assert run_policy("custom_policy:compute_demand", build_shard_counts(20))[0].min() == 200
+    overrides = {"training.samples_per_round": 2000}
+    counts, _ = run_policy("custom_policy:compute_demand", build_shard_counts(20), overrides)
+    assert counts.min() == 200
+
+
+def supply_charged_neighbors(context):
+    rows = context.contacts[(context.contacts["source"] == 0) & (context.contacts["target"] < 20)]
+    is_neighbor = np.isin(np.arange(20), rows["target"]) & (context.cohort_shares > 0.99)
+    floors = is_neighbor * (context.levels_wh > context.spare_wh) * context.tiles_per_s
+    return Demand.from_targets(context.held_counts, floors[:, None])
+
+
+def test_a_policy_sees_the_contacts_batteries_and_speeds():
+    counts, _ = run_policy("planning.test_policies:supply_charged_neighbors")
+    assert np.flatnonzero(counts.min(1) == 50).tolist() == [1, 5, 15, 19]
 
 
 class FloorOfSeven:

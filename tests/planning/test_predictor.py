@@ -149,21 +149,26 @@ def test_a_bad_custom_predictor_is_an_input_error(name, source, message, tmp_pat
 
 def write_calibration(path, **changes):
     content = {
-        "format_version": 1,
+        "format_version": 2,
         "model": "patch_cnn",
         "class_count": 10,
         "target_accuracy": 0.7,
-        "offsets": {"level": 1.0, "floor": 1.0},
+        "offsets": {"level": 1.0},
         "error_model": {"log_half_width": 0.2, "curve_slope": 10},
     }
     path.write_text(json.dumps(content | changes))
     return load_scenario(None, {"planner.calibration": str(path), "training.target_accuracy": 0.7})
 
 
-def test_calibration_offsets_scale_the_default_prediction(tmp_path):
+@pytest.mark.parametrize(
+    "changes", [{}, {"format_version": 1, "offsets": {"level": 1.0, "floor": 1.0}}]
+)
+def test_calibration_offsets_scale_the_default_prediction(tmp_path, changes):
     samples = np.full((60, 10), 50.0)
     default = build_sgd_predictor(load_scenario(None, {"training.target_accuracy": 0.7}), 10)
-    calibrated = build_sgd_predictor(write_calibration(tmp_path / "calibration.json"), 10)
+    calibrated = build_sgd_predictor(
+        write_calibration(tmp_path / "calibration.json", **changes), 10
+    )
     expected = 3 + np.e * (default.predict_rounds(samples) - 3)
     assert calibrated.predict_rounds(samples) == pytest.approx(expected)
     assert calibrated.error_model.log_half_width == 0.2
@@ -172,7 +177,7 @@ def test_calibration_offsets_scale_the_default_prediction(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"format_version": 2}, "format_version"),
+        ({"format_version": 3}, "format_version"),
         ({"model": "mlp"}, "training.model"),
         ({"class_count": 4}, "class count"),
         ({"target_accuracy": 0.8}, "training.target_accuracy"),

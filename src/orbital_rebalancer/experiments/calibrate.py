@@ -9,8 +9,8 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
-from orbital_rebalancer.prediction.calibration import Calibration
-from orbital_rebalancer.prediction.defaults import ONE_GRADIENT_ALGORITHMS, REFERENCE_BATCH_SIZE
+from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
+from orbital_rebalancer.prediction.defaults import REFERENCE_BATCH_SIZE
 from orbital_rebalancer.prediction.placements import predict_held_rounds, raise_to_floor
 from orbital_rebalancer.prediction.trials import (
     TrialSpec,
@@ -22,6 +22,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.outputs import prepare_output_file, write_json
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.trial import render_tile_pool
 
@@ -79,9 +80,7 @@ def calibrate(
         write_json(path, calibration)
 
     def predict_rounds(spec: TrialSpec, correction: Calibration | None) -> float:
-        predictor = build_builtin_predictor(
-            scenario, held_counts.shape[1], spec.recipe, layout, correction
-        )
+        predictor = build_builtin_predictor(scenario, JobProfile(layout, correction), spec.recipe)
         counts = raise_to_floor(held_counts, spec.floor_count)
         return predict_held_rounds(predictor, counts, spec.sample_total, scenario.training.sampler)
 
@@ -112,7 +111,7 @@ def _list_trials(
 ) -> list[TrialSpec]:
     training = scenario.training
     if training.samples_per_round == "auto":
-        sizes = SAMPLE_TOTALS[:1] if recipe.algorithm in ONE_GRADIENT_ALGORITHMS else SAMPLE_TOTALS
+        sizes = SAMPLE_TOTALS[:1] if sends_one_gradient(recipe.algorithm) else SAMPLE_TOTALS
         totals = {min(total, training.max_samples_per_round) for total in sizes}
     else:
         totals = {training.samples_per_round}

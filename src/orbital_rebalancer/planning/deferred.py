@@ -34,8 +34,8 @@ class DeferredPlanner:
         self._arguments = (scenario, world, label_counts, class_names, profile)
         build_predictor(scenario, profile, Recipe())
         names = world.node_names[: world.satellite_count]
-        policy = build_policy(scenario, names, class_names, label_counts)
-        self.initial_counts = get_initial_counts(policy, label_counts)
+        build_policy(scenario, names, class_names, label_counts)
+        self.initial_counts = get_initial_counts(scenario, label_counts)
 
     @cached_property
     def _planner(self) -> "Planner":

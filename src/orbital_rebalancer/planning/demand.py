@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.planning.job_model import JobModel
 from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -38,13 +38,15 @@ class PolicyContext(msgspec.Struct, frozen=True, kw_only=True):
     """Delay until tiles that are requested now can be trained on."""
     hop_cost_s: float = 0.0
     """Typical cost of one tile on one hop, from Router.estimate_hop_cost."""
-
-
-class PlanningContext(PolicyContext, frozen=True, kw_only=True):
-    """The context that the planner passes."""
-
-    job_model: JobModel
-    """Predicts the best training strategy, its time and its energy for any placement."""
+    leader: int | None = None
+    contacts: RecordArray = np.zeros(0, CONTACT)
+    """The CONTACT rows of the next minutes."""
+    cohort_shares: FloatArray = np.zeros(0)
+    """Share of those minutes in which each satellite is connected to the leader."""
+    levels_wh: FloatArray = np.zeros(0)
+    spare_wh: FloatArray = np.zeros(0)
+    """Each battery's level, and the part of it above the reserves."""
+    tiles_per_s: FloatArray = np.zeros(0)
 
 
 class Demand(msgspec.Struct, frozen=True, kw_only=True):

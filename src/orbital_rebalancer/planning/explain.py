@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 
@@ -10,6 +11,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.parallel import map_in_workers, start_map
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import TYPICAL_LINK_WINDOW_S
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.scenario.schema import Scenario
@@ -19,6 +21,17 @@ CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)
 
 CURVE_BUDGET_SHARES = (1 / 2, 1 / 4, 1 / 8)
 """The budgets on the energy curve, relative to the energy of the chosen plan."""
+
+
+class AlgorithmEstimate(msgspec.Struct, frozen=True):
+    """The best use of one algorithm if the whole job trained on one placement."""
+
+    algorithm: str
+    placement: Literal["initial", "final"]
+    samples_per_round: int
+    round_count: int
+    round_s: float
+    mission_time_s: float
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
@@ -49,6 +62,7 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     """Ordered by moved_share. It includes the chosen point."""
     energy_curve: tuple[EnergyPoint, ...]
     """Ordered by energy_budget_wh. It ends with the chosen point."""
+    algorithms: tuple[AlgorithmEstimate, ...]
     planning_wall_s: float
     """Wall-clock time of the chosen forecast."""
 
@@ -101,5 +115,29 @@ def explain_plan(
         energy_curve=tuple(
             sorted(energy_points, key=lambda point: point.energy_budget_wh or math.inf)
         ),
+        algorithms=_compare_algorithms(
+            Planner(scenario, world, label_counts, class_names, profile), chosen
+        ),
         planning_wall_s=planning_wall_s,
     )
+
+
+def _compare_algorithms(planner: Planner, chosen: Forecast) -> tuple[AlgorithmEstimate, ...]:
+    """Without a predicted run there is no table, because the cost model would contradict it."""
+    placements: dict[Literal["initial", "final"], IntArray] = {"initial": planner.initial_counts}
+    if chosen.moved_tile_count:
+        placements["final"] = chosen.final_counts
+    estimates = []
+    for placement, counts in placements.items() if chosen.reaches_target else ():
+        snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), held_counts=counts)
+        state = planner.restore_state(snapshot)
+        search = planner.strategy.build_search(snapshot, state, chosen.mission_time_s)
+        for action in search.list_unmoved_actions(chosen.aggregator == "orbit"):
+            outcome = search.predict_outcome(action)
+            algorithm = planner.strategy.get_option(action).recipe.algorithm
+            sizes = round(action.sample_total), round(outcome.round_count)
+            if outcome.time_s < math.inf:
+                estimates.append(
+                    AlgorithmEstimate(algorithm, placement, *sizes, outcome.round_s, outcome.time_s)
+                )
+    return tuple(estimates)

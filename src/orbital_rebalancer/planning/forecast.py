@@ -2,8 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import replace
-from typing import Literal, NamedTuple
+from itertools import groupby
 
 import msgspec
 import numpy as np
@@ -11,45 +10,33 @@ import numpy as np
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.job_model import JobModel
-from orbital_rebalancer.planning.limits import LimitFinder
+from orbital_rebalancer.planning.actions import Decision, Outcome
+from orbital_rebalancer.planning.cost_model import count_final_bits
+from orbital_rebalancer.planning.leadership import estimate_handover_arrival
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
-from orbital_rebalancer.records.arrays import TRANSFER
+from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_EPOCH_COUNT = 400
-MAX_HOP_COUNT = 250_000
-"""The work after which the rest of a run is extrapolated from the second half of its epochs."""
+MAX_HOP_COUNT = 150_000
+"""The work after which the rest of a run comes from the cost model instead of from schedules."""
 MAX_IDLE_EPOCH_COUNT = 2000
 """Epochs for which the first round is awaited."""
+MAX_UNSAVED_SHARE = 0.2
+"""Returns are diminishing if ideal data would save less than this share of the time."""
 NO_ROUND_ADVICE = (
     "No round is predicted before then: verify that a satellite can reach the ground and has "
     "energy above energy.reserve_wh"
 )
-
-
-class Totals(NamedTuple):
-    """What some epochs add up to."""
-
-    duration_s: float
-    progress: float
-    round_count: float
-    sample_total: float
-    """Summed over the rounds: the mean samples of a satellite that trains."""
-    trainer_total: float
-    energy_wh: float
-    transfer_energy_wh: float
-    moved_tile_count: float
-    moved_bits: float
 
 
 class Phase(msgspec.Struct):
@@ -58,17 +45,6 @@ class Phase(msgspec.Struct):
     algorithm: str
     start_s: float
     round_count: int = 0
-
-
-class AlgorithmEstimate(msgspec.Struct, frozen=True):
-    """The best use of one algorithm if the whole job trained on one placement."""
-
-    algorithm: str
-    placement: Literal["initial", "final"]
-    samples_per_round: int
-    round_count: int
-    round_s: float
-    mission_time_s: float
 
 
 class Forecast(msgspec.Struct, frozen=True, kw_only=True):
@@ -80,12 +56,12 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     reaches_target: bool
     stop_reason: str
     scheduled_s: float
-    """Mission time up to which epochs were scheduled. Later ones are extrapolated."""
+    """Mission time up to which epochs were scheduled. The cost model predicts the rest."""
     round_count: int
     samples_per_round: float
     trainers_per_round: float
     phases: tuple[Phase, ...]
-    algorithms: tuple[AlgorithmEstimate, ...]
+    aggregator: str
     moved_tile_count: int
     moved_share: float
     moved_bits: float
@@ -100,7 +76,8 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     move_reasons: tuple[MoveReason, ...]
     final_counts: IntArray
     limit: str
-    """What keeps the run from finishing sooner by moving more; see LimitFinder."""
+    """What keeps the run from finishing sooner by moving more. docs/planning.md lists them."""
+    time_use: TimeUse
 
 
 def forecast_run(
@@ -113,159 +90,140 @@ def forecast_run(
 ) -> Forecast:
     """Predict the run of scenario.planner.policy. Raise InfeasibleError if it cannot start."""
     planner = Planner(scenario, world, label_counts, class_names, profile)
-    horizon_s, limit_finder = scenario.training.horizon_s, LimitFinder(scenario, world, planner)
-    snapshot = planner.build_initial_snapshot()
-    epochs: list[Totals] = []
+    training, snapshots = scenario.training, [planner.build_initial_snapshot()]
+    schedules, stop_reason = _schedule_epochs(planner, snapshots, training.horizon_s)
+    final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
+    progresses = np.maximum.accumulate([state.progress.progress for state in states])
+
+    def predict_end(progress: float) -> tuple[float, Outcome]:
+        """Return when a model with that progress is on the ground, and the unscheduled part."""
+        if (index := int(progresses.searchsorted(progress))) < len(snapshots):
+            times_s = [snapshot.time_s for snapshot in snapshots]
+            time_s = float(np.interp(progress, progresses, times_s))
+            return time_s + _estimate_downlink(scenario, world, snapshots[index]), Outcome(0.0)
+        if stop_reason:
+            return math.inf, Outcome(0.0)
+        state = msgspec.structs.replace(states[-1], remaining_progress=progress - progresses[-1])
+        outcome = planner.strategy.decide(final, state).outcome
+        return final.time_s + outcome.time_s, outcome
+
+    time_s, rest = predict_end(1.0)
+    energy_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
+    end_s = min(time_s, final.time_s if stop_reason else world.contacts.end_s, training.horizon_s)
+    missed = "the target is not predicted"
+    if time_s > end_s == training.horizon_s:
+        stop_reason = f"{missed} within training.horizon_s = {training.horizon_s:g}"
+    elif time_s > end_s and not stop_reason:
+        stop_reason = (
+            f"{missed} before the contact or sunlight table is exhausted, at {end_s:.0f} s"
+        )
+    elif energy_wh > (training.energy_budget_wh or math.inf):
+        stop_reason = f"{missed} within training.energy_budget_wh = {training.energy_budget_wh:g}"
+    stop_reason = profile.unreachable_reason or stop_reason
+    _, low, high = estimate_remaining_progress(planner.predictor, ProgressState())
+    rounds = [schedule for schedule in schedules if schedule.recipe]
+    trainer_count = sum(len(schedule.training) for schedule in rounds)
+    moving = [schedule for schedule in schedules if len(schedule.transfers)]
+    moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in moving)])
+    tile_hops = np.concatenate([np.zeros(0, HOP), *map(Schedule.select_tile_hops, moving)])
+    tile_count = int(moves["tile_count"].sum()) + round(rest.tile_count)
+    parts_s = np.sum(
+        [TimeUse(), *map(split_epoch_time, schedules, (later.time_s for later in snapshots[1:]))], 0
+    )
+    time_use = TimeUse(*(parts_s * end_s / max(parts_s.sum(), 1e-9)).tolist())
+    decision = states[min(1, len(schedules))].decision
+    return Forecast(
+        mission_time_s=end_s,
+        interval_s=(end_s, end_s)
+        if stop_reason
+        else (predict_end(low)[0], min(predict_end(high)[0], 1e9)),
+        reaches_target=not stop_reason,
+        stop_reason=stop_reason or "the target is predicted",
+        scheduled_s=final.time_s,
+        round_count=len(rounds) + round(rest.round_count * end_s / time_s),
+        samples_per_round=sum(int(epoch.sample_counts.sum()) for epoch in rounds)
+        / max(trainer_count, 1),
+        trainers_per_round=trainer_count / max(len(rounds), 1),
+        phases=tuple(
+            Phase(algorithm, next(group).start_s, 1 + len(list(group)))
+            for algorithm, group in groupby(rounds, lambda epoch: epoch.get_recipe().algorithm)
+        ),
+        aggregator="ground" if final.leader is None else "orbit",
+        moved_tile_count=tile_count,
+        moved_share=tile_count / int(label_counts.sum()),
+        moved_bits=float(tile_hops["bits"].sum()) + 8 * scenario.data.tile_bytes * rest.tile_count,
+        energy_wh=energy_wh,
+        transfer_energy_wh=float(compute_radio_energy(world, tile_hops).sum()) + rest.transfer_wh,
+        moves=moves[moves["tile_count"] > 0],
+        move_details=describe_transfers(world, moving if has_details else ()),
+        move_reasons=tuple(filter(None, dict.fromkeys(epoch.move_reason for epoch in moving))),
+        final_counts=final.held_counts,
+        limit=_name_limit(scenario, planner, final, decision, time_use),
+        time_use=time_use,
+    )
+
+
+def _schedule_epochs(
+    planner: Planner, snapshots: list[PlannerInput], horizon_s: float
+) -> tuple[list[Schedule], str | None]:
+    """Extend snapshots. Return the schedules between them, and why the run stops, if it does."""
     schedules: list[Schedule] = []
-    phases: list[Phase] = []
-    first_model: JobModel | None = None
-    progress, hop_count, stop_reason = 0.0, 0, None
-    while progress < 1 and snapshot.time_s < horizon_s and len(epochs) < MAX_IDLE_EPOCH_COUNT:
-        is_over_budget = len(epochs) >= MAX_EPOCH_COUNT or hop_count >= MAX_HOP_COUNT
-        if is_over_budget and epochs[-1].round_count:
+    while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
+        if snapshot.time_s >= horizon_s:
+            return schedules, "the horizon has passed"
+        max_count = MAX_EPOCH_COUNT if snapshot.round_count else MAX_IDLE_EPOCH_COUNT
+        hop_count = sum(len(schedule.hops) for schedule in schedules) if snapshot.round_count else 0
+        if len(schedules) >= max_count or hop_count >= MAX_HOP_COUNT:
             break
         try:
-            schedule = planner.schedule_epoch(snapshot)
+            schedules.append(planner.schedule_epoch(snapshot))
         except InfeasibleError as error:
-            if not progress and not isinstance(error, EnergyBudgetError):
-                raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if epochs else error) from error
-            stop_reason = f"the run is predicted to stop early: {error}"
-            break
-        limit_finder.record_epoch(snapshot, schedule)
-        previous, snapshot = snapshot, advance_snapshot(snapshot, schedule, world)
-        epochs.append(_total_epoch(world, schedule, previous, snapshot))
-        progress, hop_count = progress + epochs[-1].progress, hop_count + len(schedule.hops)
-        if len(schedule.transfers):
-            schedules.append(schedule)
-        if schedule.recipe:
-            first_model = first_model or _build_model(planner, previous, snapshot)
-            algorithm = schedule.recipe.algorithm
-            if not phases or phases[-1].algorithm != algorithm:
-                phases.append(Phase(algorithm, schedule.start_s))
-            phases[-1].round_count += 1
-
-    totals, bound = _complete_run(scenario, world, epochs, stop_reason is None)
-    estimate = estimate_remaining_progress(planner.predictor, ProgressState())
-    round_count = max(totals.round_count, 1e-9)
-    reasons = dict.fromkeys(schedule.move_reason for schedule in schedules)
-    moves = np.concatenate([np.zeros(0, TRANSFER), *(epoch.transfers for epoch in schedules)])
-    return Forecast(
-        mission_time_s=totals.duration_s,
-        interval_s=(totals.duration_s * estimate.low, totals.duration_s * estimate.high),
-        reaches_target=totals.progress > 1 - 1e-9,
-        stop_reason=stop_reason or bound,
-        scheduled_s=snapshot.time_s,
-        round_count=round(totals.round_count),
-        samples_per_round=totals.sample_total / round_count,
-        trainers_per_round=totals.trainer_total / round_count,
-        phases=tuple(phases),
-        algorithms=_compare_algorithms(first_model, planner.initial_counts, snapshot.held_counts),
-        moved_tile_count=round(totals.moved_tile_count),
-        moved_share=totals.moved_tile_count / int(label_counts.sum()),
-        moved_bits=totals.moved_bits,
-        energy_wh=totals.energy_wh,
-        transfer_energy_wh=totals.transfer_energy_wh,
-        moves=moves[moves["tile_count"] > 0],
-        move_details=describe_transfers(world, schedules if has_details else ()),
-        move_reasons=tuple(filter(None, reasons)),
-        final_counts=snapshot.held_counts,
-        limit=limit_finder.find_limit(snapshot),
-    )
+            if snapshot.round_count or isinstance(error, EnergyBudgetError):
+                return schedules, f"the run is predicted to stop early: {error}"
+            raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if schedules else error) from error
+        snapshots.append(advance_snapshot(snapshot, schedules[-1], planner.world))
+    return schedules, None
 
 
-def build_first_model(scenario: Scenario, world: World, planner: Planner) -> JobModel | None:
-    """Return the model that the first round is chosen with, or None if no round is predicted."""
-    snapshot = planner.build_initial_snapshot()
-    while snapshot.time_s < scenario.training.horizon_s and snapshot.epoch < MAX_IDLE_EPOCH_COUNT:
-        schedule = planner.schedule_epoch(snapshot)
-        previous, snapshot = snapshot, advance_snapshot(snapshot, schedule, world)
-        if schedule.recipe:
-            return _build_model(planner, previous, snapshot)
-    return None
+def _estimate_downlink(scenario: Scenario, world: World, snapshot: PlannerInput) -> float:
+    """Return the time that the last checkpoints take from the leader to the ground."""
+    wait_s, bits = 60.0, count_final_bits(scenario)
+    while snapshot.leader is not None:
+        arrival_s = estimate_handover_arrival(world, snapshot, world.satellite_count, bits, wait_s)
+        if arrival_s < math.inf or wait_s > scenario.training.horizon_s:
+            return arrival_s - snapshot.time_s
+        wait_s *= 8
+    return 0.0
 
 
-def _build_model(planner: Planner, before: PlannerInput, after: PlannerInput) -> JobModel:
-    state = decode_state(after)
-    remaining_work = planner.estimate_remaining_work(before, state)
-    model = planner.selector.build_model(
-        before, state, remaining_work.round_s, remaining_work.remaining_s
-    )
-    return replace(model, current_index=None)
-
-
-def _compare_algorithms(
-    model: JobModel | None, initial_counts: IntArray, final_counts: IntArray
-) -> tuple[AlgorithmEstimate, ...]:
-    placements: dict[Literal["initial", "final"], IntArray] = {"initial": initial_counts}
-    if not np.array_equal(initial_counts, final_counts):
-        placements["final"] = final_counts
-    return tuple(
-        AlgorithmEstimate(
-            model.options[strategy.option_index].algorithm,
-            placement,
-            round(strategy.sample_total),
-            round(strategy.round_count),
-            strategy.round_s,
-            strategy.time_s,
-        )
-        for placement, counts in placements.items()
-        if model
-        for strategy in sorted(model.list_strategies(counts), key=lambda entry: entry.time_s)
-    )
-
-
-def _total_epoch(
-    world: World, schedule: Schedule, before: PlannerInput, after: PlannerInput
-) -> Totals:
-    trainer_count = len(schedule.training)
-    tile_hops = schedule.select_tile_hops()
-    return Totals(
-        duration_s=after.time_s - before.time_s,
-        progress=1 / decode_state(after).predicted_rounds if trainer_count else 0.0,
-        round_count=float(trainer_count > 0),
-        sample_total=float(schedule.sample_counts.sum()) / max(trainer_count, 1),
-        trainer_total=trainer_count,
-        energy_wh=after.spent_wh - before.spent_wh,
-        transfer_energy_wh=float(compute_radio_energy(world, tile_hops).sum()),
-        moved_tile_count=float(schedule.transfers["tile_count"].sum()),
-        moved_bits=float(tile_hops["bits"].sum()),
-    )
-
-
-def _complete_run(
-    scenario: Scenario, world: World, epochs: Sequence[Totals], may_continue: bool
-) -> tuple[Totals, str]:
-    """Return the totals at the first bound that the run meets, and a description of that bound."""
-    if not epochs:
-        return Totals._make([0.0] * len(Totals._fields)), "no epoch is predicted"
-    training, columns = scenario.training, np.array(epochs)
-    totals, rates = (
-        Totals(*rows.sum(0).tolist()) for rows in (columns, columns[len(epochs) // 2 :])
-    )
-    reached, missed = "the target is predicted", "the target is not predicted"
-    horizon = f"{missed} within training.horizon_s = {training.horizon_s:g}"
-    if totals.progress < 1 and totals.duration_s >= training.horizon_s:
-        return totals._replace(duration_s=training.horizon_s), horizon
-    if totals.progress >= 1:
-        excess_s = epochs[-1].duration_s * (totals.progress - 1) / epochs[-1].progress
-        if totals.duration_s - excess_s <= training.horizon_s:
-            return totals._replace(duration_s=totals.duration_s - excess_s), reached
-        return totals._replace(duration_s=training.horizon_s, progress=0.0), horizon
-    budget_wh = training.energy_budget_wh or math.inf
-    bounds = [
-        (1 - totals.progress, rates.progress, reached),
-        (training.horizon_s - totals.duration_s, rates.duration_s, horizon),
-        (
-            world.contacts.end_s - totals.duration_s,
-            rates.duration_s,
-            f"{missed} before the contact or sunlight table is exhausted, at "
-            f"{world.contacts.end_s:.0f} s",
-        ),
-        (
-            budget_wh - totals.energy_wh,
-            rates.energy_wh,
-            f"{missed} within training.energy_budget_wh = {budget_wh:g}",
-        ),
+def _name_limit(
+    scenario: Scenario, planner: Planner, final: PlannerInput, first: Decision, time_use: TimeUse
+) -> str:
+    world, state = planner.world, planner.restore_state(final)
+    rows = world.contacts.rows[
+        : int(world.contacts.get_overlapping(0, final.time_s).max(initial=0)) + 1
     ]
-    factor, reason = min((left / rate, reason) for left, rate, reason in bounds if rate > 0)
-    return Totals(*np.add(totals, max(factor, 0) * may_continue * np.array(rates)).tolist()), reason
+    if not final.round_count:
+        return "energy" if time_use.energy_wait_s > time_use.contact_wait_s else "ground contacts"
+    if (np.maximum(rows["source"], rows["target"]) >= world.satellite_count).all():
+        return "links"
+    if scenario.planner.policy != "planned":
+        may_move = planner.strategy.may_move(state)
+        if not may_move or planner.strategy.compute_demand(final, state, 0.0, 0.0).is_empty:
+            return "policy"
+    elif first.ideal_s > (1 - MAX_UNSAVED_SHARE) * first.outcome.time_s:
+        return "diminishing returns"
+    if final.leader is None and 2 * time_use.contact_wait_s > sum(time_use):
+        return "ground contacts"
+    if np.median(planner.redistributor.count_free_tiles(final)) < final.held_counts.shape[1]:
+        return "storage"
+    if final.spent_wh > (scenario.training.energy_budget_wh or math.inf) / 2:
+        return "energy budget"
+    # Could the median satellite afford to keep one link busy for one more router slot?
+    link_wh = (
+        (world.energy.transmit_w + world.energy.receive_w)
+        * planner.redistributor.router.slot_s
+        / 3600
+    )
+    spare_wh = planner.budget.compute_spare_energy(final, final.time_s)
+    return "energy" if np.median(spare_wh - link_wh) < 0 else "links"

@@ -77,7 +77,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     """
     slot_count, count = timeline.labels.shape
     slot_s, satellites = float(timeline.bounds_s[1] - timeline.bounds_s[0]), np.arange(count)
-    downlinks_s = _compute_downlink_times(timeline)
+    downlinks_s = compute_downlink_times(timeline)
     progress = np.where(satellites == leader, 0.0, -np.inf)
     stocks, recency = np.zeros(model.held_counts.shape), np.full(model.held_counts.shape, 0.5)
     predecessors, gains = np.tile(satellites, (slot_count, 1)), np.zeros(count)
@@ -128,7 +128,7 @@ def _spread(labels: IntArray, mask: BoolArray) -> BoolArray:
     return np.asarray(np.bincount(labels, mask)[labels] > 0)
 
 
-def _compute_downlink_times(timeline: Timeline) -> FloatArray:
+def compute_downlink_times(timeline: Timeline) -> FloatArray:
     """Return when a message that leaves a satellite in a slot can reach a station."""
     times_s = np.empty(timeline.labels.shape)
     later_s = np.full(len(times_s[0]), timeline.bounds_s[-1])

@@ -7,11 +7,10 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.planning.forecast import build_first_model
+from orbital_rebalancer.planning.cost_model import select_trainers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
-from orbital_rebalancer.prediction.defaults import ONE_GRADIENT_ALGORITHMS
 from orbital_rebalancer.prediction.trials import (
     MIN_PLATEAU_ROUND_COUNT,
     TrialSpec,
@@ -20,6 +19,7 @@ from orbital_rebalancer.prediction.trials import (
     select_satellites,
 )
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.trainer import Trainer
 from orbital_rebalancer.training.trial import render_tile_pool
 
@@ -30,7 +30,7 @@ MAX_TIME_RATIO = 1.5
 """An algorithm that is predicted to be this much slower than the first gets no trial."""
 ROUND_RATIO = 3.0
 """A trial ends at this multiple of its predicted rounds, or of the run's predicted samples."""
-MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 6, 150
+MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 6, 600
 
 
 def train_pilot(
@@ -40,7 +40,7 @@ def train_pilot(
     layout = trainer.model.layout
     planner = Planner(scenario, world, label_counts, dataset.spec.class_names, JobProfile(layout))
     try:
-        specs = _list_trials(scenario, world, planner)
+        specs = _list_trials(scenario, planner)
         pool = render_tile_pool(scenario, dataset, world)
         results = map_in_workers(
             lambda spec: run_trial(scenario, dataset, pool, trainer, spec), specs, len(specs)
@@ -56,36 +56,37 @@ def train_pilot(
     return fit_calibration(scenario, layout, results), len(specs), sample_count
 
 
-def _list_trials(scenario: Scenario, world: World, planner: Planner) -> list[TrialSpec]:
-    """Shrink the best strategies for the initial and the balanced placement to a few satellites."""
-    model, initial_counts = build_first_model(scenario, world, planner), planner.initial_counts
-    specs: list[TrialSpec] = []
-    if model is None:
-        return specs
-    for counts in initial_counts, compute_balanced_counts(initial_counts):
-        strategies = sorted(model.list_strategies(counts), key=lambda strategy: strategy.time_s)
-        best = strategies[0]
-        trainer_count = best.trainer_share * model.reach.can_train.sum(1).max()
-        run_sample_count = best.round_count * best.sample_total * trainer_count
-        for strategy in strategies[:ALGORITHM_COUNT]:
-            if strategy.time_s > MAX_TIME_RATIO * best.time_s:
+def _list_trials(scenario: Scenario, planner: Planner) -> list[TrialSpec]:
+    """Shrink the best actions for the initial and the balanced placement to a few satellites."""
+    snapshot, specs = planner.build_initial_snapshot(), list[TrialSpec]()
+    search = planner.strategy.build_search(snapshot, planner.restore_state(snapshot), 0.0)
+    is_in_orbit = search.ideal_actions[0].is_in_orbit
+    ideal_actions = [action for action in search.ideal_actions if action.is_in_orbit == is_in_orbit]
+    for counts, actions in (
+        (planner.initial_counts, search.list_unmoved_actions(is_in_orbit)),
+        (compute_balanced_counts(planner.initial_counts), ideal_actions),
+    ):
+        best = search.predict_outcome(actions[0])
+        for action in actions[:ALGORITHM_COUNT]:
+            outcome = search.predict_outcome(action)
+            if not outcome.time_s < MAX_TIME_RATIO * best.time_s:
                 break
-            recipe = planner.selector.recipes[strategy.option_index]
-            trainer_counts = counts[model.select_trainers(counts, strategy) & counts.any(1)]
+            recipe = planner.strategy.get_option(action).recipe
+            trainer_counts = counts[select_trainers(counts, action.trainer_share) & counts.any(1)]
             held_counts = select_satellites(trainer_counts, MAX_SATELLITE_COUNT)
-            sample_total = strategy.sample_total
-            if recipe.algorithm in ONE_GRADIENT_ALGORITHMS:
+            sample_total = min(action.sample_total, scenario.training.max_samples_per_round)
+            if sends_one_gradient(recipe.algorithm):
                 # The sum of the gradients does not depend on how many satellites share the batch.
-                ratio = len(trainer_counts) / len(held_counts)
-                sample_total, held_counts = sample_total * ratio, held_counts * math.ceil(ratio)
+                sample_total = max(outcome.sample_count / outcome.round_count / len(held_counts), 1)
+                held_counts = held_counts * math.ceil(len(trainer_counts) / len(held_counts))
             round_limit = min(
-                max(ROUND_RATIO * strategy.round_count, MIN_PLATEAU_ROUND_COUNT),
+                max(ROUND_RATIO * outcome.round_count, MIN_PLATEAU_ROUND_COUNT),
                 max(
-                    ROUND_RATIO * run_sample_count / sample_total / len(held_counts),
+                    ROUND_RATIO * best.sample_count / sample_total / len(held_counts),
                     MIN_ROUND_LIMIT,
                 ),
                 MAX_ROUND_LIMIT,
-                scenario.training.horizon_s / strategy.round_s,
+                scenario.training.horizon_s / outcome.round_s,
             )
             # The run's own seed is left out, so that the pilot does not preview its outcome.
             seed = (scenario.seed + 1 + len(specs)) % 2**32

@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
@@ -15,12 +16,16 @@ from orbital_rebalancer.prediction.progress import (
     estimate_remaining_progress,
     record_accuracy,
     record_progress,
+    scale_progress,
 )
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
 
 SMOOTHING = 0.4
 """Weight of the newest round in the moving averages."""
+MIN_REMAINING_SHARE = 0.1
+"""A job that has not ended is assumed to need at least this share of its progress again."""
+MAX_REVIEWED_S = 6000.0
 
 
 class SolvedFlows(msgspec.Struct, frozen=True):
@@ -37,20 +42,11 @@ class SolvedFlows(msgspec.Struct, frozen=True):
         return FlowPlan.from_bytes(self.payload)
 
 
-class TrainingChoice(msgspec.Struct, frozen=True):
-    """The recipe of the next rounds, and the bounds within which the scheduler shapes them."""
-
-    option_index: int = 0
-    excluded_satellites: tuple[int, ...] = ()
-    max_sample_total: int | None = None
-
-
 class PlannerState(msgspec.Struct, kw_only=True):
     """The defaults are the state before the first epoch."""
 
     progress: ProgressState = msgspec.field(default_factory=ProgressState)
-    round_count: int = 0
-    """Rounds recorded in progress."""
+    remaining_progress: float = 1.0
     accuracy_count: int = 0
     """Accuracies recorded in progress."""
     predicted_rounds: float = 1e6
@@ -68,29 +64,20 @@ class PlannerState(msgspec.Struct, kw_only=True):
     adopted_flows: SolvedFlows | None = None
     pending_flows: SolvedFlows | None = None
     next_solve_s: float = 0.0
-    solve_backoff_s: float = 0.0
-    choice: TrainingChoice = TrainingChoice()
-    trained_index: int | None = None
-    """The option of the last scheduled round."""
-    switch_count: int = 0
-    overheads: tuple[tuple[float, float], ...] = ()
-    """Per option: TrainingOption.overhead_s and trainer_wh."""
-    turnover: float = 1.0
-    """Reach.turnover at the last review of choice."""
-    has_transient_trainers: bool | msgspec.UnsetType = msgspec.UNSET
-    """True once a job that can pool samples had Reach.has_transient_trainers; else not encoded."""
-    typical_round_count: float = math.inf
-    typical_time_s: float = 0.0
-    """What the job model then predicted for a run from scratch, over the coming contacts."""
-    reviewed_counts_hash: int = 0
-    next_review_progress: float = 0.0
-
-    @property
-    def has_changing_contacts(self) -> bool:
-        return self.turnover >= TUNING.min_changing_turnover
+    backoff_count: float = 0.0
+    """Solve intervals between the last solve and the next."""
+    decision: Decision = Decision()
+    pending_decision: Decision | None = None
+    review_s: float = 0.0
+    review_progress: float = 0.0
+    """When pending_decision applies or, without one, when the next search is due."""
+    round_scales: dict[int, float] = {}
+    """Per option that has trained: the factor on its predicted rounds."""
+    skipped_s: float = 0.0
+    """Time spent waiting for better rounds."""
 
     def to_bytes(self) -> bytes:
-        return msgspec.msgpack.encode(self)
+        return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars
 
     def record_draft(self, draft: RoundDraft, start_s: float) -> None:
         """Update the round statistics, unless the draft has no round."""
@@ -106,21 +93,54 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.mean_round_s += weight * (self.round_s - self.mean_round_s)
         self.mean_sample_total += weight * (sample_total - self.mean_sample_total)
 
-    def get_expected_rounds(self) -> float:
-        """Return the rounds of a run from scratch. One round is typical only without turnover."""
-        return self.typical_round_count if self.has_changing_contacts else self.predicted_rounds
+    def get_remaining_progress(self, option_index: int) -> float:
+        """Return the option's remaining rounds, as a share of those predicted for a whole job."""
+        current_index = self.decision.action.option_index
+        if option_index == current_index or not self.progress.progress:
+            return self.remaining_progress * self.round_scales.get(option_index, 1.0)
+        kept_share = TUNING.switch_share * self.progress.progress / self._final_progress
+        return (1 - kept_share) * self._estimate_scale(option_index)
 
-    def estimate_remaining_work(
-        self, predictor: Predictor, max_remaining_s: float
-    ) -> RemainingWorkEstimate:
-        """Extrapolate the recent rounds. Before the first one, no energy is kept for training."""
-        if not self.round_s:
-            return RemainingWorkEstimate(1.0, max_remaining_s, 0.0)
-        share = estimate_remaining_progress(predictor, self.progress).median
-        remaining_s = max(share * self.get_expected_rounds(), 1.0) * self.round_s
+    def predict_remaining_share(self) -> float:
+        """Return the part of the decision's outcome that is still ahead."""
+        remaining = self.get_remaining_progress(self.decision.action.option_index)
+        return remaining / self.decision.remaining_progress
+
+    def predict_remaining_time(self) -> float:
+        return self.predict_remaining_share() * self.decision.outcome.time_s
+
+    def adopt_decision(self, decision: Decision, time_s: float) -> None:
+        """Apply decision from time_s on, and keep what the run has shown of a replaced option."""
+        old_index, index = self.decision.action.option_index, decision.action.option_index
+        if index != old_index and self.progress.progress:
+            self.round_scales = self.round_scales | {
+                old_index: self.round_scales.get(old_index, 1.0) * self._final_progress,
+                index: self._estimate_scale(index),
+            }
+            self.progress = scale_progress(
+                self.progress, TUNING.switch_share / self._final_progress
+            )
+            self.remaining_progress = 1 - self.progress.progress
+        self.decision, self.pending_decision, progress = decision, None, self.progress.progress
+        remaining_s = min(decision.outcome.time_s, 2 * decision.ideal_s, MAX_REVIEWED_S)
+        self.review_s = time_s + TUNING.review_share * (time_s + remaining_s)
+        self.review_progress = progress + TUNING.review_share * max(progress, 1)
+
+    def estimate_remaining_work(self, max_remaining_s: float) -> RemainingWorkEstimate:
+        """Extrapolate the recent rounds. No energy is kept for training that has to wait."""
         return RemainingWorkEstimate(
-            self.mean_round_s, min(remaining_s, max_remaining_s), self.mean_sample_total
+            self.mean_round_s or self.decision.outcome.round_s,
+            min(max(self.predict_remaining_time(), self.round_s), max_remaining_s),
+            self.is_training * (self.mean_sample_total or self.decision.action.sample_total),
         )
+
+    @property
+    def _final_progress(self) -> float:
+        return self.progress.progress + self.remaining_progress
+
+    def _estimate_scale(self, option_index: int) -> float:
+        scale = self.round_scales.get(self.decision.action.option_index, 1.0) * self._final_progress
+        return self.round_scales.get(option_index, min(scale, math.pow(scale, TUNING.switch_share)))
 
 
 def decode_state(snapshot: PlannerInput) -> PlannerState:
@@ -130,14 +150,20 @@ def decode_state(snapshot: PlannerInput) -> PlannerState:
     return msgspec.msgpack.decode(snapshot.planner_state, type=PlannerState)
 
 
-def restore_state(snapshot: PlannerInput, target_accuracy: float) -> PlannerState:
+def restore_state(
+    snapshot: PlannerInput, predictor: Predictor, target_accuracy: float
+) -> PlannerState:
     """Decode snapshot.planner_state and record the rounds and accuracies since it was written."""
     state = decode_state(snapshot)
-    for _ in range(state.round_count, snapshot.round_count):
-        state.progress = record_progress(state.progress, state.predicted_rounds)
-    for accuracy in snapshot.accuracies[state.accuracy_count :]:
-        state.progress = record_accuracy(state.progress, accuracy, target_accuracy)
-    state.round_count = snapshot.round_count
-    # The ground leaves out the newest accuracy, which a leader in orbit may have recorded.
+    scale = state.round_scales.get(state.decision.action.option_index, 1.0)
+    for _ in range(state.progress.round_count, snapshot.round_count):
+        state.progress = record_progress(state.progress, scale * state.predicted_rounds)
+    for index in range(state.accuracy_count, len(snapshot.accuracies)):
+        round_count = snapshot.version_rounds[index] if snapshot.version_rounds else index + 1
+        accuracy = snapshot.accuracies[index]
+        if state.progress.evaluated_count < round_count <= state.progress.round_count:
+            state.progress = record_accuracy(state.progress, accuracy, target_accuracy, round_count)
     state.accuracy_count = max(state.accuracy_count, len(snapshot.accuracies))
+    estimate = estimate_remaining_progress(predictor, state.progress)
+    state.remaining_progress = max(estimate.median, MIN_REMAINING_SHARE * state.progress.progress)
     return state

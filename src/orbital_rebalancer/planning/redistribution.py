@@ -1,112 +1,46 @@
-"""Connects the policy and the router to an epoch's draft."""
+"""Decides when flows are solved, gives the router its budgets, and packs its routes."""
 
 import math
+import time
 from collections.abc import Sequence
 from itertools import chain
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.demand import Demand, PlanningContext
-from orbital_rebalancer.planning.planner_state import PlannerState
-from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
-from orbital_rebalancer.planning.policies.no_transfer import NonePolicy
-from orbital_rebalancer.planning.policies.registry import (
-    build_policy,
-    get_initial_counts,
-    moves_before_training,
-)
+from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, sum_radio_energy
+from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy, sum_radio_energy
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, TransferReservation
 from orbital_rebalancer.planning.scheduling.pricing import (
     RemainingWorkEstimate,
     price_transfer_energy,
 )
 from orbital_rebalancer.planning.snapshots import apply_transfers
-from orbital_rebalancer.planning.strategy import StrategySelector
+from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
-from orbital_rebalancer.planning.valuation import (
-    compute_transfer_allowance,
-    limit_to_training_reserve,
-)
-from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
-
-
-class FlowProblem(NamedTuple):
-    """The arguments of Router.solve, and where its budgets exceed the surplus."""
-
-    demand: Demand
-    state: RoutingState
-    start_s: float
-    end_s: float
-    displaces_training: BoolArray
-    max_energy_wh: float = math.inf
-    """What training.energy_budget_wh leaves for these flows."""
+MIN_INTERVAL_TILE_COUNT = 4
 
 
 class Redistributor:
-    """States flow problems, solves them and packs the result around a round."""
+    """A solve either blocks its epoch, or runs beside a round and is adopted by a later epoch."""
 
-    def __init__(
-        self,
-        scenario: Scenario,
-        world: World,
-        selector: StrategySelector,
-        budget: EnergyBudget,
-        label_counts: IntArray,
-        class_names: Sequence[str],
-    ) -> None:
+    def __init__(self, scenario: Scenario, world: World, strategy: Strategy) -> None:
         self._scenario, self._world = scenario, world
-        self._selector, self._budget = selector, budget
-        satellite_names = world.node_names[: world.satellite_count]
-        self.policy = build_policy(scenario, satellite_names, class_names, label_counts)
+        self._strategy, self._budget = strategy, strategy.budget
         self.router = Router(world, scenario.data.tile_bytes)
         self._capacities = np.minimum(world.storage_bytes / scenario.data.tile_bytes, 2**40)
-        self.tile_s = selector.tile_s
-        self.initial_counts = get_initial_counts(self.policy, label_counts)
-        self.moves_before_training = moves_before_training(self.policy)
-
-    def build_context(
-        self,
-        snapshot: PlannerInput,
-        planner_state: PlannerState,
-        remaining_work: RemainingWorkEstimate,
-        delay_s: float,
-        hop_cost_s: float,
-    ) -> PlanningContext:
-        """Return what a policy reads to decide on transfers that start after delay_s."""
-        model = self._selector.build_model(
-            snapshot, planner_state, remaining_work.round_s, remaining_work.remaining_s
-        )
-        # Skew favours small rounds, which hide the value of moving.
-        strategy = model.choose_strategy(compute_balanced_counts(snapshot.held_counts))
-        sample_totals = np.ceil(model.scale_sample_total(strategy.sample_total)).astype(np.int64)
-        return PlanningContext(
-            scenario=self._scenario,
-            predictor=model.options[strategy.option_index].predictor,
-            time_s=snapshot.time_s,
-            round_count=snapshot.round_count,
-            initial_counts=self.initial_counts,
-            held_counts=snapshot.held_counts,
-            sample_totals=sample_totals * ~snapshot.silent,
-            round_s=remaining_work.round_s,
-            remaining_s=remaining_work.remaining_s,
-            arrival_s=delay_s + remaining_work.round_s,
-            job_model=model,
-            hop_cost_s=hop_cost_s,
-        )
+        self.tile_s = self._budget.hop_s * scenario.data.tile_bytes / scenario.training.model_bytes
 
     def count_free_tiles(self, snapshot: PlannerInput) -> IntArray:
         """Return the tiles that each satellite can store besides those that it owns."""
@@ -115,63 +49,100 @@ class Redistributor:
             owned_counts += snapshot.retained_counts
         return np.asarray(np.maximum(self._capacities.astype(np.int64) - owned_counts, 0))
 
-    def build_problem(
+    def solve_beside_round(
         self,
         snapshot: PlannerInput,
-        planner_state: PlannerState,
+        state: PlannerState,
         draft: RoundDraft,
-        remaining_work: RemainingWorkEstimate,
-        start_s: float,
-        end_s: float,
-    ) -> FlowProblem:
-        """Ask the policy what should move in [start_s, end_s]."""
-        snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
-        energy = price_transfer_energy(self._world, self._budget, snapshot, remaining_work, end_s)
-        state = self._build_state(
-            snapshot, draft, remaining_work, energy.budgets_wh, energy.prices_s_per_wh
-        )
-        no_demand = Demand.from_counts(snapshot.held_counts, 0, 0)
-        if isinstance(self.policy, NonePolicy):
-            return FlowProblem(no_demand, state, start_s, end_s, np.zeros_like(snapshot.silent))
-        context = self.build_context(
-            snapshot,
-            planner_state,
-            remaining_work,
-            start_s - snapshot.time_s,
-            self.router.estimate_hop_cost(state),
-        )
-        demand = self.policy.compute_demand(context)
-        is_training = remaining_work.sample_total > 0
-        if is_training and demand.is_mandatory and not demand.is_empty:
-            demand, state = limit_to_training_reserve(demand, context, state, energy)
-        if self.moves_before_training and (is_training or _is_balanced(demand, context)):
-            demand = no_demand
-        state = msgspec.structs.replace(state, waits_for_contacts=not is_training)
-        return FlowProblem(
-            demand,
-            state,
-            start_s,
-            end_s,
-            state.energy_budgets_wh > energy.surplus_wh,
-            compute_transfer_allowance(context, demand),
-        )
+        packed: PackedTransfers,
+    ) -> SolvedFlows | None:
+        """Return the flows that follow the adopted ones, if their solve is due."""
+        planning_s = self._strategy.charge_planning(snapshot.leader is not None)
+        start_s = max(draft.forest.deadline_s, snapshot.time_s + planning_s)
+        remaining = packed.remaining
+        if start_s + state.round_s / 2 < (
+            remaining.end_s if remaining.routes else state.next_solve_s
+        ):
+            return None
+        # Solve from the state that the flows already under way will leave.
+        held_counts = apply_transfers(snapshot, packed.transfers).held_counts
+        held_counts = np.maximum(held_counts + remaining.get_count_changes(*held_counts.shape), 0)
+        levels_wh = snapshot.levels_wh - compute_radio_energy(self._world, packed.hops)
+        levels_wh -= self.compute_plan_energy(remaining)
+        snapshot = msgspec.structs.replace(snapshot, held_counts=held_counts, levels_wh=levels_wh)
+        return self.solve(snapshot, state, draft, start_s)
 
-    def solve(self, problem: FlowProblem) -> FlowPlan:
-        """Return the routes of problem, scaled down to its max_energy_wh."""
-        plan = self.router.solve(problem.demand, problem.state, problem.start_s, problem.end_s)
-        energy_wh = float(self.compute_plan_energy(plan).sum())
-        if energy_wh <= problem.max_energy_wh:
+    def solve(
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft, start_s: float
+    ) -> SolvedFlows | None:
+        """Route the demand from start_s on, or return None without one. Back off if none moves."""
+        if not self._strategy.may_move(state) or start_s + 1 >= self._world.contacts.end_s:
+            return None
+        wall_start_s, work = time.perf_counter(), self._estimate_work(snapshot, state)
+        interval_s = self._choose_interval(snapshot, draft, work)
+        end_s, flows = start_s + interval_s, None
+        snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
+        energy = price_transfer_energy(self._world, self._budget, snapshot, work, end_s)
+        budgets_wh = energy.surplus_wh
+        if state.decision.reason:  # Only a move that saves time may take energy from training.
+            budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
+        routing = self._build_state(snapshot, draft, work, budgets_wh, energy.prices_s_per_wh)
+        routing = msgspec.structs.replace(routing, waits_for_contacts=not state.is_training)
+        demand = self._strategy.compute_demand(
+            snapshot, state, start_s - snapshot.time_s, self.router.estimate_hop_cost(routing)
+        )
+        plan = self._fit_energy_budget(
+            self.router.solve(demand, routing, start_s, end_s), snapshot, state
+        )
+        if not demand.is_empty:
+            wall_s = time.perf_counter() - wall_start_s
+            is_displaced = self.compute_plan_energy(plan) > energy.surplus_wh
+            flows = SolvedFlows(
+                plan.to_bytes(),
+                snapshot.time_s,
+                snapshot.time_s
+                + self._strategy.charge_planning(snapshot.leader is not None, wall_s),
+                tuple(np.flatnonzero(is_displaced & (budgets_wh > energy.surplus_wh)).tolist()),
+                demand.reason,
+            )
+        # Satellites that the epoch does not reach may bring a new demand at any time.
+        growth = 2 * np.isfinite(draft.forest.arrivals_s[: len(budgets_wh)]).mean()
+        backoff_count = min(max(growth * state.backoff_count, 1), TUNING.max_backoff_interval_count)
+        state.backoff_count = float(backoff_count * plan.is_empty)
+        state.next_solve_s = plan.is_empty * (start_s + state.backoff_count * interval_s)
+        return flows
+
+    def _choose_interval(
+        self, snapshot: PlannerInput, draft: RoundDraft, work: RemainingWorkEstimate
+    ) -> float:
+        # Short intervals follow the contacts, and deliver the first tiles of every class early.
+        slot_s = self.router.slot_s
+        interval_s = min(TUNING.interval_share * slot_s, work.remaining_s / TUNING.min_solve_count)
+        # Capacities are whole tiles, so a link needs time for several.
+        interval_s = max(interval_s, min(MIN_INTERVAL_TILE_COUNT * self.tile_s, slot_s))
+        epoch_s = draft.forest.deadline_s - snapshot.time_s
+        planning_s = self._strategy.charge_planning(snapshot.leader is not None)
+        return epoch_s * max(round(interval_s / epoch_s), math.ceil(planning_s / epoch_s), 1)
+
+    def _fit_energy_budget(
+        self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState
+    ) -> FlowPlan:
+        """Scale plan down to the part of training.energy_budget_wh that training does not need."""
+        training_wh = state.predict_remaining_share() * state.decision.outcome.training_wh
+        spare_wh = (self._scenario.training.energy_budget_wh or math.inf) - snapshot.spent_wh
+        spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, 0)
+        if (energy_wh := float(self.compute_plan_energy(plan).sum())) <= spare_wh:
             return plan
-        share, replace = problem.max_energy_wh / energy_wh, msgspec.structs.replace
+        share, replace = spare_wh / energy_wh, msgspec.structs.replace
         routes = [replace(route, tile_count=int(share * route.tile_count)) for route in plan.routes]
         return replace(plan, routes=tuple(route for route in routes if route.tile_count))
 
+    def _estimate_work(self, snapshot: PlannerInput, state: PlannerState) -> RemainingWorkEstimate:
+        horizon_s = self._scenario.training.horizon_s
+        return state.estimate_remaining_work(max(horizon_s - snapshot.time_s, 1))
+
     def pack(
-        self,
-        plan: FlowPlan,
-        snapshot: PlannerInput,
-        draft: RoundDraft,
-        remaining_work: RemainingWorkEstimate,
+        self, plan: FlowPlan, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
     ) -> PackedTransfers:
         """Fit the plan into the draft. Restorations get the surplus energy and little more."""
         is_continuing = snapshot.open_transfers.is_incomplete.any()
@@ -180,8 +151,11 @@ class Redistributor:
         budget, deadline_s = self._budget, draft.forest.deadline_s
         _, reserves_wh = budget.get_relay_reserves(deadline_s)
         # A satellite stays eligible only if it starts the next round with a batch's energy.
-        reserves_wh += 2 * budget.leaf_wh + Recipe().batch_size * budget.sample_wh
-        limits_wh = draft.margins_wh - reserves_wh
+        batch_size = self._strategy.get_option(state.decision.action).demand.min_sample_count
+        batch_wh = 2 * budget.leaf_wh + batch_size * budget.sample_wh
+        batch_wh[list(state.adopted_flows.displaced_satellites if state.adopted_flows else ())] = 0
+        limits_wh = draft.margins_wh - reserves_wh - batch_wh
+        remaining_work = self._estimate_work(snapshot, state)
         # Rounding must not cost a route its last tile.
         budgets_wh = 1.001 * self.compute_plan_energy(plan)
         sources = snapshot.open_transfers.rows["source"][snapshot.open_transfers.is_incomplete]
@@ -200,10 +174,10 @@ class Redistributor:
             # Relaying can keep a satellite inside its relay reserve indefinitely.
             limits_wh = np.maximum(limits_wh, np.minimum(minimum_wh, draft.margins_wh))
         budgets_wh = np.maximum(np.minimum(budgets_wh, limits_wh), 0)
-        state = self._build_state(
+        routing = self._build_state(
             snapshot, draft, remaining_work, budgets_wh, np.zeros_like(budgets_wh)
         )
-        return self.router.pack(plan, state)
+        return self.router.pack(plan, routing)
 
     def reserve_resources(
         self, plan: FlowPlan, displaced_satellites: Sequence[int], snapshot: PlannerInput
@@ -273,7 +247,3 @@ class Redistributor:
 def _has_lost_most_tiles(snapshot: PlannerInput) -> bool:
     """Return whether restorations are worth more than training on what is left."""
     return bool(snapshot.missing_counts.sum() > snapshot.held_counts.sum())
-
-
-def _is_balanced(demand: Demand, context: PlanningContext) -> bool:
-    return bool(demand.request_counts.sum() <= TUNING.balance_tolerance * context.held_counts.sum())

@@ -1,275 +1,198 @@
-"""Chooses the algorithm and the trainers for the current placement, and drafts their round."""
+"""Runs the search when a review is due, and states the demand of the policy that constrains it."""
 
-import math
-from functools import cache
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.job_model import JobModel, TrainingOption
-from orbital_rebalancer.planning.planner_state import SMOOTHING, PlannerState, TrainingChoice
+from orbital_rebalancer.planning.actions import Action, Decision, TrainingOption
+from orbital_rebalancer.planning.cohorts import Cohorts
+from orbital_rebalancer.planning.cost_model import CostModel
+from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO, LeaderPlanner
+from orbital_rebalancer.planning.moves import build_floor_demand
+from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
-from orbital_rebalancer.planning.reach import sample_reach
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
+from orbital_rebalancer.planning.policies.registry import build_policy, get_initial_counts
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
-from orbital_rebalancer.planning.scheduling.epoch import (
-    LOOKAHEAD_ROUND_COUNT,
-    MIN_LOOKAHEAD_S,
-    RoundDraft,
-    TransferReservation,
-    draft_round,
-)
+from orbital_rebalancer.planning.search import Search
+from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.prediction.defaults import ONE_GRADIENT_ALGORITHMS, get_min_sample_count
-from orbital_rebalancer.prediction.predictor import bind_held_counts, build_predictor
-from orbital_rebalancer.prediction.progress import estimate_remaining_progress
+from orbital_rebalancer.prediction.defaults import get_min_sample_count
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
 
+MIN_SPAN_S = 30.0
+MAX_SATELLITE_SECONDS = 8e6
+MAX_SATELLITE_SLOT_COUNT = 80_000
+"""Bounds on a timeline's span and slots, each times the satellites, and so on a search's time."""
 
-class StrategySelector:
-    """The methods update the choice and the measured overheads in the state that they are given."""
+
+class Strategy:
+    """The methods update the decision and the leader's path in the state that they are given."""
 
     def __init__(
         self,
         scenario: Scenario,
         world: World,
-        profile: JobProfile,
-        budget: EnergyBudget,
         label_counts: IntArray,
+        class_names: Sequence[str],
+        profile: JobProfile,
     ) -> None:
-        self._training, self._world = scenario.training, world
-        self._scenario, self._budget = scenario, budget
-        self.recipes = list_recipes(scenario, profile.layout, world, label_counts)
-        self.costs = [
-            compute_round_cost(recipe, profile.layout, scenario) for recipe in self.recipes
+        self._scenario, self._world = scenario, world
+        self.budget = EnergyBudget(world, scenario.training)
+        self.leaders = LeaderPlanner(scenario, world, self.budget)
+        satellite_names = world.node_names[: world.satellite_count]
+        self._policy = build_policy(scenario, satellite_names, class_names, label_counts)
+        self.initial_counts = get_initial_counts(scenario, label_counts)
+        balanced_counts = compute_balanced_counts(label_counts)
+        self._baselines = {"full": balanced_counts, "floor:100": np.full_like(label_counts, 100)}
+
+        def build_option(recipe: Recipe) -> TrainingOption:
+            cost = compute_round_cost(recipe, profile.layout, scenario)
+            ground_s = scenario.ground.round_overhead_s + cost.server_s
+            demand = RoundDemand(cost, get_min_sample_count(recipe), ground_s)
+            return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
+
+        layout = profile.layout
+        self._options = [
+            list(map(build_option, list_recipes(scenario, layout, world, label_counts, key)))
+            for key in (False, True)
         ]
-        self.predictors = [build_predictor(scenario, profile, recipe) for recipe in self.recipes]
-        self.demands = [
-            RoundDemand(
-                cost,
-                get_min_sample_count(recipe),
-                scenario.ground.round_overhead_s + cost.server_s,
+
+    def get_option(self, action: Action) -> TrainingOption:
+        return self._options[action.is_in_orbit][action.option_index]
+
+    def charge_planning(self, is_in_orbit: bool, measured_s: float = 0.0) -> float:
+        """Return the mission time of a search or solve that took measured_s of wall-clock time."""
+        planning_s = self._scenario.planner.planning_s
+        planning_s = measured_s if planning_s == "measured" else planning_s
+        return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
+
+    def review_decision(self, snapshot: PlannerInput, state: PlannerState) -> None:
+        """Search if that is due. In orbit, the result applies only after the time it is charged."""
+        is_in_orbit, start_s = snapshot.leader is not None, snapshot.time_s
+        if is_in_orbit:
+            self._update_path(snapshot, state)
+        is_due = start_s >= state.review_s or state.progress.progress >= state.review_progress
+        if is_in_orbit != (state.pending_decision or state.decision).action.is_in_orbit or (
+            is_due and not state.pending_decision
+        ):
+            state.pending_decision = self.decide(snapshot, state)
+            state.review_s = start_s + is_in_orbit * self.charge_planning(True)
+        if state.pending_decision and state.review_s <= start_s:
+            state.adopt_decision(state.pending_decision, start_s)
+
+    def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
+        """Search, and search again over a longer timeline if the result far outlasts the first."""
+        time_s = state.predict_remaining_time() if state.review_s else 0.0
+        decision = self._decide_within(snapshot, state, time_s)
+        if decision.outcome.time_s > 2 * (time_s := max(time_s, decision.ideal_s)):
+            return self._decide_within(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
+        return decision
+
+    def build_search(self, snapshot: PlannerInput, state: PlannerState, time_s: float) -> Search:
+        """Return a search whose timeline covers time_s and the job on ideal data, if affordable."""
+        aggregator = self._scenario.training.aggregator if snapshot.leader is None else "orbit"
+        choices = {"ground": [False], "orbit": [True], "auto": [False, True]}[aggregator]
+        if True in choices:
+            self._update_path(snapshot, state)
+        max_span_s = MAX_SATELLITE_SECONDS / max(self._world.satellite_count, 100)
+        while True:
+            span_s = min(max(TUNING.span_ratio * time_s, MIN_SPAN_S), max_span_s)
+            search = Search(
+                {key: self.build_model(snapshot, state, key, span_s) for key in choices}
             )
-            for recipe, cost in zip(self.recipes, self.costs, strict=True)
-        ]
-        self._can_pool = [
-            recipe.algorithm in ONE_GRADIENT_ALGORITHMS
-            and self._training.sampler == "quota"
-            and self._training.min_participation == "auto"
-            for recipe in self.recipes
-        ]
-        tile_ratio = scenario.data.tile_bytes / scenario.training.model_bytes
-        self.tile_s = budget.hop_s * tile_ratio
-        self._tile_wh = float(np.median(budget.leaf_wh)) * tile_ratio
-
-    def get_sampler(self, state: PlannerState, option_index: int) -> str:
-        """Return the sampler of an option. A summed gradient depends only on the pooled samples."""
-        is_pooled = state.has_transient_trainers is True and self._can_pool[option_index]
-        return "pooled" if is_pooled else self._training.sampler
-
-    def get_recipe(self, state: PlannerState) -> Recipe:
-        """Return the recipe of the next round."""
-        recipe = self.recipes[state.choice.option_index]
-        if self.get_sampler(state, state.choice.option_index) != "pooled":
-            return recipe
-        weight = min(recipe.max_class_weight, TUNING.max_pooled_class_weight)
-        return msgspec.structs.replace(recipe, max_class_weight=weight)
+            time_s = min(search.predict_outcome(search.ideal_actions[0]).time_s, 16 * span_s)
+            if time_s <= span_s or span_s == max_span_s:
+                return search
 
     def build_model(
-        self, snapshot: PlannerInput, state: PlannerState, round_s: float, remaining_s: float
-    ) -> JobModel:
-        """Return the model of the job's next remaining_s, in rounds of about round_s."""
-        overheads = state.overheads or ((0.0, 0.0),) * len(self.predictors)
-        if state.has_transient_trainers is True:
-            # A job that outlasts its prediction needs tiles for later contacts too.
-            remaining_s = max(remaining_s, TUNING.min_lookahead_ratio * snapshot.time_s)
-        return JobModel(
-            training=self._training,
-            options=[
-                TrainingOption(
-                    recipe.algorithm,
-                    predictor,
-                    *overhead,
-                    demand.min_sample_count,
-                    demand.cost.sample_cost,
-                    demand.cost.fixed_sample_cost,
-                    self.get_sampler(state, index) == "pooled",
-                )
-                for index, (recipe, predictor, demand, overhead) in enumerate(
-                    zip(self.recipes, self.predictors, self.demands, overheads, strict=True)
-                )
-            ],
-            current_index=state.trained_index,
-            switch_count=state.switch_count,
-            reach=sample_reach(self._world, self._budget, snapshot, round_s, remaining_s),
-            tiles_per_s=self._world.tiles_per_s,
-            sample_wh=self._budget.sample_wh,
-            remaining_share=estimate_remaining_progress(self.predictors[0], state.progress).median,
-            remaining_wh=(self._training.energy_budget_wh or math.inf) - snapshot.spent_wh,
-            tile_s=self.tile_s,
-            tile_wh=self._tile_wh,
-            has_transient_trainers=state.has_transient_trainers is True,
+        self, snapshot: PlannerInput, state: PlannerState, is_in_orbit: bool, span_s: float
+    ) -> CostModel:
+        """Return the cost model over the next span_s."""
+        world = self._world
+        span_s = max(min(span_s, world.energy.end_s - snapshot.time_s), 1e-3)
+        slot_count = min(MAX_SATELLITE_SLOT_COUNT / world.satellite_count, span_s / 10)
+        timeline = build_timeline(world, snapshot, span_s, max(int(slot_count), 4))
+        return CostModel(
+            self._scenario,
+            world,
+            self.budget,
+            snapshot,
+            self.initial_counts,
+            Cohorts(timeline, state.path if is_in_orbit else None),
+            self._options[is_in_orbit],
+            [state.get_remaining_progress(index) for index in range(len(self._options[0]))],
+            self._baselines,
+            self.charge_planning(is_in_orbit),
         )
 
-    def draft_round(
-        self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
-    ) -> RoundDraft | None:
-        """Return the best affordable round, or None."""
+    def may_move(self, state: PlannerState) -> bool:
+        """Return whether compute_demand can be other than empty."""
+        return bool(self._policy or state.decision.reason)
 
-        @cache
-        def draft_choice(choice: TrainingChoice) -> RoundDraft | None:
-            return self._draft_choice(snapshot, state, choice, reservation)
-
-        round_s, round_count = state.mean_round_s, state.get_expected_rounds()
-        if state.trained_index is None:
-            drafts = [draft_choice(TrainingChoice(index)) for index in range(len(self.predictors))]
-            if not any(drafts):
-                return None
-            state.overheads = tuple(self._measure_overhead(snapshot, draft) for draft in drafts)
-            round_s, round_count = min(
-                (
-                    (draft.forest.deadline_s - snapshot.time_s, draft.predicted_rounds)
-                    for draft in drafts
-                    if draft
-                ),
-                key=math.prod,
-            )
-        counts_hash = xxh3_64_intdigest(snapshot.held_counts.tobytes())
-        if (
-            counts_hash != state.reviewed_counts_hash
-            or state.progress.progress >= state.next_review_progress
-            or state.choice != TrainingChoice(state.choice.option_index)
-        ):
-            draft_inputs = state.turnover, state.has_transient_trainers
-            self._review_choice(snapshot, state, round_s, round_count)
-            state.reviewed_counts_hash = counts_hash
-            if (state.turnover, state.has_transient_trainers) != draft_inputs:
-                draft_choice.cache_clear()
-        draft = draft_choice(state.choice) or draft_choice(
-            TrainingChoice(state.choice.option_index)
+    def compute_demand(
+        self, snapshot: PlannerInput, state: PlannerState, delay_s: float, hop_cost_s: float
+    ) -> Demand:
+        """Return the tiles that should start to move after delay_s."""
+        world, decision, start_s = self._world, state.decision, snapshot.time_s
+        remaining_s = min(state.predict_remaining_time(), self._scenario.training.horizon_s)
+        span_s = min(max(TUNING.span_ratio * remaining_s, MIN_SPAN_S), TUNING.supply_lookahead_s)
+        model = self.build_model(snapshot, state, snapshot.leader is not None, span_s)
+        if self._policy is None:
+            targets = model.compute_targets(decision.action, start_s, start_s)
+            return build_floor_demand(snapshot.held_counts, targets, decision.reason)
+        round_s = state.mean_round_s or decision.outcome.round_s
+        sample_totals = model.count_samples(decision.ideal_action, 1.0).clip(1).astype(np.int64)
+        contact_indices = world.contacts.get_overlapping(start_s, start_s + span_s)
+        unmoved_ratio = decision.unmoved_s / decision.outcome.time_s if decision.reason else 1.0
+        context = PolicyContext(
+            scenario=self._scenario,
+            predictor=self.get_option(decision.ideal_action).predictor,
+            time_s=start_s,
+            round_count=snapshot.round_count,
+            initial_counts=self.initial_counts.copy(),
+            held_counts=snapshot.held_counts.copy(),
+            sample_totals=sample_totals * ~snapshot.silent,
+            round_s=round_s,
+            remaining_s=min(unmoved_ratio * remaining_s, self._scenario.training.horizon_s),
+            arrival_s=delay_s + round_s,
+            hop_cost_s=hop_cost_s,
+            leader=snapshot.leader,
+            contacts=world.contacts.rows.take(contact_indices),
+            cohort_shares=model.cohorts.measure_presence(start_s, span_s),
+            levels_wh=snapshot.levels_wh.copy(),
+            spare_wh=self.budget.compute_spare_energy(snapshot, start_s),
+            tiles_per_s=world.tiles_per_s.copy(),
         )
-        return None if draft and self._is_harmful(snapshot, state, draft) else draft
+        return self._policy.compute_demand(context)
 
-    def record_round(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> None:
-        """Scale every option's overhead as that of the drafted option has changed."""
-        if len(draft.training) == 0:
-            return
-        state.switch_count += state.trained_index not in (None, state.choice.option_index)
-        state.trained_index = state.choice.option_index
-        ratios = np.divide(
-            self._measure_overhead(snapshot, draft), state.overheads[state.trained_index]
+    def _decide_within(
+        self, snapshot: PlannerInput, state: PlannerState, time_s: float
+    ) -> Decision:
+        search = self.build_search(snapshot, state, time_s)
+        if self._scenario.planner.policy == "planned":
+            return search.decide(self._baselines, True)
+        unmoved = search.decide({}, False)
+        if self._policy is None:
+            return unmoved
+        preview = msgspec.structs.replace(state, decision=unmoved)
+        demand = self.compute_demand(snapshot, preview, 0.0, 0.0)
+        changes = demand.request_counts.sum(2) - demand.offer_counts.sum(2)
+        return search.decide({"policy": np.maximum(snapshot.held_counts + changes, 0)}, False)
+
+    def _update_path(self, snapshot: PlannerInput, state: PlannerState) -> None:
+        index = state.decision.action.option_index
+        _, predictor, demand = self._options[True][index]
+        state.path = self.leaders.update_path(
+            snapshot, state.path, predictor, demand, state.get_remaining_progress(index)
         )
-        # A round that waited for a contact says little about the next one.
-        time_ratio, energy_ratio = np.minimum(ratios, ratios**SMOOTHING).tolist()
-        state.overheads = tuple(
-            (overhead_s * time_ratio, trainer_wh * energy_ratio)
-            for overhead_s, trainer_wh in state.overheads
-        )
-
-    def _is_harmful(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
-        """Return whether the round would undo progress, and better contacts are about to open."""
-        return (
-            self._training.min_participation == "auto"
-            and state.has_changing_contacts
-            and state.progress.progress > TUNING.min_losable_progress
-            and draft.predicted_rounds > TUNING.max_rounds_ratio * state.typical_round_count
-            and snapshot.time_s - state.busy_until_s < self._training.max_contact_wait_s
-        )
-
-    def _review_choice(
-        self, snapshot: PlannerInput, state: PlannerState, round_s: float, round_count: float
-    ) -> None:
-        share = estimate_remaining_progress(self.predictors[0], state.progress).median
-        model = self.build_model(snapshot, state, round_s, share * round_count * round_s)
-        is_transient = model.reach.has_transient_trainers(snapshot.held_counts.shape[1])
-        if is_transient and any(self._can_pool) and not model.has_transient_trainers:
-            state.has_transient_trainers = True
-            model = self.build_model(snapshot, state, round_s, share * round_count * round_s)
-        if model.has_transient_trainers:
-            # The classes in reach change too often to select among one-gradient algorithms.
-            balanced = model.choose_strategy(compute_balanced_counts(snapshot.held_counts))
-            if model.options[balanced.option_index].is_pooled:
-                model = model.restrict_options({balanced.option_index})
-        strategy = model.choose_strategy(snapshot.held_counts)
-        excluded = np.flatnonzero(~model.select_trainers(snapshot.held_counts, strategy))
-        state.choice = TrainingChoice(
-            strategy.option_index,
-            tuple(excluded.tolist()),
-            round(strategy.sample_total) if self._training.energy_budget_wh else None,
-        )
-        state.turnover = model.reach.turnover
-        state.typical_round_count, state.typical_time_s = strategy.round_count, strategy.time_s
-        progress = state.progress.progress
-        state.next_review_progress = progress + TUNING.review_share * max(progress, 1)
-
-    def _draft_choice(
-        self,
-        snapshot: PlannerInput,
-        state: PlannerState,
-        choice: TrainingChoice,
-        reservation: TransferReservation,
-    ) -> RoundDraft | None:
-        held_counts, training = snapshot.held_counts.copy(), self._training
-        held_counts[list(choice.excluded_satellites)] = 0
-        if choice.max_sample_total is not None:
-            training = msgspec.structs.replace(
-                training, max_samples_per_round=choice.max_sample_total
-            )
-        sampler = self.get_sampler(state, choice.option_index)
-        training = msgspec.structs.replace(training, sampler=sampler)
-        predictor = bind_held_counts(
-            self.predictors[choice.option_index], held_counts * state.turnover
-        )
-
-        def draft_within(max_wait_s: float) -> RoundDraft | None:
-            settings = msgspec.structs.replace(training, max_contact_wait_s=max_wait_s)
-            return draft_round(
-                msgspec.structs.replace(self._scenario, training=settings),
-                self._world,
-                predictor,
-                self._budget,
-                msgspec.structs.replace(snapshot, held_counts=held_counts),
-                self.demands[choice.option_index]._replace(
-                    end_s=state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
-                ),
-                state.round_s if choice.option_index == state.trained_index else 0.0,
-                reservation,
-            )
-
-        draft = draft_within(training.max_contact_wait_s)
-        usual_s = state.overheads[choice.option_index][0] if state.trained_index is not None else 0
-        prompt_s = max(LOOKAHEAD_ROUND_COUNT * usual_s, MIN_LOOKAHEAD_S)
-        if (
-            draft is None
-            or training.min_participation != "auto"
-            or min(self._measure_overhead(snapshot, draft)[0], training.max_contact_wait_s)
-            <= prompt_s
-        ):
-            return draft
-        if draft.hops["start_s"].min() > snapshot.time_s + prompt_s:
-            return None  # An idle epoch waits for the uplink, so that the round stays short.
-        # The round waits for missing classes, which pays only if prompt rounds stay as poor.
-        time_s = (draft.forest.deadline_s - snapshot.time_s) * draft.predicted_rounds
-        return draft if time_s < state.typical_time_s else draft_within(prompt_s) or draft
-
-    def _measure_overhead(
-        self, snapshot: PlannerInput, draft: RoundDraft | None
-    ) -> tuple[float, float]:
-        """Return the round's time without its training, and its radio energy per trainer."""
-        if draft is None:
-            return math.inf, math.inf
-        rows = draft.training
-        training_s = np.average(
-            rows["end_s"] - rows["start_s"], weights=draft.sample_totals[rows["satellite"]]
-        )
-        overhead_s = draft.forest.deadline_s - snapshot.time_s - float(training_s)
-        radio_wh = float(compute_radio_energy(self._world, draft.hops).sum())
-        return max(overhead_s, 1e-9), max(radio_wh / len(rows), 1e-18)

@@ -4,45 +4,36 @@ import msgspec
 
 
 class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
-    """Ratios and counts only; journal/joint-plan.md has the measurements behind them."""
+    """journal/search.md and journal/routing.md have the measurements behind them."""
 
     time_tolerance: float = 0.01
     """Share of the mission time that halving the job's energy is worth."""
-    move_tolerance: float = 0.003
-    """Share of the mission time that halving a move is worth, besides the energy that it saves."""
-    min_move_gain: float = 0.03
-    """Share of the remaining time that a move must save. Smaller gains are prediction error."""
-    switch_round_count: float = 0.5
-    switch_share: float = 0.05
-    """A change of algorithm costs that many rounds, plus this share of the remaining ones."""
-    switch_share_ratio: float = 5.0
-    """Growth of switch_share with each change, so that two algorithms never alternate."""
+    move_tolerance: float = 0.012
+    """Share of the time that halving a move is worth, down to one tile for eight samples."""
+    min_move_gain: float = 0.05
+    """Moves are searched only if ideal data would save this share of the time."""
+    orbit_tolerance: float = 0.05
+    """Share of the time that a leader in orbit must save, since its rounds can be lost."""
+    switch_share: float = 0.5
+    """Share of the progress, and of the log of the prediction error, that carries over to another
+    algorithm."""
     link_efficiency: float = 0.5
     """Share of the usable link time that routed flows achieve."""
     max_hop_count: int = 12
     """Longest route over which a tile is expected to reach a receiver."""
-    slice_count: int = 6
-    """Times in the remaining job at which the reachable satellites are determined."""
-    min_changing_turnover: float = 1.2
-    """Reach.turnover from which one round's contacts no longer stand for those of later rounds."""
-    max_transient_share: float = 0.5
-    max_transient_count_per_class: float = 4.0
-    """Trainers count as transient only if the satellites in ground reach are below both limits."""
-    supply_slice_count: int = 4
-    """Slices over which transient trainers' requests are weighted. See journal/one-station.md."""
-    scarce_tile_count: int = 300
-    """Tiles of a class in ground reach at which its priority is half that of a missing class."""
-    min_lookahead_ratio: float = 1.0
-    """With transient trainers, contacts are sampled this multiple of the elapsed time ahead."""
-    max_pooled_class_weight: float = 1.0
-    """Recipe.max_class_weight of pooled rounds, whose rare classes have too few distinct tiles."""
-    max_rounds_ratio: float = 4.0
-    min_losable_progress: float = 0.1
-    """From this progress on, a round that predicts that multiple of the usual rounds is skipped."""
-    review_share: float = 0.1
-    """Progress after which the training strategy is chosen again, if no tile moved before."""
+    hop_latency_s: float = 0.01
+    """Light time of one hop, there and back. A cohort of n satellites is sqrt(n) hops deep."""
+    period_count: int = 8
+    span_ratio: float = 1.3
+    """A search rolls that many periods forward, over this multiple of the remaining time."""
+    supply_lookahead_s: float = 480.0
+    """A satellite's floor follows the samples that it will draw within this time."""
+    max_round_ratio: float = 4.0
+    """A round is skipped if it predicts this multiple of the decision's rounds and time."""
+    review_share: float = 0.2
+    """Share of the job after which the search runs again."""
     budget_margin: float = 1.25
-    """A strategy must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
+    """An action must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
     slots_per_contact: float = 3.0
     """Router slots in the median inter-satellite contact."""
     interval_share: float = 0.25

@@ -7,9 +7,8 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.prediction.defaults import (
-    SGD_TABLE,
+    SHARED_TABLE,
     ErrorModel,
-    get_table_name,
     load_coefficients,
 )
 from orbital_rebalancer.records.recipe import Recipe
@@ -20,7 +19,6 @@ from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_CALIBRATION_BYTES = 2**20
 MAX_OFFSET = 20.0
-SCALE_CONSTANT_NAMES = ("level", "floor")
 
 Offsets: TypeAlias = dict[str, Annotated[float, msgspec.Meta(ge=-MAX_OFFSET, le=MAX_OFFSET)]]
 
@@ -28,12 +26,13 @@ Offsets: TypeAlias = dict[str, Annotated[float, msgspec.Meta(ge=-MAX_OFFSET, le=
 class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Offsets are relative to the defaults, so they carry over to other optimizer settings."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
+    """Version 1 was fitted to another formula, so only its offset of "level" is used."""
     model: str
     class_count: int
     target_accuracy: float
     offsets: Offsets
-    """For SGD_TABLE. Those of SCALE_CONSTANT_NAMES apply to every algorithm."""
+    """Added for every algorithm."""
     error_model: ErrorModel
     algorithm_offsets: dict[str, Offsets] = {}
     """Added for one algorithm."""
@@ -42,9 +41,10 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def get_offset(self, recipe: Recipe, constant_name: str) -> float:
         """Return what is added to one default constant of recipe."""
-        is_shared = constant_name in SCALE_CONSTANT_NAMES or get_table_name(recipe) == SGD_TABLE
+        if self.format_version == 1:
+            return self.offsets.get("level", 0.0) * (constant_name == "level")
         own_offset = self.algorithm_offsets.get(recipe.algorithm, {}).get(constant_name, 0.0)
-        return own_offset + is_shared * self.offsets.get(constant_name, 0.0)
+        return own_offset + self.offsets.get(constant_name, 0.0)
 
 
 class JobProfile(msgspec.Struct, frozen=True):
@@ -74,7 +74,8 @@ def read_calibration(path: Path, scenario: Scenario, class_count: int) -> Calibr
     except msgspec.DecodeError as error:
         raise InputError(f"{origin}: {error}") from error
     names = set(calibration.offsets).union(*calibration.algorithm_offsets.values())
-    if unknown_names := sorted(names - load_coefficients()[SGD_TABLE].keys()):
+    unknown_names = sorted(names - load_coefficients()[SHARED_TABLE].keys())
+    if unknown_names and calibration.format_version > 1:
         raise InputError(f"{origin}: unknown offsets {', '.join(unknown_names)}")
     for key, fitted, actual in (
         ("training.model", calibration.model, scenario.training.model),

@@ -1,7 +1,7 @@
 """The formula's constants for a recipe, a model and a target, without calibration.
 
-Each constant is a polynomial in a few covariates. defaults.json holds one table of coefficients per
-algorithm, which benchmarks/predictor/fit.py writes.
+Each constant is linear in a few covariates. defaults.json holds the coefficients that all
+algorithms share, and what each one adds to them. benchmarks/predictor/fit.py writes it.
 """
 
 import math
@@ -13,8 +13,10 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
+from orbital_rebalancer.prediction.formula import REFERENCE_GAP
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.deep_recipes import is_deep
 from orbital_rebalancer.training.layout import ParameterLayout
 
@@ -35,29 +37,26 @@ class Profile(NamedTuple):
 
     ceiling: float
     """The accuracy that the validation curves of the best algorithms approach."""
-    sgd_ceiling: float
-    """The same for SGD_TABLE."""
     error_model: ErrorModel
 
 
 PROFILES = {
     # (is synthetic, model). Profiles that are not synthetic were measured on EuroSAT RGB.
-    (False, "patch_cnn"): Profile(0.91, 0.88, ErrorModel(0.28, 15.5)),
-    (False, "mlp"): Profile(0.78, 0.77, ErrorModel(0.65, 17.5)),
-    (False, "conv_net"): Profile(0.95, 0.95, ErrorModel(0.5, 15.5)),
-    (True, "patch_cnn"): Profile(0.96, 0.94, ErrorModel(0.32, 11.5)),
-    (True, "mlp"): Profile(0.94, 0.93, ErrorModel(0.60, 12.5)),
+    (False, "patch_cnn"): Profile(0.91, ErrorModel(0.28, 15.5)),
+    (False, "mlp"): Profile(0.78, ErrorModel(0.65, 17.5)),
+    (False, "conv_net"): Profile(0.95, ErrorModel(0.5, 15.5)),
+    (True, "patch_cnn"): Profile(0.96, ErrorModel(0.32, 11.5)),
+    (True, "mlp"): Profile(0.94, ErrorModel(0.60, 12.5)),
 }
 GENERIC_ERROR_MODEL = ErrorModel(1.1, 15.5)
 """For other models, data and predictors. The factor of 3 either way is an assumption."""
-GENERIC_PROFILE = Profile(0.95, 0.95, GENERIC_ERROR_MODEL)
+GENERIC_PROFILE = Profile(0.95, GENERIC_ERROR_MODEL)
 
+SHARED_TABLE = "shared"
 SGD_TABLE = "fedavgm"
 """The table of local SGD with server momentum. It also serves algorithms without their own."""
-ONE_GRADIENT_ALGORITHMS = ("kfac", "soap")
 NUMPY_MODELS = ("patch_cnn", "mlp")
 REFERENCE_BATCH_SIZE = 32
-MIN_GRADIENT_SAMPLE_COUNT = 4
 MIN_WIDE_BITS = 6
 
 # The measured ranges of SGD_TABLE. A setting outside gets the constants of the nearer end.
@@ -65,10 +64,11 @@ LEARNING_RATE_RANGE = (0.06, 0.5)
 MOMENTUM_RANGE = (0.0, 0.95)
 BATCH_SIZE_RANGE = (16, 128)
 
-GAP_RANGE = (0.05, 0.25)
-"""Of the ceiling minus the target. Beyond it, rounds scale with gap ** -GAP_EXPONENT."""
-GAP_EXPONENT = 1.3
-MIN_GAP = 0.025
+GAP_RANGE = (0.02, 0.3)
+"""The measured range of the ceiling minus the target."""
+MIN_GAP = 0.02
+WORST_ERROR_RATIO = 2.4
+"""The error rate of the worst class over the mean of all classes."""
 MEASURED_CLASS_COUNT = 10
 MEASURED_TILE_SIZE = 16
 
@@ -86,33 +86,36 @@ def get_table_name(recipe: Recipe) -> str:
 
 def get_step_sample_count(recipe: Recipe) -> float:
     """Return the samples that the formula counts as one local step."""
-    if recipe.algorithm in ONE_GRADIENT_ALGORITHMS:
+    if sends_one_gradient(recipe.algorithm):
         return math.inf
     return recipe.batch_size if get_table_name(recipe) == SGD_TABLE else REFERENCE_BATCH_SIZE
 
 
 def get_min_sample_count(recipe: Recipe) -> int:
     """Return the fewest samples of a satellite for which the recipe's constants hold."""
-    if recipe.algorithm in ONE_GRADIENT_ALGORITHMS:
-        return MIN_GRADIENT_SAMPLE_COUNT
+    if sends_one_gradient(recipe.algorithm):
+        return 1
     return max(recipe.batch_size, int(get_step_sample_count(recipe)))
+
+
+def get_effective_target(training: TrainingSettings) -> float:
+    """Return the accuracy at which both target_accuracy and target_class_recall are expected."""
+    recall = training.target_class_recall
+    return max(training.target_accuracy, 1 - (1 - recall) / WORST_ERROR_RATIO if recall else 0)
 
 
 def compute_covariates(
     scenario: Scenario, recipe: Recipe, layout: ParameterLayout
 ) -> dict[str, float]:
     """Return the covariates. All are 0 for patch_cnn on real images, 0.08 below its ceiling."""
-    profile, model = get_profile(scenario), scenario.training.model
-    ceiling = profile.sgd_ceiling if get_table_name(recipe) == SGD_TABLE else profile.ceiling
-    gap = max(ceiling - scenario.training.target_accuracy, MIN_GAP)
+    gap = max(get_profile(scenario).ceiling - get_effective_target(scenario.training), MIN_GAP)
     return {
         "momentum": math.log(0.3 / (1 - np.clip(recipe.server_momentum, *MOMENTUM_RANGE))),
         "rate": math.log(np.clip(recipe.learning_rate, *LEARNING_RATE_RANGE) / 0.25),
         "batch": math.log(np.clip(recipe.batch_size, *BATCH_SIZE_RANGE) / REFERENCE_BATCH_SIZE),
-        "target": math.log(0.08 / np.clip(gap, *GAP_RANGE)),
-        "extrapolation": GAP_EXPONENT * math.log(np.clip(gap, *GAP_RANGE) / gap),
+        "target": math.log(REFERENCE_GAP / gap),
         "unadjusted": float(not recipe.logit_adjustment),
-        "mlp": float(model == "mlp"),
+        "mlp": float(scenario.training.model == "mlp"),
         "deep": float(is_deep(layout)),
         "batch_norm": float(layout.has_batch_statistics and not recipe.freezes_statistics),
         "pretrained": float(layout.is_pretrained),
@@ -131,10 +134,12 @@ def compute_default_constants(
 ) -> dict[str, float]:
     """Return the value of every constant of the formula."""
     covariates = compute_covariates(scenario, recipe, layout)
-    return {
-        name: sum(value * evaluate_term(term, covariates) for term, value in terms.items())
-        for name, terms in load_coefficients()[get_table_name(recipe)].items()
-    }
+    constants = {"gap": REFERENCE_GAP / math.exp(covariates["target"])}
+    for table_name in SHARED_TABLE, get_table_name(recipe):
+        for name, terms in load_coefficients()[table_name].items():
+            total = sum(value * evaluate_term(term, covariates) for term, value in terms.items())
+            constants[name] = constants.get(name, 0.0) + total
+    return constants
 
 
 def list_unmeasured_inputs(scenario: Scenario, class_count: int) -> list[str]:
@@ -154,7 +159,7 @@ def list_unmeasured_settings(scenario: Scenario) -> list[str]:
     """Name the other settings that are outside the measured ranges."""
     training, ceiling = scenario.training, get_profile(scenario).ceiling
     ranges = {
-        "target_accuracy": (ceiling - GAP_RANGE[1] - MIN_GAP, ceiling - MIN_GAP),
+        "target_accuracy": (ceiling - GAP_RANGE[1], ceiling - GAP_RANGE[0]),
         "learning_rate": LEARNING_RATE_RANGE,
         "server_momentum": MOMENTUM_RANGE,
         "batch_size": BATCH_SIZE_RANGE,

@@ -1,7 +1,10 @@
-"""The built-in formula for the rounds to target. journal/predictor-form.md writes it out.
+"""The built-in formula for the rounds to target. journal/predictor-form.md derives it.
 
-A satellite teaches the model to separate two classes only if it samples both, so the skew is
-measured per pair of classes. Every function broadcasts over leading axes, constants included.
+The rounds grow as a power of the difficulty, which is the inverse of the gap between the target and
+the accuracy that the sampled tiles can support. Absent classes and few distinct tiles narrow that
+gap. Below a critical batch, a round is worth only its samples. Local steps divide the rounds, but
+only on satellites that sample most pairs of classes.
+
 Constants are unconstrained: exp or the logistic function maps each to its range.
 """
 
@@ -12,158 +15,93 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 
-Constants: TypeAlias = Mapping[str, FloatArray]
+Value: TypeAlias = FloatArray | float
+"""A fit evaluates the formula for all observations at once."""
+Constants: TypeAlias = Mapping[str, Value]
 
-SUMMARY_CONSTANT_NAMES = ("pair_exponent", "sharing", "sharing_decay", "step_power", "pair_floor")
-"""The constants that a Summary depends on. compute_rounds reads the others."""
-
+MIN_ROUNDS = 3.0
+REFERENCE_GAP = 0.08
 REFERENCE_STEP_COUNT = 16
-REFERENCE_SATELLITE_COUNT = 6
-REFERENCE_SAMPLE_COUNT = 100
-REFERENCE_TILE_COUNT = 100
+SHARE_FLOOR = 0.1
+"""Of a balanced class share. It is the inverse of the largest loss weight of a rare class."""
+PAIR_FLOOR = 0.03
+"""Coverage of a pair of classes that no satellite samples together."""
 MAX_PARTNER_COUNT = 32
 """Each class is paired with at most this many others, which keeps the cost linear in classes."""
-MIN_ROUNDS = 3.0
-MAX_LOG_PENALTY = 8.0
-_SHARE_FLOOR = 0.01  # of a balanced class share; keeps the imbalance finite if a class is missing
+SCARCE_TILE_COUNT, SCARCITY_EXPONENT = 10, 0.9
+"""A class with n distinct tiles costs accuracy in proportion to (1 + n / count) ** -exponent."""
 _TINY = 1e-9
 
 
-class Contributions(NamedTuple):
-    """What each satellite adds to a round. It covers the pair (c, d) by u_c u_d + v_c + v_d."""
-
-    sums: FloatArray  # [..., 5 + C], in the order that build_summary unpacks
-    pair_factors: FloatArray  # u[..., C]
-    pair_terms: FloatArray  # v[..., C]
-
-
 class Summary(NamedTuple):
-    """The statistics of a round. Means are over satellites, weighted by their samples."""
+    """The statistics of a round. Means over satellites are weighted by their samples."""
 
-    work: FloatArray  # mean of a concave power of the local steps
-    log_steps: FloatArray  # mean of log(local steps / REFERENCE_STEP_COUNT)
-    deficit: FloatArray  # mean over class pairs of -log(coverage); 0 if balanced
-    drift: FloatArray  # mean squared Hellinger distance from uniform; 0 for one-step rounds
-    imbalance: FloatArray  # KL divergence of uniform from the pooled class mix
-    concentration: FloatArray  # 1 / effective number of satellites
-    sample_count: FloatArray
-    reuse: FloatArray  # see compute_reuse; 0 if no tile is sampled twice
-
-
-def compute_contributions(
-    sample_counts: FloatArray, batch_size: FloatArray | float, constants: Constants
-) -> Contributions:
-    """Evaluate each row of sample_counts[..., C] on its own."""
-    class_count = sample_counts.shape[-1]
-    totals = np.einsum("...c->...", sample_counts)  # faster than sum on a short axis
-    steps = np.maximum(totals / batch_size, 1)
-    log_steps = np.log(steps)
-    work = totals * steps ** _apply_sigmoid(constants["step_power"])
-    # One step needs no local pairs, as the server adds the gradients of different satellites.
-    sharing = _apply_sigmoid(constants["sharing"] - np.exp(constants["sharing_decay"]) * log_steps)
-    exponent = _apply_sigmoid(constants["pair_exponent"])
-    balanced = _compress_counts(np.maximum(totals / class_count, _TINY), exponent)
-    factors = _compress_counts(sample_counts, np.asarray(exponent)[..., None])
-    factors *= (np.sqrt((1 - sharing) * work) / balanced)[..., None]
-    terms = (
-        sample_counts * (sharing * work * class_count / np.maximum(2 * totals, _TINY))[..., None]
-    )
-    overlap = np.einsum("...c->...", np.sqrt(sample_counts)) * np.sqrt(totals / class_count)
-    drift = (totals - overlap) * (1 - 1 / steps)
-    scalars = np.stack([work, totals, totals**2, totals * log_steps, drift], axis=-1)
-    return Contributions(np.concatenate([scalars, sample_counts], axis=-1), factors, terms)
+    sample_count: Value
+    imbalance: Value
+    """Log of the factor by which balancing the sampled classes raises the gradient's variance."""
+    absent_share: Value
+    scarcity: Value
+    """From 0, if no tile is sampled twice, to 1."""
+    log_steps: Value = 0.0
+    pair_deficit: Value = 0.0
+    """Mean over the pairs of classes of -log(coverage). It is 0 if every satellite is balanced."""
+    concentration: Value = 0.0
+    """1 / effective number of satellites."""
 
 
-def compute_pair_coverage(contributions: Contributions, constants: Constants) -> FloatArray:
-    """Sum contributions[..., N, :] over N into coverage[..., C, partner], with the floor added."""
-    factors = contributions.pair_factors
-    terms = contributions.pair_terms.sum(axis=-2)
-    floors = np.exp(constants["pair_floor"]) * contributions.sums[..., 0].sum(axis=-1) + _TINY
-    partners = _select_partners(factors.shape[-1])
-    products = factors.swapaxes(-1, -2) @ factors[..., partners]
-    products += terms[..., None] + terms[..., None, partners]
-    return np.asarray(products + floors[..., None, None])
-
-
-def compute_log_coverage(coverage: FloatArray) -> FloatArray:
-    """Return the mean of log(coverage[..., c, d]) over the pairs of different classes."""
-    classes = np.arange(coverage.shape[-2])
-    is_pair = (classes[:, None] != classes[_select_partners(len(classes))]) | (len(classes) == 1)
-    return np.asarray((np.log(coverage) * is_pair).sum((-1, -2)) / is_pair.sum())
-
-
-def _select_partners(class_count: int) -> slice:
-    return slice(None, None, -(-class_count // MAX_PARTNER_COUNT))
-
-
-def build_summary(sums: FloatArray, log_coverage: FloatArray, constants: Constants) -> Summary:
-    """Normalize the sums of Contributions.sums over the satellites."""
-    sums = np.maximum(sums, _TINY)
-    work, total, square, log_steps, drift = (sums[..., index] for index in range(5))
-    shares = sums[..., 5:] * ((sums.shape[-1] - 5) / total)[..., None]
-    balanced_coverage = work * (1 + np.exp(constants["pair_floor"]))
-    return Summary(
-        work=work / total,
-        log_steps=log_steps / total - np.log(REFERENCE_STEP_COUNT),
-        deficit=np.maximum(np.log(balanced_coverage) - log_coverage, 0),
-        drift=drift / total,
-        imbalance=np.maximum(np.log1p(_SHARE_FLOOR) - np.log(shares + _SHARE_FLOOR).mean(-1), 0),
-        concentration=square / total**2,
-        sample_count=total,
-        reuse=np.zeros_like(total),
+def summarize_round(
+    sample_counts: FloatArray, held_counts: FloatArray | None, step_sample_count: float
+) -> Summary:
+    """Summarize sample_counts[N, C], which are drawn from held_counts[N, C] or from new tiles."""
+    class_totals = np.einsum("nc->c", sample_counts)  # faster than sum on a short axis
+    total, class_count = max(float(class_totals.sum()), _TINY), len(class_totals)
+    shares = class_totals * (class_count / total)
+    # A class is absent if it has under about 1/4 of a sample and 1/20 of a balanced share.
+    presence = -np.expm1(-4 * class_totals - 20 * shares)
+    present_share = max(float(presence.sum()) / class_count, _TINY)
+    variance = (presence / (shares * present_share + SHARE_FLOOR)).sum() * (1 + SHARE_FLOOR)
+    scarcity = 0.0
+    if held_counts is not None:
+        squares = np.einsum("nc,nc->c", sample_counts, sample_counts / np.maximum(held_counts, 1))
+        tile_counts = class_totals**2 / np.maximum(squares, _TINY**2)
+        scarcity = presence @ (1 + tile_counts / SCARCE_TILE_COUNT) ** -SCARCITY_EXPONENT
+    imbalance = np.log(max(variance / (present_share * class_count), 1))
+    summary = Summary(total, imbalance, 1 - present_share, scarcity / class_count)
+    if step_sample_count == np.inf:
+        return summary
+    totals = np.einsum("nc->n", sample_counts)
+    roots = np.sqrt(sample_counts)
+    partners = np.arange(0, class_count, -(-class_count // MAX_PARTNER_COUNT))
+    coverage = roots.T @ roots[:, partners] * (class_count / total)
+    coverage[partners, np.arange(len(partners))] = 1
+    return summary._replace(
+        log_steps=totals @ np.log(np.maximum(totals / step_sample_count, 1)) / total,
+        pair_deficit=max(-np.log((coverage + PAIR_FLOOR) / (1 + PAIR_FLOOR)).mean(), 0),
+        concentration=totals @ totals / total**2,
     )
 
 
-def summarize_contributions(contributions: Contributions, constants: Constants) -> Summary:
-    """Summarize contributions[..., N, :]. The constants broadcast against [...]."""
-    log_coverage = compute_log_coverage(compute_pair_coverage(contributions, constants))
-    return build_summary(contributions.sums.sum(axis=-2), log_coverage, constants)
-
-
-def compute_reuse(sample_counts: FloatArray, held_counts: FloatArray) -> FloatArray:
-    """Return the mean over the classes of 1 / the effective number of tiles that are sampled."""
-    weights = sample_counts / np.maximum(sample_counts.sum(axis=-2, keepdims=True), _TINY)
-    return np.asarray((weights**2 / np.maximum(held_counts, 1)).sum(axis=-2).mean(axis=-1))
-
-
-def compute_rounds(summary: Summary, constants: Constants) -> FloatArray:
+def compute_rounds(summary: Summary, constants: Constants) -> Value:
     """Return the rounds until three consecutive versions reach the target."""
-
-    def get_weight(name: str) -> FloatArray:
-        return np.exp(constants[name] + constants[f"{name}_slope"] * summary.log_steps)
-
-    log_penalty = (
-        get_weight("deficit") * summary.deficit
-        + get_weight("squared_deficit") * summary.deficit**2
-        + get_weight("drift") * summary.drift
-        + get_weight("imbalance") * summary.imbalance
-        + get_weight("satellite_noise") * summary.concentration * REFERENCE_SATELLITE_COUNT
+    exp, gap = np.exp, constants["gap"]
+    lost_accuracy = exp(constants["absence"]) * summary.absent_share
+    lost_accuracy += exp(constants["reuse"]) * summary.scarcity
+    # The remaining gap is gap - lost_accuracy at first, and then approaches 0 without a pole.
+    lost_share = lost_accuracy / gap
+    log_difficulty = np.log(REFERENCE_GAP / gap * (1 + lost_share + lost_share**2))
+    critical_batch = exp(
+        constants["batch"]
+        + constants["batch_power"] * log_difficulty
+        + exp(constants["imbalance"]) * summary.imbalance
     )
-    # The loss weights of rare classes shrink the effective batch.
-    log_noise = constants["sample_noise"] + np.exp(constants["noise_imbalance"]) * summary.imbalance
-    noise = np.exp(np.minimum(log_noise, 50)) * REFERENCE_SAMPLE_COUNT / summary.sample_count
-    log_penalty += np.exp(constants["noise_power"]) * np.log1p(noise)
-    # A smooth bound keeps the slope positive, so that every class mix has marginal gains.
-    log_penalty = MAX_LOG_PENALTY * log_penalty / np.hypot(MAX_LOG_PENALTY, log_penalty)
-    log_work = np.log(summary.work) - _apply_sigmoid(constants["step_power"]) * np.log(
-        REFERENCE_STEP_COUNT
-    )
-    step_rounds = np.exp(
-        constants["level"] - np.exp(constants["step_gain"]) * log_work + log_penalty
-    )
-    fixed_rounds = np.exp(
-        constants["floor"] + _apply_sigmoid(constants["floor_penalty"]) * log_penalty
-    )
-    reuse = np.exp(constants["reuse"]) * REFERENCE_TILE_COUNT * summary.reuse
-    log_reuse_penalty = np.exp(constants["reuse_power"]) * np.log1p(reuse)
-    reuse_factor = np.exp(np.minimum(log_reuse_penalty, MAX_LOG_PENALTY))
-    return np.asarray(MIN_ROUNDS + (step_rounds + fixed_rounds) * reuse_factor)
-
-
-def _compress_counts(counts: FloatArray, exponent: FloatArray) -> FloatArray:
-    """A power of the counts that turns linear below half a sample."""
-    return np.asarray(counts * (counts + 0.5) ** (exponent - 1))
-
-
-def _apply_sigmoid(values: FloatArray) -> FloatArray:
-    return np.asarray(0.5 + 0.5 * np.tanh(0.5 * values))
+    serial_share = 1 / (1 + exp(-constants["serial"]))
+    step_ratio = exp(-exp(constants["step_gain"]) * summary.log_steps)
+    work = serial_share + (1 - serial_share) * step_ratio + critical_batch / summary.sample_count
+    relative_steps = summary.log_steps - np.log(REFERENCE_STEP_COUNT)
+    drift = exp(constants["skew"] + constants["skew_power"] * relative_steps) * summary.pair_deficit
+    drift += np.log1p(exp(constants["concentration"]) * summary.concentration)
+    log_scale = constants["level"] + constants["level_power"] * log_difficulty
+    # A round teaches only the pairs of classes that it has.
+    log_scale -= 2 * np.log1p(_TINY - summary.absent_share)
+    rounds: Value = MIN_ROUNDS + work * exp(log_scale - np.expm1(-summary.log_steps) * drift)
+    return rounds

@@ -15,7 +15,6 @@ from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.prediction.builtin import (
     BuiltinPredictor,
-    RoundContributions,
     build_builtin_predictor,
 )
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -39,9 +38,7 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
     """Build the built-in predictor of recipe, or call the factory that planner.predictor names."""
     name, class_count = scenario.planner.predictor, profile.layout.class_count
     if name == "builtin":
-        return build_builtin_predictor(
-            scenario, class_count, recipe, profile.layout, profile.calibration
-        )
+        return build_builtin_predictor(scenario, profile, recipe)
     factory = import_object(name, "planner.predictor")
     predictor = factory(scenario, class_count) if _accepts_two_arguments(factory) else None
     if not isinstance(predictor, Predictor):
@@ -61,8 +58,6 @@ def bind_held_counts(predictor: Predictor, held_counts: ArrayLike) -> Predictor:
 
 def bind_samples(predictor: Predictor, sample_counts: FloatArray) -> Callable[[BoolArray], float]:
     """Return the rounds to target as a function of the rows of sample_counts that take part."""
-    if isinstance(predictor, BuiltinPredictor):
-        return RoundContributions(predictor, sample_counts).predict_rounds
     return lambda is_chosen: predictor.predict_rounds(sample_counts * is_chosen[:, None])
 
 

@@ -67,17 +67,26 @@ def record_progress(state: ProgressState, predicted_rounds: float) -> ProgressSt
     )
 
 
-def record_accuracy(state: ProgressState, accuracy: float, target_accuracy: float) -> ProgressState:
-    """Add the validation accuracy of the oldest recorded round that has none yet."""
+def scale_progress(state: ProgressState, factor: float) -> ProgressState:
+    """Return the state in the units of another predictor."""
+    names = ("progress", "last_step", "evaluated_progress", "mean_progress")
+    return msgspec.structs.replace(state, **{name: factor * getattr(state, name) for name in names})
+
+
+def record_accuracy(
+    state: ProgressState, accuracy: float, target_accuracy: float, round_count: int | None = None
+) -> ProgressState:
+    """Add the validation accuracy after round_count rounds, or else after the next round."""
     pending_count = state.round_count - state.evaluated_count
     if pending_count < 1:
         raise ValueError(f"all {state.round_count} recorded rounds already have an accuracy")
+    new_count = round_count - state.evaluated_count if round_count else 1
     progress = state.evaluated_progress
-    progress += (state.progress - progress) / pending_count
-    weight = 1 / (1 + SMOOTHING_SHARE * state.evaluated_count)
+    progress += (state.progress - progress) * new_count / pending_count
+    weight = new_count / (new_count + SMOOTHING_SHARE * state.evaluated_count)
     return msgspec.structs.replace(
         state,
-        evaluated_count=state.evaluated_count + 1,
+        evaluated_count=state.evaluated_count + new_count,
         evaluated_progress=progress,
         mean_accuracy=state.mean_accuracy + weight * (accuracy - state.mean_accuracy),
         mean_progress=state.mean_progress + weight * (progress - state.mean_progress),

@@ -32,7 +32,7 @@ def explain_unreachable_target(
     """Return why no policy reaches the target, or None if nothing is known against it."""
     training, is_held = scenario.training, label_counts.any(axis=0)
     target = f"training.target_accuracy = {training.target_accuracy:g} is not reachable"
-    holdings = f"the satellites hold {is_held.sum()} of the {len(is_held)} classes"
+    holdings = f"the satellites hold {is_held.sum()} of the {is_held.size} classes"
     if training.target_accuracy > is_held.mean():
         return f"{target}: {holdings}"
     if training.target_class_recall and not is_held.all():

@@ -10,7 +10,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, FloatArray, IntArray
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
-from orbital_rebalancer.prediction.calibration import SCALE_CONSTANT_NAMES, Calibration
+from orbital_rebalancer.prediction.calibration import Calibration, JobProfile
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL, ErrorModel
 from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
 from orbital_rebalancer.prediction.placements import raise_to_floor
@@ -22,7 +22,6 @@ from orbital_rebalancer.training.sampler import compute_expected_samples
 from orbital_rebalancer.training.trainer import Trainer
 from orbital_rebalancer.training.trial import Trial
 
-SKEW_CONSTANT_NAMES = ("deficit", "squared_deficit", "drift", "imbalance")
 JOB_DEVIATION, ALGORITHM_DEVIATION, SHAPE_DEVIATION = 2.0, 0.5, 0.4
 """Prior deviations: the data and the model set the scale, and only nudge the shape."""
 
@@ -111,13 +110,13 @@ def fit_calibration(
     target_accuracy = scenario.training.target_accuracy
     observations = [_observe_trial(scenario, layout, result) for result in results]
     algorithms = np.array([result.spec.recipe.algorithm for result in results])
-    effects = [("", Effect(SCALE_CONSTANT_NAMES, np.ones(len(results)), JOB_DEVIATION))]
+    effects = [("", Effect(("level",), np.ones(len(results)), JOB_DEVIATION))]
     for algorithm in dict.fromkeys(algorithms.tolist()):
         values = 1.0 * (algorithms == algorithm)
         effects += [
-            (algorithm, Effect(SCALE_CONSTANT_NAMES, values, ALGORITHM_DEVIATION)),
-            (algorithm, Effect(SKEW_CONSTANT_NAMES, values, ALGORITHM_DEVIATION)),
-            *((algorithm, Effect((name,), values, SHAPE_DEVIATION)) for name in ("level", "reuse")),
+            (algorithm, Effect(("level",), values, ALGORITHM_DEVIATION)),
+            (algorithm, Effect(("skew",), values, ALGORITHM_DEVIATION)),
+            *((algorithm, Effect((name,), values, SHAPE_DEVIATION)) for name in ("batch", "reuse")),
         ]
     coefficients, residuals = fit_effects(observations, [effect for _, effect in effects])
     offsets: dict[str, dict[str, float]] = {}
@@ -133,7 +132,7 @@ def fit_calibration(
     ]
     is_measured = [not observation.is_censored for observation in observations]
     return Calibration(
-        format_version=1,
+        format_version=2,
         model=scenario.training.model,
         class_count=results[0].spec.held_counts.shape[1],
         target_accuracy=target_accuracy,
@@ -147,7 +146,7 @@ def fit_calibration(
 def _observe_trial(scenario: Scenario, layout: ParameterLayout, result: TrialResult) -> Observation:
     spec, training = result.spec, scenario.training
     held_counts = raise_to_floor(spec.held_counts, spec.floor_count).astype(np.float64)
-    predictor = build_builtin_predictor(scenario, held_counts.shape[1], spec.recipe, layout, None)
+    predictor = build_builtin_predictor(scenario, JobProfile(layout), spec.recipe)
     samples = compute_expected_samples(held_counts, spec.sample_total, training.sampler)
     summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
     constants = {name: float(value) for name, value in predictor.constants.items()}

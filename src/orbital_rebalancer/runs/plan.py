@@ -7,6 +7,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.policies.table import write_move_table
+from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import require_replaceable, write_output
 from orbital_rebalancer.scenario.validation import get_input_paths
@@ -52,11 +53,14 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         **forecasts[0],
         "reason": obstacle or chosen.stop_reason,
         "limit": "target" if obstacle else chosen.limit,
+        "ground_training_s": estimate_ground_training(
+            inputs.scenario, inputs.world, inputs.label_counts, inputs.profile
+        ),
         "planning_wall_s": explanation.planning_wall_s,
         "notices": inputs.notices,
         "forecasts": forecasts,
         "phases": chosen.phases,
-        "algorithms": () if obstacle else chosen.algorithms,
+        "algorithms": () if obstacle else explanation.algorithms,
         "curve": () if obstacle else explanation.curve,
         "energy_curve": () if obstacle else explanation.energy_curve,
         "move_reasons": chosen.move_reasons,
@@ -96,6 +100,8 @@ def _describe_forecast(policy: str, forecast: Forecast) -> dict[str, Any]:
         "samples_per_round": forecast.samples_per_round,
         "trainers_per_round": forecast.trainers_per_round,
         "algorithm": ", then ".join(phase.algorithm for phase in forecast.phases) or None,
+        "aggregator": forecast.aggregator,
+        "time_use": forecast.time_use._asdict(),
         "moved_tile_count": forecast.moved_tile_count,
         "moved_share": forecast.moved_share,
         "moved_bits": forecast.moved_bits,

@@ -39,6 +39,7 @@ _COMMON: dict[str, Any] = {
     "data.tiles_per_satellite": 300,
     "data.tile_bytes": 2e6,
     "training.model": "mlp",
+    "training.aggregator": "ground",
     "training.algorithm": "fedavgm",
     "training.samples_per_round": 64,
     "training.tiles_per_s": 8,

@@ -28,10 +28,3 @@ class FractionPolicy:
         initial_counts = context.initial_counts
         changes = compute_balanced_counts(initial_counts) - initial_counts
         return Demand.from_targets(context.held_counts, initial_counts + self._share * changes)
-
-
-class FullFirstPolicy(FractionPolicy):
-    """Balances completely in transfer-only epochs, and then trains."""
-
-    def __init__(self) -> None:
-        super().__init__(1.0)

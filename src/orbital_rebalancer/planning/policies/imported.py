@@ -3,7 +3,6 @@
 import inspect
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
@@ -28,14 +27,8 @@ class ImportedPolicy:
             ) from error
 
     def compute_demand(self, context: PolicyContext) -> Demand:
-        context_copy = msgspec.structs.replace(
-            context,
-            initial_counts=context.initial_counts.copy(),
-            held_counts=context.held_counts.copy(),
-            sample_totals=context.sample_totals.copy(),
-        )
         with translate_user_errors(self._prefix):
-            demand = self._compute_demand(context_copy)
+            demand = self._compute_demand(context)
         if not isinstance(demand, Demand):
             raise InputError(f"{self._prefix}: returned {type(demand).__name__}, expected Demand.")
         self._validate_curve(demand, "request_counts", "request_gains_s", context)

@@ -7,13 +7,10 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.demand import Policy
 from orbital_rebalancer.planning.policies.balance import (
     FractionPolicy,
-    FullFirstPolicy,
     compute_balanced_counts,
 )
 from orbital_rebalancer.planning.policies.floor import FloorPolicy, NearestBalancedPolicy
 from orbital_rebalancer.planning.policies.imported import ImportedPolicy
-from orbital_rebalancer.planning.policies.no_transfer import FreePolicy, NonePolicy
-from orbital_rebalancer.planning.policies.planned import PlannedPolicy
 from orbital_rebalancer.planning.policies.table import TablePolicy
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -23,19 +20,13 @@ def build_policy(
     satellite_names: Sequence[str],
     class_names: Sequence[str],
     label_counts: IntArray,
-) -> Policy:
-    """Return the policy of a loaded scenario. The loader has rejected malformed names."""
+) -> Policy | None:
+    """Return the policy that fixes the demand, if any. The loader has rejected malformed names."""
     match scenario.planner.policy.split(":", 1):
-        case ["planned"]:
-            return PlannedPolicy()
-        case ["none"]:
-            return NonePolicy()
-        case ["free"]:
-            return FreePolicy()
-        case ["full"]:
+        case ["planned" | "none" | "free"]:
+            return None
+        case ["full" | "full-first"]:
             return FractionPolicy(1.0)
-        case ["full-first"]:
-            return FullFirstPolicy()
         case ["nearest-balanced"]:
             return NearestBalancedPolicy()
         case ["fraction", share]:
@@ -48,11 +39,7 @@ def build_policy(
             return ImportedPolicy(scenario.planner.policy)
 
 
-def moves_before_training(policy: Policy) -> bool:
-    """Return whether training waits until nothing more can move."""
-    return isinstance(policy, FullFirstPolicy)
-
-
-def get_initial_counts(policy: Policy, label_counts: IntArray) -> IntArray:
-    """Return the placement that a run of policy is provisioned with."""
-    return compute_balanced_counts(label_counts) if isinstance(policy, FreePolicy) else label_counts
+def get_initial_counts(scenario: Scenario, label_counts: IntArray) -> IntArray:
+    """Return the placement that a run is provisioned with."""
+    is_free = scenario.planner.policy == "free"
+    return compute_balanced_counts(label_counts) if is_free else label_counts

@@ -1,0 +1,153 @@
+"""The receding-horizon search over the aggregator, recipe, trainers, round size and move."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.planning.actions import Action, Decision, Outcome
+from orbital_rebalancer.planning.cost_model import IDEAL, CostModel
+from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.records.move_reason import MoveReason
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
+
+OVERSPENDING_EXPONENT = 20.0
+"""Weight of the log of the excess over the energy budget, so that any affordable action wins."""
+
+
+class Search:
+    """Branch and bound: no move makes an aggregator and recipe faster than ideal data would."""
+
+    def __init__(self, models: Mapping[bool, CostModel]) -> None:
+        """models has the allowed values of Action.is_in_orbit as its keys."""
+        self._models, model = dict(models), next(iter(models.values()))
+        self._training, self._options = model.scenario.training, model.options
+        self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
+        self.predict_outcome: Callable[[Action], Outcome] = cache(
+            lambda action: self._models[action.is_in_orbit].predict_outcome(action)
+        )
+        branches = (
+            self._optimize_training(Action(is_in_orbit, index, target_name=IDEAL))
+            for is_in_orbit in models
+            for index in range(len(model.options))
+        )
+        self.ideal_actions = sorted(branches, key=self.compute_cost)
+
+    def compute_cost(self, action: Action) -> float:
+        """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
+        outcome = self.predict_outcome(action)
+        energy_wh = TUNING.budget_margin * outcome.training_wh + outcome.transfer_wh + 1e-12
+        excess = math.log(max(energy_wh / max(self._remaining_wh, 1e-12), 1))
+        return (
+            math.log(outcome.time_s + 1e-9)
+            + TUNING.time_tolerance * math.log2(energy_wh)
+            + TUNING.move_tolerance
+            * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
+            + TUNING.orbit_tolerance * action.is_in_orbit
+            + OVERSPENDING_EXPONENT * excess
+        )
+
+    def decide(self, fixed_targets: Mapping[str, IntArray], may_plan_moves: bool) -> Decision:
+        """Return the best action that moves nothing, towards a fixed target, or else to a floor."""
+        for key, model in self._models.items():
+            self._models[key] = replace(model, fixed_targets=fixed_targets)
+        unmoved = best = self.ideal_actions[0]._replace(target_name=None)
+        for ideal in self.ideal_actions:
+            if self.compute_cost(ideal) <= self.compute_cost(unmoved):
+                action = self._optimize_training(ideal._replace(target_name=None))
+                unmoved = best = min(unmoved, action, key=self.compute_cost)
+        for ideal in self.ideal_actions:
+            if self.compute_cost(ideal) + TUNING.min_move_gain < self.compute_cost(best):
+                starts = [[ideal._replace(target_name=name) for name in fixed_targets]]
+                starts += [list(self._list_floors(ideal))] * may_plan_moves
+                best = min([best, *map(self._descend, filter(None, starts))], key=self.compute_cost)
+        return Decision(
+            best,
+            self.predict_outcome(best),
+            self._models[best.is_in_orbit].remaining_progress[best.option_index],
+            self.ideal_actions[0],
+            self.predict_outcome(self.ideal_actions[0]).time_s,
+            self.predict_outcome(unmoved).time_s,
+            self._models[best.is_in_orbit].turnover,
+            None if best == unmoved else self._explain_move(best, unmoved),
+        )
+
+    def list_unmoved_actions(self, is_in_orbit: bool) -> list[Action]:
+        """Return each recipe's best action without a move, the best one first."""
+        ideals = [action for action in self.ideal_actions if action.is_in_orbit == is_in_orbit]
+        actions = (self._optimize_training(action._replace(target_name=None)) for action in ideals)
+        return sorted(actions, key=self.compute_cost)
+
+    def _optimize_training(self, action: Action) -> Action:
+        """Return action with its best round size and trainers."""
+        low, high = self._get_sample_range(action)
+        totals = low * 8.0 ** np.arange(1 + math.log(high / low, 8) // 1)
+        action = min(
+            (action._replace(sample_total=x) for x in totals.tolist()), key=self.compute_cost
+        )
+        # The cost has one minimum per group of similar satellites.
+        shares = (1.0, 1 / 4, 1 / 32) if self._may_select_trainers(action) else (1.0,)
+        return self._descend(action._replace(trainer_share=share) for share in shares)
+
+    def _list_floors(self, ideal: Action) -> Iterator[Action]:
+        highest = min(self._models[ideal.is_in_orbit].max_floor_counts.max(), 4096)
+        for floor_count in (4.0 ** np.arange(1, max(math.log(highest + 1, 4), 1) + 0.5)).tolist():
+            for share in (1.0, 1 / 8) if self._may_select_trainers(ideal) else (1.0,):
+                yield ideal._replace(target_name=None, floor_count=floor_count, trainer_share=share)
+
+    def _descend(self, starts: Iterable[Action]) -> Action:
+        """Return the local minimum that is reached from the best of starts."""
+        action = min(starts, key=self.compute_cost)
+        while (
+            best := min([action, *self._list_neighbors(action)], key=self.compute_cost)
+        ) != action:
+            action = best
+        return action
+
+    def _list_neighbors(self, action: Action) -> Iterator[Action]:
+        low, high = self._get_sample_range(action)
+        for ratio in 0.5, 2.0:
+            total = low * 2 ** (round(2 * math.log2(action.sample_total / low * ratio**0.5)) / 2)
+            if low <= total <= high:
+                yield action._replace(sample_total=total)
+            if self._may_select_trainers(action) and ratio * action.trainer_share <= 1:
+                yield action._replace(trainer_share=ratio * action.trainer_share)
+            if ratio * action.floor_count >= 1:
+                yield action._replace(floor_count=ratio * action.floor_count)
+
+    def _get_sample_range(self, action: Action) -> tuple[float, float]:
+        """A round may outlast its samples, to wait for more satellites."""
+        training, low = self._training, self._training.samples_per_round
+        if low == "auto":
+            low = self._options[action.option_index].demand.min_sample_count
+        tiles_per_s = self._models[action.is_in_orbit].world.tiles_per_s.mean()
+        waiting_total = float(2 * training.max_contact_wait_s * tiles_per_s)
+        return low, max(low, training.max_samples_per_round, waiting_total)
+
+    def _may_select_trainers(self, action: Action) -> bool:
+        """A summed gradient never gains from fewer trainers, except in energy."""
+        algorithm = self._options[action.option_index].recipe.algorithm
+        is_useful = not sends_one_gradient(algorithm) or self._remaining_wh < math.inf
+        return is_useful and self._training.min_participation == "auto"
+
+    def _explain_move(self, action: Action, unmoved: Action) -> MoveReason:
+        model, outcome = self._models[action.is_in_orbit], self.predict_outcome(action)
+        unmoved_s = min(self.predict_outcome(unmoved).time_s, 1e9)
+        energy_ratio = 1 + outcome.transfer_wh / (outcome.training_wh + 1e-12)
+        targets = model.compute_targets(action, *model.cohorts.timeline.bounds_s[[0, -1]])
+        return MoveReason(
+            time_s=model.snapshot.time_s,
+            floor_count=int(np.median(targets.max(0))),
+            receiver_count=outcome.receiver_count,
+            tile_count=max(round(outcome.tile_count), 1),
+            unmoved_algorithm=self._options[unmoved.option_index].recipe.algorithm,
+            unmoved_remaining_s=unmoved_s,
+            algorithm=self._options[action.option_index].recipe.algorithm,
+            gain_s=unmoved_s - outcome.time_s,
+            cost_s=outcome.time_s * TUNING.time_tolerance * math.log2(energy_ratio),
+            energy_wh=outcome.transfer_wh,
+            delivery_s=outcome.delivery_s,
+        )

@@ -1,0 +1,52 @@
+"""Estimates the alternative to training in orbit: downlinking a sample and training on it."""
+
+import math
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.prediction.defaults import MIN_GAP, get_effective_target, get_profile
+from orbital_rebalancer.scenario.schema import Scenario
+
+REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 560, 0.55
+"""A target that far below the ceiling needs that many tiles a class (journal/predictor-form.md)."""
+EPOCH_COUNT = 20
+WINDOW_S = 1000.0
+MAX_SATELLITE_SECONDS = 1e7
+"""Contacts are read for this time over the number of satellites. Later ones are extrapolated."""
+
+
+def estimate_ground_training(
+    scenario: Scenario, world: World, label_counts: IntArray, profile: JobProfile
+) -> float | None:
+    """Return the mission time, or None if the target or the sample is out of reach.
+
+    It favours the ground: every downlink is assumed to carry tiles of the classes still needed.
+    """
+    training, count = scenario.training, world.satellite_count
+    gap = max(get_profile(scenario).ceiling - get_effective_target(training), MIN_GAP)
+    class_tile_count = REFERENCE_TILE_COUNT * math.pow(REFERENCE_GAP / gap, GAP_EXPONENT)
+    tile_count = float(np.minimum(label_counts.sum(0), class_tile_count).sum())
+    bits = 8 * scenario.data.tile_bytes * tile_count
+    limit_s = min(training.horizon_s, world.contacts.end_s)
+    max_span_s, span_s = min(limit_s, MAX_SATELLITE_SECONDS / count), WINDOW_S
+    while True:
+        span_s = min(span_s, max_span_s)
+        indices = world.contacts.get_overlapping(0.0, span_s)
+        rows = world.contacts.rows.take(indices)
+        rows = rows[(rows["source"] < count) & (rows["target"] >= count)]
+        times_s = np.concatenate([[0.0], rows["start_s"], rows["end_s"]]).clip(0, span_s)
+        order = times_s.argsort(kind="stable")
+        rates_bps = np.concatenate([[0.0], rows["rate_bps"], -rows["rate_bps"]])[order].cumsum()
+        sent_bits = np.append(0, (rates_bps[:-1] * np.diff(times_s[order])).cumsum())
+        if sent_bits[-1] >= bits or span_s == max_span_s:
+            break
+        span_s *= 4
+    downlink_s = float(np.interp(bits, sent_bits, times_s[order]))
+    if sent_bits[-1] < bits:
+        downlink_s = span_s * bits / max(float(sent_bits[-1]), 1e-9)
+    sample_flops = scenario.get_satellite_flops() / training.tiles_per_s
+    time_s = downlink_s + EPOCH_COUNT * tile_count * sample_flops / scenario.ground.flops
+    return None if profile.unreachable_reason or time_s > limit_s else time_s

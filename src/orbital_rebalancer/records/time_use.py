@@ -1,0 +1,45 @@
+"""Where the mission time of a schedule goes."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.schedule import Schedule
+
+
+class TimeUse(NamedTuple):
+    """Mission seconds, by what the job was doing or waiting for."""
+
+    arithmetic_s: float = 0.0
+    """Training, and the server's step."""
+    link_s: float = 0.0
+    contact_wait_s: float = 0.0
+    energy_wait_s: float = 0.0
+
+
+def split_epoch_time(schedule: Schedule, end_s: float) -> TimeUse:
+    """Split the time from schedule.start_s to end_s, at which the next epoch starts."""
+    hops, training, total_s = schedule.hops, schedule.training, end_s - schedule.start_s
+    hops = hops[hops["has_model"] if len(training) else hops["kind"] == HopKind.TILES]
+    hops = hops[hops["start_s"].argsort()]
+    ends_s = np.maximum.accumulate(np.append(schedule.start_s, hops["end_s"].clip(max=end_s)))
+    link_s = float((ends_s[1:] - np.maximum(hops["start_s"], ends_s[:-1])).clip(0).sum())
+    if len(training) == 0:
+        epoch_s = schedule.deadline_s - schedule.start_s
+        is_paused = 2 * schedule.paused_satellite_s > epoch_s * len(schedule.eligible)
+        wait_s = total_s - link_s
+        return TimeUse(0.0, link_s, wait_s * (not is_paused), wait_s * is_paused)
+    durations_s = training["end_s"] - training["start_s"]
+    arithmetic_s = min(float(durations_s.mean() + schedule.deadline_s - ends_s[-1]), total_s)
+    link_s = min(link_s, total_s - arithmetic_s)
+    # With the paused satellites, the same samples would have taken that much less time.
+    paused_share = schedule.paused_satellite_s / float(
+        schedule.paused_satellite_s + durations_s.sum()
+    )
+    return TimeUse(
+        (1 - paused_share) * arithmetic_s,
+        link_s,
+        total_s - arithmetic_s - link_s,
+        paused_share * arithmetic_s,
+    )
