@@ -115,10 +115,12 @@ class FaultSchedule:
         if leader_fault is not None:
             boundary.armed.append(msgspec.structs.replace(leader_fault, targets=()))
             self._outages_s[epoch] += leader_fault.duration_s
-        self._active = {
+        self._active = {  # a new time service may go back to the start of the epoch
             key: fault
             for key, fault in self._active.items()
-            if key not in self._fired_ids or fault.end_s > start_s or self._is_leader_fault(key)
+            if key not in self._fired_ids
+            or fault.end_s > self._epoch_start_s
+            or self._is_leader_fault(key)
         }
         return boundary._replace(
             paused=boundary.paused - boundary.dead,

@@ -145,7 +145,7 @@ def _apply_lease_header(account: Account, lease: LeaseHeader, satellite: int) ->
         lease=lease.number,
         delivered_epoch=delivered_epoch,
         takeover_s=lease.takeovers_s.get(satellite, math.inf),
-        pinned=account.pinned if account.pin_epoch > delivered_epoch else [],
+        pins={epoch: tiles for epoch, tiles in account.pins.items() if epoch > delivered_epoch},
     )
 
 
@@ -192,6 +192,7 @@ def admit_loads(
         time_s=end_s,
         level_wh=level_wh,
         margin_wh=margin_wh,
+        clock_s=time_s,
         load_starts_s=dict(
             [*account.load_starts_s.items(), (key, loads[0][0])][-MAX_LOAD_KEY_COUNT:]
         ),

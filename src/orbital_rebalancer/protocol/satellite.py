@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -384,8 +385,9 @@ class SatelliteMachine:
         unsettled = [receipt[2:] for receipt in buffer.received]
         base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
         if base_epoch >= account.delivered_epoch:
-            retained = select_ranges(part.owned, RETAINED) + account.pinned if lease else []
-            yield ReconcileStore(merge_ranges(owned + unsettled + retained), base_epoch)
+            retained = select_ranges(part.owned, RETAINED) if lease else []
+            kept = chain(owned, unsettled, retained, *account.pins.values())
+            yield ReconcileStore(merge_ranges(kept), base_epoch)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
         tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
@@ -508,6 +510,11 @@ class SatelliteMachine:
         buffer = drop_settled((yield GetTransferBuffer()), execution.receipt_requests)
         if not (tiles := [receipt[2:] for receipt in buffer.received] + execution.reclaimable):
             return True
-        pinned = merge_ranges(self._account.pinned + tiles)
-        account = replace(self._account, pin_epoch=self.tag.epoch, pinned=pinned)
+        pinned = merge_ranges(tiles + self._account.pins.get(self.tag.epoch, []))
+        pins = {
+            epoch: others
+            for epoch, ranges in self._account.pins.items()
+            if (others := subtract_ranges(ranges, pinned))
+        }
+        account = replace(self._account, pins=pins | {self.tag.epoch: pinned})
         return (yield from self._save_account(account, execution.reduce_hop.start_s))

@@ -123,9 +123,10 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     """The highest of each in any plan."""
     takeover_s: float = math.inf
     """What the last plan says, if it names this satellite as a standby."""
-    pin_epoch: int = 0
-    pinned: Ranges = []
-    """Tiles with a receipt, kept until the ground has decided all epochs up to pin_epoch."""
+    pins: dict[int, Ranges] = {}
+    """By epoch, the tiles with a receipt. They are kept until the ground has decided the epoch."""
+    clock_s: float = 0.0
+    """The time of the last debit outside a plan."""
 
 
 class Gauge(NamedTuple):
@@ -136,6 +137,7 @@ class Gauge(NamedTuple):
     margin_wh: float = 0.0
     margin_start_s: float = 0.0
     compute_end_s: float = 0.0
+    clock_s: float = 0.0
 
 
 JournalRecord = SegmentAdded | TilesRemoved | TransferBuffer | Account

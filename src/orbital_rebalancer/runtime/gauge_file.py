@@ -7,7 +7,7 @@ from pathlib import Path
 from orbital_rebalancer.records.store import Gauge
 
 GAUGE_FILE_NAME = "gauges"
-_SLOT = struct.Struct("<?5d23x")
+_SLOT = struct.Struct("<?6d15x")
 """Whether the slot was written, and a Gauge. No slot crosses a disk sector."""
 
 

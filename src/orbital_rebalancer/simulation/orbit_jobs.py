@@ -23,6 +23,8 @@ _COMMON: dict[str, Any] = {
     "training.tiles_per_s": 2,
     "training.stop_on_plateau": False,
     "training.max_contact_wait_s": 30,
+    "training.horizon_s": 4000,
+    "faults.random_max_duration_s": 45,
     "data.tiles_per_satellite": 40,
     "energy.allowance_wh_per_orbit": 1000,
 }

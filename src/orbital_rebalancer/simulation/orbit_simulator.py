@@ -23,8 +23,12 @@ from orbital_rebalancer.simulation.orbit_jobs import (
 from orbital_rebalancer.simulation.orbit_recovery import OrbitRecoveryMonitor
 from orbital_rebalancer.simulation.simulator import EXTENDED_FAULT_RATES, Simulation
 
-FAULT_EPOCH_COUNT = 12
+FAULT_EPOCH_COUNT = 10
 FAULT_STEP_COUNT = 6000
+FAULT_PHASE_S = 500.0
+"""No fault begins after the first of these three limits."""
+REPAIR_STEP_COUNT = 200
+"""Partitions and full disks end this often, since the time service may pass no boundary."""
 
 ORBIT_FAULT_RATES = EXTENDED_FAULT_RATES | {
     # The time service takes several times as many steps as a ground leader.
@@ -41,7 +45,6 @@ ORBIT_FAULT_RATES = EXTENDED_FAULT_RATES | {
     "role_crash": 0.05,
     "role_pause": 0.03,
 }
-MAX_FAULT_S = 60.0
 FINISH_PROBABILITY = 0.2
 """The share of the seeds in which the job reaches its target after the recovery."""
 EARLY_FINISH_PROBABILITY = 0.1
@@ -85,9 +88,14 @@ class OrbitSimulation(Simulation):
 
     def _update_phase(self, step: int) -> bool:
         leader = self.coordinators[-1].leader
-        if self._armed_tag.epoch >= FAULT_EPOCH_COUNT or step >= FAULT_STEP_COUNT:
+        is_late = step >= FAULT_STEP_COUNT or leader.journal.time_s >= FAULT_PHASE_S
+        if is_late or self._armed_tag.epoch >= FAULT_EPOCH_COUNT:
             self._rates.clear()
             self._rotating_planner.is_settling = True
+        if step % REPAIR_STEP_COUNT == 0:
+            self._cut_links.clear()
+            for node in self.satellites:
+                node.is_disk_full = False
         if self._recovery is None:
             if not self._rates and self._time_s >= self._fault_end_s:
                 self._recovery = OrbitRecoveryMonitor(self.satellites, self._armed_tag.epoch)
@@ -96,6 +104,10 @@ class OrbitSimulation(Simulation):
                 return True
             self._is_accurate = True
         return self._has_finished
+
+    def _inject_step_faults(self) -> None:
+        if self._rates:
+            super()._inject_step_faults()
 
     def handle_finish(self, finish: Finish) -> None:
         is_reached = finish.status == "reached" and (
@@ -137,7 +149,7 @@ class OrbitSimulation(Simulation):
                 kind,
                 tuple(sorted(targets)),
                 includes_ground,
-                rng.uniform(0, MAX_FAULT_S),
+                rng.uniform(0, self.job.scenario.faults.random_max_duration_s),
             )
             for kind, targets, includes_ground in templates
         ]

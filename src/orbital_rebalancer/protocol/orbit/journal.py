@@ -2,7 +2,7 @@
 
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.chain import ChainEntry, get_author
-from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Lease, Plan
+from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Lease, Plan, Succession
 
 
 class ServiceJournal:
@@ -38,6 +38,8 @@ class ServiceJournal:
                 self.last_entries[author] = [payload]
         elif isinstance(record, Commit) and author in self.last_entries:
             self.last_entries[author][1:] = [payload]
+        elif isinstance(record, Succession):
+            self.time_s = record.time_s
         elif isinstance(record, Lease):
             self._has_lease, self.time_s = True, record.time_s
         elif isinstance(record, Delivery):

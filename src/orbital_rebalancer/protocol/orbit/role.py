@@ -92,7 +92,8 @@ class OrbitRole:
         """term and slot are those of the coordinator that runs the time service."""
         courier, energy, satellite = self._courier, self._config.energy, self._member.satellite
         if isinstance(call, Poll):
-            return self._build_status()
+            clock_s = max(courier.time_s, (yield from self._member.read_account(time_s)).clock_s)
+            return replace(self._build_status(), clock_s=clock_s)
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         if isinstance(call, Transmit):
             load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
@@ -214,7 +215,8 @@ class OrbitRole:
 
     def _accept_replication(self, bundle: Replication) -> Effects[None]:
         state = self._state
-        if bundle.epoch < state.epoch and bundle.downlink is None:
+        is_overtaken = (bundle.epoch, bundle.takeover_s) < (state.epoch, state.takeover_s)
+        if is_overtaken and bundle.downlink is None:  # a dismissal is the last of its epoch
             return
         if bundle.entries:
             self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]

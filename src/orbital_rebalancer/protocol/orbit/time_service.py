@@ -255,6 +255,8 @@ class TimeService:
         if hop.segments and (delayed := self._find_transmission(parcel)) != hop:
             self._transmissions[node, parcel] = delayed
             return
+        if hop.due_s < self._time_s:  # an old disk has brought the parcel back
+            hop = hop._replace(segments=[])
         target = min(hop.target, self._ground)
         state = yield from self._inspect_nodes([node, target])
         if node in state.down_satellites:
