@@ -21,7 +21,8 @@ from orbital_rebalancer.training.model import (
 )
 from orbital_rebalancer.training.pytorch import checks
 from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError, seed_torch
-from orbital_rebalancer.training.pytorch.normalization import RunningStatistics
+from orbital_rebalancer.training.pytorch.normalization import RunningStatistics, equalize_normalized_layers
+from orbital_rebalancer.training.deep_recipes import is_very_deep
 from orbital_rebalancer.training.pytorch.observation import observe_layers
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
@@ -77,7 +78,11 @@ class TorchModel:
         self._bind_buffers()
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
-        return _flatten_tensors(self._select_tensors(self._build_module(_draw_seed(rng))))
+        module = self._build_module(_draw_seed(rng))
+        if is_very_deep(self.layout) and not self.layout.is_pretrained:
+            with seed_torch(0):
+                equalize_normalized_layers(module, self._draw_probe_images())
+        return _flatten_tensors(self._select_tensors(module))
 
     def start_training(
         self,

@@ -1,9 +1,14 @@
 """Controls the running statistics of BatchNorm and InstanceNorm layers."""
 
 from collections.abc import Collection
+from contextlib import ExitStack
 
 import torch
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
+
+from orbital_rebalancer.training.pytorch.tracing import LINEAR_TYPES
+
+INPUT_RMS = 1.0
 
 
 class RunningStatistics:
@@ -35,3 +40,30 @@ class RunningStatistics:
         """Raise the variances that quantization made negative to zero."""
         for layer in self._momenta:
             layer.get_buffer("running_var").clamp_(min=0)
+
+
+def equalize_normalized_layers(module: torch.nn.Module, images: torch.Tensor) -> None:
+    """Scale each layer that feeds a BatchNorm so that its outputs have INPUT_RMS on images.
+
+    That changes nothing under batch statistics. With frozen statistics, the signal of a deep new
+    module would otherwise vanish or explode (Mishkin and Matas 2016). module is in evaluation mode.
+    """
+    producers: dict[torch.Tensor, torch.nn.Module] = {}
+
+    def record_producer(layer: torch.nn.Module, inputs: object, output: torch.Tensor) -> None:
+        producers[output] = layer
+
+    def scale_producer(layer: torch.nn.Module, inputs: tuple[torch.Tensor, ...]) -> None:
+        if inputs[0] in producers and (rms := inputs[0].square().mean().sqrt()) > 0:
+            parameters = list(producers.pop(inputs[0]).parameters(recurse=False))
+            if parameters and all(parameter.requires_grad for parameter in parameters):
+                for tensor in (inputs[0], *parameters):
+                    tensor.mul_(INPUT_RMS / rms)
+
+    with ExitStack() as hooks, torch.no_grad():
+        for layer in module.modules():
+            if isinstance(layer, LINEAR_TYPES):
+                hooks.enter_context(layer.register_forward_hook(record_producer))
+            elif isinstance(layer, _BatchNorm):
+                hooks.enter_context(layer.register_forward_pre_hook(scale_producer))
+        module(images)
