@@ -76,3 +76,26 @@ def test_skipped_layer_keeps_its_weights_while_the_others_train(monkeypatch, alg
     first, second = (fleet.run_round(recipe).state["parameters"] for _ in range(2))
     changed_names = [part.name for part in fleet.layout.matrices if part.read(second - first).any()]
     assert changed_names == ["stem", "output"]
+
+
+def test_signal_of_a_very_deep_new_module_survives_frozen_statistics(monkeypatch):
+    def build_block():
+        return nn.Sequential(nn.Conv2d(16, 16, 1, bias=False), nn.BatchNorm2d(16), nn.ReLU())
+
+    monkeypatch.setitem(
+        FACTORIES, "deep", lambda: Classifier(nn.Sequential(*(build_block() for _ in range(12))))
+    )
+    fleet = build_fleet(monkeypatch, "deep")
+    fleet.model.parameters[:] = fleet.state["parameters"]
+    assert fleet.model.compute_logits(fleet.validation_tiles).std(axis=0).min() > 1e-3
+
+
+def test_module_that_views_its_features_trains_on_a_large_batch(monkeypatch):
+    class View(nn.Module):
+        def forward(self, features):
+            return features.view(len(features), -1).view(features.shape)
+
+    monkeypatch.setitem(FACTORIES, "view", lambda: Classifier(View()))
+    fleet = build_fleet(monkeypatch, "view")
+    tiles, labels = fleet.validation_tiles, fleet.validation_labels
+    assert fleet.model.compute_gradient(tiles, labels, np.zeros(3, np.float32)).any()

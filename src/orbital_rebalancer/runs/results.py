@@ -100,7 +100,7 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
         path.write_bytes(model_file)
     job.trainer.model.import_tensors(decode_tensors(model_file))
     parameters, test = job.trainer.model.parameters, job.dataset.test
-    recalls = job.trainer.evaluate(parameters, test.tiles, test.labels)
+    recalls = job.trainer.evaluate_in_workers(parameters, test.tiles, test.labels)
     return summary.build_summary() | {
         "test_accuracy": float(recalls.mean()),
         "min_class_recall": float(recalls.min()),

@@ -6,15 +6,17 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.catalog import build_model
 from orbital_rebalancer.training.initial_model import list_warm_start_notices, load_initial_model
-from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, Tensors
 from orbital_rebalancer.training.packing import CHUNK_LENGTH, precompute_keys
 
 EVALUATION_BATCH_SIZE = 32
+MIN_FLOPS_PER_WORKER = 1e11
 
 
 class Trainer:
@@ -62,6 +64,21 @@ class Trainer:
     def evaluate(self, parameters: Float32Array, tiles: ByteArray, labels: IntArray) -> FloatArray:
         """Return each class's recall (0 if it has no tile). Their mean is balanced accuracy."""
         return self.compute_recalls(self.predict_logits(parameters, tiles).argmax(axis=1), labels)
+
+    def evaluate_in_workers(
+        self, parameters: Float32Array, tiles: ByteArray, labels: IntArray
+    ) -> FloatArray:
+        """Return the result of evaluate, from forked processes if that is faster."""
+
+        def predict_classes(start: int) -> IntArray:
+            logits = self.model.compute_logits(tiles[start : start + EVALUATION_CHUNK_SIZE])
+            return np.asarray(logits.argmax(axis=1))
+
+        self.model.parameters[:] = parameters
+        worker_count = int(len(tiles) * self.model.layout.forward_flops / MIN_FLOPS_PER_WORKER)
+        starts = range(0, len(tiles), EVALUATION_CHUNK_SIZE)
+        predictions = map_in_workers(predict_classes, starts, worker_count)
+        return self.compute_recalls(np.concatenate(predictions), labels)
 
     def compute_recalls(self, predictions: IntArray, labels: IntArray) -> FloatArray:
         is_correct = predictions == labels

@@ -77,6 +77,17 @@ def check_batch_independence(module: torch.nn.Module, images: torch.Tensor) -> N
         )
 
 
+def accepts_channels_last(module: torch.nn.Module, images: torch.Tensor) -> bool:
+    """Return whether both modes run in the faster memory format. Tensor.view may refuse it."""
+    try:
+        for is_training in (True, False):
+            module.train(is_training)
+            _run_without_update(module, images.contiguous(memory_format=torch.channels_last))
+    except (AssertionError, RuntimeError):
+        return False
+    return True
+
+
 def check_reproducibility(module: torch.nn.Module, images: torch.Tensor) -> None:
     """Require that the logits depend only on the images, the module's tensors and the seed."""
     if not torch.equal(_run_without_update(module, images), run_seeded(module, images)):

@@ -13,6 +13,7 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.training.deep_recipes import is_very_deep
 from orbital_rebalancer.training.model import (
     EVALUATION_CHUNK_SIZE,
     LayerObserver,
@@ -21,13 +22,17 @@ from orbital_rebalancer.training.model import (
 )
 from orbital_rebalancer.training.pytorch import checks
 from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError, seed_torch
-from orbital_rebalancer.training.pytorch.normalization import RunningStatistics, equalize_normalized_layers
-from orbital_rebalancer.training.deep_recipes import is_very_deep
+from orbital_rebalancer.training.pytorch.normalization import (
+    RunningStatistics,
+    equalize_normalized_layers,
+)
 from orbital_rebalancer.training.pytorch.observation import observe_layers
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
 PROBE_TILE_COUNT = 3
+MIN_CHANNELS_LAST_TILE_COUNT = 16
+"""In a smaller batch, reordering the weights takes longer than channels_last saves."""
 
 
 class TorchModel:
@@ -44,6 +49,7 @@ class TorchModel:
         self._means = torch.tensor(spec.pixel_mean, dtype=torch.float32)[:, None, None]
         self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
         self._step_index = 0
+        self._accepts_channels_last = False
         self.loss = 0.0
         self.errors: Float32Array = np.empty(0, np.float32)
         try:
@@ -56,6 +62,7 @@ class TorchModel:
             layout, self._observed_layers = trace_layout(self._module, tensors, images)
             self.layout = replace(layout, is_pretrained=self._detect_pretraining())
             self._check_forward_passes(images)
+            self._accepts_channels_last = checks.accepts_channels_last(self._module, images)
         except UnsupportedModelError as error:
             raise InputError(f"training.model = {name!r}: {error}") from error
         except Exception as error:
@@ -185,7 +192,10 @@ class TorchModel:
     def _convert_tiles(self, tiles: ByteArray) -> torch.Tensor:
         """Return normalized images[n, band, row, column] in PyTorch's aligned memory."""
         pixels = np.ascontiguousarray(self.spec.to_images(tiles).transpose(0, 3, 1, 2))
-        return torch.tensor(pixels, dtype=torch.float32).sub_(self._means).div_(self._scales)
+        images = torch.tensor(pixels, dtype=torch.float32).sub_(self._means).div_(self._scales)
+        if self._accepts_channels_last and len(tiles) >= MIN_CHANNELS_LAST_TILE_COUNT:
+            return images.contiguous(memory_format=torch.channels_last)
+        return images
 
     def _draw_probe_images(self) -> torch.Tensor:
         shape = (PROBE_TILE_COUNT, self.spec.pixel_byte_count)
