@@ -3,10 +3,14 @@
 from typing import Any
 
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_SHALLOW_MATRIX_COUNT = 4
 MAX_SHALLOW_WIDTH = 128
+MIN_VERY_DEEP_MATRIX_COUNT = 10
+TUNED_MATRIX_COUNT = 6
+"""Of conv_net, on which the settings were tuned."""
 
 SOAP_SETTINGS = {
     "batch_size": 64,
@@ -56,6 +60,23 @@ def is_deep(layout: ParameterLayout) -> bool:
     )
 
 
+def is_very_deep(layout: ParameterLayout) -> bool:
+    """Return whether a small gain in each layer compounds to a vanishing signal."""
+    return len(layout.matrices) >= MIN_VERY_DEEP_MATRIX_COUNT
+
+
+def _build_very_deep_settings(layout: ParameterLayout) -> dict[str, Any]:
+    """Shampoo shrinks each layer less, and takes shorter steps (journal/stock-models.md)."""
+    defaults, depth_ratio = (
+        ALGORITHMS["shampoo"].defaults,
+        TUNED_MATRIX_COUNT / len(layout.matrices),
+    )
+    return {
+        "initial_scale": defaults["initial_scale"] ** depth_ratio,
+        "server_learning_rate": defaults["server_learning_rate"] * depth_ratio**0.3,
+    }
+
+
 def list_deep_settings(
     scenario: Scenario, layout: ParameterLayout, has_slow_uplink: bool
 ) -> dict[str, dict[str, Any]]:
@@ -67,6 +88,8 @@ def list_deep_settings(
     candidates["local_muon"] = {}
     if layout.is_pretrained:
         candidates = {"shampoo": {}}
+    elif is_very_deep(layout):
+        candidates["shampoo"] = _build_very_deep_settings(layout)
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.
     is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
