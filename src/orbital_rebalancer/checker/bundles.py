@@ -154,8 +154,8 @@ class BundleCheck:
         )
 
     def _check_reception(self, event: BundleReceived) -> None:
+        """An origin may open a bundle that it could not send. Such a bundle justifies nothing."""
         bundle = self.bundles.get(event.bundle)
-        if bundle is None or bundle.find_completion_s(event.node) > event.time_s:
+        if bundle and bundle.find_completion_s(event.node) > event.time_s:
             message = f"{event} precedes the arrival of one of its parcels"
-            start_s = bundle.departure_s if bundle else 0.0
-            self.report_absent("causality", message, start_s, event.time_s)
+            self.report_absent("causality", message, bundle.departure_s, event.time_s)

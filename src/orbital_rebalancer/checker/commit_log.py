@@ -104,6 +104,13 @@ class LogReplay:
         """Return the last epoch that had started at time_s."""
         return bisect_right(self.epochs, time_s, key=lambda epoch: epoch.plans[0].schedule.start_s)
 
+    def find_durability(self, epoch: int) -> Durability | None:
+        """A plan of the ground also settles the epoch before it, even if that was abandoned."""
+        if epoch in self.durabilities or (epoch + 1, 0) not in self.plans:
+            return self.durabilities.get(epoch)
+        base = self.epochs[epoch].base
+        return None if base.lease else Durability(base.base_epoch, epoch, base.time_s)
+
     def list_commits(self) -> list[Commit]:
         """Return the commits of all forks, in log order."""
         return [state.record for state in self.states.values() if isinstance(state.record, Commit)]
@@ -260,6 +267,8 @@ class LogReplay:
         state = dataclasses.replace(
             state, record=commit, commit=commit, time_s=commit.time_s, open_epoch=0
         )
+        if commit.leader == schedule.leader and epoch.commit and commit.reported.any():
+            self._void_commit(epoch)
         if commit.leader != schedule.leader or epoch.commit is not None:
             changes = len(commit.handoffs), len(commit.lost), commit.returns, commit.reported.any()
             if outcome or any(changes):
@@ -280,6 +289,13 @@ class LogReplay:
             state, round_epoch=commit.epoch, round_count=state.round_count + 1, has_new_leader=False
         )
 
+    def _void_commit(self, epoch: Epoch) -> None:
+        """A rewound plan can end differently. Its first commit is void, unless that was used."""
+        digest, state = next(item for item in self.states.items() if item[1].record is epoch.commit)
+        if state is not self.head and all(other.parent is not state for other in self.states.values()):
+            del self.states[digest]
+            epoch.commit = epoch.round = None
+
     def _advance_head(self, head: ChainState, time_s: float) -> list[ChainState]:
         """Commit the entries up to head at time_s, and return them."""
         if not time_s >= (previous_s := max(self._ground_time_s, head.time_s)) - TIME_TOLERANCE_S:
@@ -296,8 +312,9 @@ class LogReplay:
         return states
 
     def _add_delivery(self, delivery: Delivery, head: ChainState) -> None:
-        if states := self._advance_head(head, delivery.time_s):
-            self.deliveries.append((delivery.time_s, states))
+        self.time_s = max(self.time_s, delivery.time_s)
+        if head is not self.head:
+            self.deliveries.append((delivery.time_s, self._advance_head(head, delivery.time_s)))
         for checkpoint in delivery.checkpoints:
             state = self._round_states.get(checkpoint.round_count)
             previous_count = self.versions[-1].state.round_count if self.versions else 0

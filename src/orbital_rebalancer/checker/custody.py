@@ -168,7 +168,7 @@ class Custody:
     def _apply_deletion(self, event: Deleted) -> None:
         epoch, ranges = self._epoch, event.ranges
         self._held.remove(ranges)
-        durability = self._log.durabilities.get(event.base_epoch)
+        durability = self._log.find_durability(event.base_epoch)
         if durability is None or not self._can_know_commit(event.base_epoch, durability):
             phrase = f"assumed the commit of epoch {event.base_epoch} and deleted"
             self._require_empty(ranges, "delete-before-commit", epoch, phrase)

@@ -104,15 +104,15 @@ class LeaseCheck:
         start_s = self._get_commit_time_s(round_epoch)
         return self._has_tensor(node, self._model_byte_count, start_s, time_s)
 
-    def _has_version(self, node: int, lease: ChainState, time_s: float) -> bool:
-        """Whether the model of lease came with its Grant, or node has relayed that checkpoint."""
-        if lease.round_epoch == 0:
+    def _has_version(self, node: int, round_epoch: int, lease_s: float, time_s: float) -> bool:
+        """Whether the model of a lease came with its Grant, or node has relayed that checkpoint."""
+        if round_epoch == 0:
             return self._has_state(node, 0, time_s)
         byte_count = min((event.byte_count for event in self._encodings.values()), default=0)
-        return self._has_tensor(node, byte_count, lease.time_s, time_s) or any(
+        return self._has_tensor(node, byte_count, lease_s, time_s) or any(
             bundle.find_completion_s(node) <= time_s
             for version in self._log.versions
-            if version.checkpoint and version.state.round_epoch == lease.round_epoch
+            if version.checkpoint and version.state.round_epoch == round_epoch
             if (bundle := self._bundles.bundles.get(version.checkpoint.bundle))
         )
 
@@ -158,10 +158,11 @@ class LeaseCheck:
         elif not self._has_entry(leader, parent, time_s):
             message = f"{subject}, before the entry that it extends has reached it"
             self._bundles.report_absent("leader-without-lease", message, parent.time_s, time_s)
+        lease_s = parent.lease.time_s if parent.lease else parent.time_s
+        is_from_lease = self._get_commit_time_s(parent.round_epoch) <= lease_s
         if not (
-            self._has_version(leader, parent, time_s)
-            if parent.leader is None
-            else self._has_state(leader, parent.round_epoch, time_s)
+            (is_from_lease and self._has_version(leader, parent.round_epoch, lease_s, time_s))
+            or (parent.leader is not None and self._has_state(leader, parent.round_epoch, time_s))
         ):
             message = f"{subject}, before the model of round {parent.round_count} has reached it"
             start_s = self._get_commit_time_s(parent.round_epoch)

@@ -22,9 +22,7 @@ class Change:
     targets: list[int] = field(default_factory=list)
     """Per range of sent."""
     received: Ranges = field(default_factory=list)
-    """It includes restorations and returns."""
-    forfeited: Ranges = field(default_factory=list)
-    """Missing tiles that returned to a former owner."""
+    """Like sent, it includes restorations, and missing tiles that return to a former owner."""
 
 
 class Handoff(NamedTuple):
@@ -74,8 +72,8 @@ class OwnedTiles:
             self._applied_count += 1
             if is_ancestor(change_epoch, epoch):
                 self.missing.add(change.lost)
-                self.missing.remove(change.sent + change.forfeited)
-                self._tiles.remove(change.sent + change.forfeited)
+                self.missing.remove(change.sent)
+                self._tiles.remove(change.sent)
                 self._tiles.add(change.received)
         return self._tiles
 
@@ -90,8 +88,8 @@ class Ownership:
         self.handoffs: list[Handoff] = []
         self._log = log
         self._shipments: dict[int, dict[int, Ranges]] = {}
-        self._handed_off: dict[int, TileSet] = defaultdict(TileSet)
-        """By the epoch whose plan opened the transfer. A plan ships a tile at most once."""
+        self._handed_off: dict[int, dict[int, TileSet]] = defaultdict(lambda: defaultdict(TileSet))
+        """By the epochs of the plan and of the commit. A plan ships a tile at most once."""
         self._findings = findings
         self._loss_reporters: set[int] = set()
         for epoch in log.epochs:
@@ -153,7 +151,8 @@ class Ownership:
                 owned = self._seek_base(owner, commit).find_present([(first, stop)])
                 missing = TileSet(self.tiles[owner].missing.list_ranges() + changes[owner].lost)
                 ranges = moved.find_absent(missing.find_present(owned))
-                changes[owner].forfeited += ranges
+                changes[owner].sent += ranges
+                changes[owner].targets += [satellite] * len(ranges)
                 returned.add(ranges)
             changes[satellite].received += returned.list_ranges()
             moved.add(returned.list_ranges())
@@ -198,10 +197,11 @@ class Ownership:
                     f"hands off {format_tiles(absent)}, which satellite {owner} does not own",
                 )
                 continue
-            if repeated := self._handed_off[plan_epoch].find_present(ranges):
-                message = f"epoch {epoch}: transfer {transfer} hands off {format_tiles(repeated)}"
-                report("unplanned-handoff", f"{message} for the second time")
-            self._handed_off[plan_epoch].add(ranges)
+            for earlier, tiles in self._handed_off[plan_epoch].items():
+                if self.tree.is_ancestor(earlier, epoch) and (again := tiles.find_present(ranges)):
+                    message = f"epoch {epoch}: transfer {transfer} hands off {format_tiles(again)}"
+                    report("unplanned-handoff", f"{message} for the second time")
+            self._handed_off[plan_epoch][epoch].add(ranges)
             offsets = (offset + first - stop, offset)
             self.handoffs.append(Handoff(epoch, plan_epoch, transfer, target, *offsets))
             moved.add(ranges)
