@@ -292,7 +292,9 @@ class LogReplay:
     def _void_commit(self, epoch: Epoch) -> None:
         """A rewound plan can end differently. Its first commit is void, unless that was used."""
         digest, state = next(item for item in self.states.items() if item[1].record is epoch.commit)
-        if state is not self.head and all(other.parent is not state for other in self.states.values()):
+        if state is not self.head and all(
+            other.parent is not state for other in self.states.values()
+        ):
             del self.states[digest]
             epoch.commit = epoch.round = None
 

@@ -284,8 +284,9 @@ def decode_log_record(payload: bytes) -> LogRecord:
 
 
 def upgrade_plan(plan: Plan, training: TrainingSettings) -> Plan:
-    """Give a plan of format version 1 the recipe that its scenario implied."""
-    if plan.format_version > 1:
+    """Drop the state of an earlier planner, and add the recipe that format version 1 implied."""
+    if plan.format_version == FORMAT_VERSION:
         return plan
-    schedule = msgspec.structs.replace(plan.schedule, recipe=build_version_1_recipe(training))
+    recipe = plan.schedule.recipe if plan.format_version > 1 else build_version_1_recipe(training)
+    schedule = msgspec.structs.replace(plan.schedule, recipe=recipe, planner_state=b"")
     return msgspec.structs.replace(plan, schedule=schedule)
