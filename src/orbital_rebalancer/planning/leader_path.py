@@ -1,6 +1,7 @@
 """The sequence of leading satellites that brings the finished model to the ground soonest."""
 
-from typing import NamedTuple
+from dataclasses import dataclass
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -13,8 +14,22 @@ from orbital_rebalancer.planning.timeline import Timeline
 FORGETTING_PROGRESS = 0.15
 """Share of the job after which a class that no round samples has lost 63% of its recency."""
 
-COVERAGE_EXPONENT = 3
-"""Progress is proportional to this power of the share of the classes that a cohort holds."""
+STOCK_RATIO = 5.0
+"""The leader collects this multiple of PathModel.scarce_tile_count of each class."""
+
+TILE_LINK_SHARE = 0.6
+"""Share of one link's rate at which a leader is expected to collect or hand on tiles."""
+
+CARRIED_SHARE = 0.9
+"""Share of a stock that reaches a successor at most. The rest is out on loan to other members."""
+
+STOCK_VALUE = 2.0
+"""The progress that a complete stock is worth when labels are compared."""
+
+HANDOVER_COST_RATIO = 3.0
+"""A handover is charged this multiple of its link time, because it also cuts a round short."""
+
+MILESTONE_COUNT = 9
 
 HISTORY_SLOT_COUNT = 16
 """A successor receives the leader's tiles in those of the last slots that they were connected."""
@@ -30,9 +45,17 @@ class LeaderPath(msgspec.Struct, frozen=True):
     slot_s: float = 0.0
     state_bits: float = 0.0
     """The size of a handover."""
+    milestones_s: tuple[float, ...] = ()
+    """The times that divide the remaining progress into equal parts."""
+    stock_count: float = 0.0
+    """Tiles of each class that should travel with the leader."""
+    supply_s: float = 0.0
+    """With a stock: the longest epoch. Tiles are routed and change owners once in each."""
     ready_s: float = 0.0
     expiry_s: float = 0.0
     """The path is usable from ready_s, when its search ends, until expiry_s."""
+    unmoved_finish_s: float = np.inf
+    """finish_s of the best path without a stock, when the stock was decided."""
 
     def get_leaders(self, times_s: ArrayLike) -> IntArray:
         """Return the leader at each of times_s, or -1 before the lease can arrive."""
@@ -47,10 +70,12 @@ class LeaderPath(msgspec.Struct, frozen=True):
 
     def get_latest_deadline(self, leader: int | None, time_s: float) -> float:
         """Return the time by which an epoch that starts at time_s ends, to keep to the path."""
-        return max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
+        deadline_s = max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
+        return min(deadline_s, time_s + (self.supply_s or np.inf))
 
 
-class PathModel(NamedTuple):
+@dataclass(frozen=True)
+class PathModel:
     """What the search assumes about the job. Progress is a share of the whole job."""
 
     remaining_progress: float
@@ -67,61 +92,95 @@ class PathModel(NamedTuple):
     tile_bits: float
     """Infinite if no tile may move."""
     state_bits: float
+    recency: FloatArray | float = 0.5
+
+    @cached_property
+    def own_stocks(self) -> FloatArray:
+        return np.asarray(np.minimum(self.held_counts, STOCK_RATIO * self.scarce_tile_count))
+
+    @cached_property
+    def class_speeds(self) -> FloatArray:
+        """The speeds, divided among the classes that each satellite holds."""
+        shares = np.minimum(self.held_counts, self.scarce_tile_count) + 1e-9
+        return np.asarray(shares * (self.speeds / shares.sum(1))[:, None])
+
+
+def update_recency(
+    recency: FloatArray, presence: FloatArray, progress: float | FloatArray
+) -> FloatArray:
+    """Return the moving average of each class's presence after rounds that are worth progress."""
+    return np.asarray(presence + (recency - presence) * np.exp(-progress / FORGETTING_PROGRESS))
 
 
 def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None) -> LeaderPath:
     """Search by dynamic programming, with one label per slot and leading satellite.
 
-    A label holds the progress, the recency of each class and the tiles that the leader has
-    collected from its cohorts. In each slot, it stays or moves along one link.
+    A label holds the progress, the recency of each class and the leader's stock of tiles. In each
+    slot, it stays or moves along one link.
     """
-    slot_count, count = timeline.labels.shape
-    slot_s, satellites = float(timeline.bounds_s[1] - timeline.bounds_s[0]), np.arange(count)
+    (slot_count, count), bounds_s = timeline.labels.shape, timeline.bounds_s
+    slot_s, satellites = float(bounds_s[1] - bounds_s[0]), np.arange(count)
     downlinks_s = compute_downlink_times(timeline)
+    link_bps = float(np.median(timeline.graph.data)) if timeline.graph.nnz else 0.0
     progress = np.where(satellites == leader, 0.0, -np.inf)
-    stocks, recency = np.zeros(model.held_counts.shape), np.full(model.held_counts.shape, 0.5)
-    predecessors, gains = np.tile(satellites, (slot_count, 1)), np.zeros(count)
+    stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, model.recency)
+    predecessors, gains = np.tile(satellites, (slot_count, 1)), np.zeros((slot_count, count))
     best = (np.inf, 0.0, 0, -1)
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
         if slot:
             predecessors[slot], progress, stocks = _hand_over(
-                timeline, model, slot, progress, stocks, gains / slot_s
+                timeline, model, slot, progress, stocks
             )
             recency = recency[predecessors[slot]]
         if leader is None:
             is_new = _spread(labels, np.isfinite(progress) | (timeline.uplink_bps[slot] > 0))
-            is_new &= _compute_values(model, progress, stocks) < 0
-            progress[is_new], stocks[is_new], recency[is_new] = 0.0, 0.0, 0.5
-            predecessors[slot, is_new] = -1
+            values = _compute_values(model, progress, stocks)
+            is_new &= values < _compute_values(model, 0.0, model.own_stocks)
+            progress[is_new], recency[is_new], predecessors[slot, is_new] = 0.0, model.recency, -1
+            stocks[is_new] = model.own_stocks[is_new]
         rates, cohort_counts = _sum_cohorts(model, labels, stocks)
-        presence = _compute_presence(model, cohort_counts + stocks)
-        recency += -np.expm1(-rates * slot_s / FORGETTING_PROGRESS)[:, None] * (presence - recency)
-        gains = rates * slot_s * presence.mean(1) ** COVERAGE_EXPONENT * np.sqrt(recency.min(1))
-        progress = progress + gains
-        stocks += _collect_tiles(model, stocks, cohort_counts, timeline.mesh_bps[slot] * slot_s)
+        presence = _compute_presence(model, np.maximum(cohort_counts, stocks))
+        steps = rates * slot_s * presence.mean(1)
+        recency = update_recency(recency, presence, steps[:, None])
+        gains[slot] = steps * np.sqrt(recency.min(1))
+        progress = progress + gains[slot]
+        bits = TILE_LINK_SHARE * slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
+        stocks = _receive_tiles(model, stocks, cohort_counts, bits)
 
-        end_s = timeline.bounds_s[slot + 1]
-        excess_s = slot_s * (progress - model.remaining_progress) / np.maximum(gains, 1e-12)
-        finishes_s = np.maximum(downlinks_s[slot], end_s - excess_s)
-        if slot < slot_count - 1:
-            finishes_s[excess_s < 0] = np.inf
-        else:
-            shares = np.maximum(_compute_values(model, progress, stocks) / 2 + progress / 2, 1e-12)
-            span_s = end_s - timeline.bounds_s[0]
-            later_s = end_s + span_s * (model.remaining_progress - progress) / shares
-            finishes_s = np.where(excess_s < 0, later_s, finishes_s)
+        end_s, shortfalls = bounds_s[slot + 1], model.remaining_progress - progress
+        finishes_s = np.maximum(
+            downlinks_s[slot], end_s + slot_s * shortfalls / (gains[slot] + 1e-12)
+        )
+        later_s = np.inf
+        if slot == slot_count - 1:
+            # Without a finished path, rank the others by the rate at which they gain value.
+            values = np.maximum(_compute_values(model, progress, stocks) + progress, 1e-12) / 2
+            later_s = end_s + (end_s - bounds_s[0]) * shortfalls / values
+        finishes_s = np.where(shortfalls > 0, later_s, finishes_s)
         last = int(np.lexsort((-progress, finishes_s))[0])
         best = min(best, (float(finishes_s[last]), -float(progress[last]), slot, last))
         if best[0] <= end_s:
             break
     finish_s, _, last_slot, last = best
     starts_s: dict[float, int] = {}
+    path_gains = np.zeros(last_slot + 2)
     for slot in range(last_slot, -1, -1):
+        path_gains[slot + 1] = 1e-12 + (last >= 0) * gains[slot, last]
         if last >= 0 and (slot == 0 or predecessors[slot, last] != last):
-            starts_s = {float(timeline.bounds_s[slot]): last} | starts_s
+            starts_s = {float(bounds_s[slot]): last} | starts_s
             last = int(predecessors[slot, last])
-    return LeaderPath(tuple(starts_s), tuple(starts_s.values()), finish_s, slot_s, model.state_bits)
+    shares = np.linspace(0, path_gains.sum(), MILESTONE_COUNT)
+    milestones_s = np.interp(shares, path_gains.cumsum(), bounds_s[: last_slot + 2]).tolist()
+    return LeaderPath(
+        tuple(starts_s),
+        tuple(starts_s.values()),
+        finish_s,
+        slot_s,
+        model.state_bits,
+        tuple(milestones_s),
+        float(STOCK_RATIO * model.scarce_tile_count * (model.tile_bits < np.inf)),
+    )
 
 
 def _spread(labels: IntArray, mask: BoolArray) -> BoolArray:
@@ -140,15 +199,15 @@ def compute_downlink_times(timeline: Timeline) -> FloatArray:
     return times_s
 
 
-def _compute_presence(model: PathModel, counts: FloatArray | IntArray) -> FloatArray:
-    return np.asarray(counts / (counts + model.scarce_tile_count))
+def _compute_presence(model: PathModel, counts: FloatArray) -> FloatArray:
+    return np.asarray(counts**2 / (counts**2 + model.scarce_tile_count**2))
 
 
-def _compute_values(model: PathModel, progress: FloatArray, stocks: FloatArray) -> FloatArray:
-    """Rank labels. Collecting every class takes about as long as the training that follows."""
-    return np.asarray(
-        progress + model.remaining_progress * _compute_presence(model, stocks).mean(1)
-    )
+def _compute_values(
+    model: PathModel, progress: FloatArray | float, stocks: FloatArray
+) -> FloatArray:
+    shares = (stocks / (stocks + model.scarce_tile_count)).mean(1)
+    return np.asarray(progress + STOCK_VALUE * (model.tile_bits < np.inf) * shares)
 
 
 def _sum_cohorts(
@@ -156,58 +215,54 @@ def _sum_cohorts(
 ) -> tuple[FloatArray, FloatArray]:
     """Return the progress rate and the held tiles of each satellite's component."""
     members = csc_array((np.ones(len(labels)), labels, np.arange(len(labels) + 1)))
-    shares = np.minimum(model.held_counts, model.scarce_tile_count) + 1e-9
-    class_speeds = (members @ (shares * (model.speeds / shares.sum(1))[:, None]))[labels]
-    speeds = np.sqrt(class_speeds).sum(1) ** 2 / shares.shape[1]
-    speeds += _compute_presence(model, stocks).mean(1) * (class_speeds.sum(1) - speeds)
+    class_speeds = np.asarray(members @ model.class_speeds)
+    speeds = (np.sqrt(class_speeds).sum(1) ** 2 / stocks.shape[1])[labels]
+    if model.tile_bits < np.inf:
+        speeds += _compute_presence(model, stocks).mean(1) * (class_speeds.sum(1)[labels] - speeds)
     rates = np.interp(speeds, model.cohort_speeds, model.progress_rates)
     return np.minimum(rates, model.max_progress_rates), (members @ model.held_counts)[labels]
 
 
-def _collect_tiles(
-    model: PathModel, stocks: FloatArray, cohort_counts: FloatArray, bits: FloatArray
+def _receive_tiles(
+    model: PathModel, stocks: FloatArray, limits: FloatArray, bits: FloatArray
 ) -> FloatArray:
-    """Return the tiles that each leader receives with bits, mostly of its scarcest classes."""
-    offered_counts = np.maximum(cohort_counts - stocks, 0)
-    weights = np.minimum(offered_counts, model.scarce_tile_count)
-    weights /= (stocks + model.scarce_tile_count) ** 2
-    counts = weights * (bits / model.tile_bits / (weights.sum(1) + 1e-30))[:, None]
-    return np.asarray(np.minimum(counts, offered_counts))
+    """Return the stocks after bits have raised them towards limits."""
+    if model.tile_bits == np.inf:
+        return stocks
+    offers = np.maximum(np.minimum(limits, STOCK_RATIO * model.scarce_tile_count) - stocks, 0)
+    shares = np.minimum(bits / model.tile_bits / (offers.sum(1) + 1e-9), 1)
+    return np.asarray(stocks + offers * shares[:, None])
 
 
 def _hand_over(
-    timeline: Timeline,
-    model: PathModel,
-    slot: int,
-    progress: FloatArray,
-    stocks: FloatArray,
-    rates: FloatArray,
+    timeline: Timeline, model: PathModel, slot: int, progress: FloatArray, stocks: FloatArray
 ) -> tuple[IntArray, FloatArray, FloatArray]:
     """Return each satellite's best predecessor, and the progress and stocks that it inherits."""
     count, slot_s = len(progress), timeline.bounds_s[1] - timeline.bounds_s[0]
     offsets = timeline.graph.indptr[slot * count : (slot + 1) * count + 1]
     targets = np.repeat(np.arange(count), np.diff(offsets))
     sources = timeline.graph.indices[offsets[0] : offsets[-1]] % count
-    rates_bps = timeline.graph.data[offsets[0] : offsets[-1]]
-    history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
-    shared_s = slot_s * (history[:, sources] == history[:, targets]).sum(0)
-    carried = np.minimum(stocks[sources], 3 * model.scarce_tile_count)
-    carried *= np.minimum(shared_s * rates_bps / model.tile_bits / (carried.sum(1) + 1e-9), 1)[
-        :, None
-    ]
-    inherited = progress[sources] - rates.max() * model.state_bits / rates_bps
-    values, own_values = (
-        _compute_values(model, inherited, carried),
-        _compute_values(model, progress, stocks),
+    own_values = _compute_values(model, progress, stocks)
+    edges = np.flatnonzero(own_values[sources] > own_values[targets])
+    sources, targets, rates_bps = (
+        sources[edges],
+        targets[edges],
+        timeline.graph.data[offsets[0] + edges],
     )
-    best_values = own_values.copy()
+    history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
+    bits = (
+        TILE_LINK_SHARE * slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
+    )
+    carried = _receive_tiles(
+        model, model.own_stocks[targets], CARRIED_SHARE * stocks[sources], bits
+    )
+    mean_rate = model.remaining_progress / (timeline.bounds_s[-1] - timeline.bounds_s[0])
+    inherited = progress[sources] - HANDOVER_COST_RATIO * mean_rate * model.state_bits / rates_bps
+    values, best_values = _compute_values(model, inherited, carried), own_values.copy()
     np.maximum.at(best_values, targets, values)
     edges = np.flatnonzero((values == best_values[targets]) & (values > own_values[targets]))
     predecessors, progress, stocks = np.arange(count), progress.copy(), stocks.copy()
-    heirs = targets[edges]
-    predecessors[heirs], progress[heirs], stocks[heirs] = (
-        sources[edges],
-        inherited[edges],
-        carried[edges],
-    )
+    successors = targets[edges]
+    predecessors[successors], progress[successors] = sources[edges], inherited[edges]
+    stocks[successors] = carried[edges]
     return predecessors, progress, stocks

@@ -1,5 +1,7 @@
 """Grants the lease, and moves it along the leader's path."""
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 
@@ -9,11 +11,12 @@ from orbital_rebalancer.planning.leader_path import LeaderPath, PathModel, searc
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.links import get_links, search_arrivals
+from orbital_rebalancer.planning.scheduling.recency import find_required_classes
 from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
     compute_step_duration,
 )
-from orbital_rebalancer.planning.timeline import build_timeline
+from orbital_rebalancer.planning.timeline import Timeline, build_timeline
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -41,10 +44,18 @@ EXPIRY_SHARE = 0.25
 MIN_REMAINING_PROGRESS = 0.2
 """A job that outlasts its prediction is assumed to need this much more."""
 
+MIN_SCARCE_TILE_COUNT = 150
 SCARCE_DRAW_COUNT = 10
 """A class counts as half present if the job would draw each of its tiles this often."""
 
 MAX_HANDOVER_HOP_COUNT = 3
+
+MIN_SUPPLY_S = 15.0
+SUPPLY_ROUND_COUNT = 8
+"""LeaderPath.supply_s has time for this many of the shortest rounds, each with one tile's hop."""
+
+MIN_STOCK_GAIN = 0.25
+"""Share of the remaining time that tiles must save to travel with the leader."""
 MIN_EPOCH_S = 1e-3
 
 
@@ -63,6 +74,13 @@ def build_lease_schedule(snapshot: PlannerInput, path: LeaderPath, planning_s: f
         leader=snapshot.leader,
         successor=path.leaders[0] if path.leaders else None,
     )
+
+
+def needs_restoration(scenario: Scenario, snapshot: PlannerInput) -> bool:
+    """Return whether the ground must lead, to restore a class that has lost nearly all tiles."""
+    held_counts = snapshot.held_counts.sum(0)
+    min_counts = np.minimum(snapshot.missing_counts.sum(0), MIN_SCARCE_TILE_COUNT)
+    return scenario.ground.archive and bool((held_counts < min_counts).any())
 
 
 def estimate_handover_arrival(
@@ -92,9 +110,12 @@ class LeaderPlanner:
         predictor: Predictor,
         demand: RoundDemand,
         remaining_progress: float,
+        class_recency: tuple[float, ...] = (),
     ) -> LeaderPath:
         """Return path, or a new one if it has expired or the leader has left it."""
         start_s, world = snapshot.time_s, self._world
+        if not snapshot.held_counts.any():
+            return LeaderPath(expiry_s=start_s + MIN_SLOT_S)
         recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-1, 3))
         if start_s < path.expiry_s and snapshot.leader in recent_leaders:
             return path
@@ -106,20 +127,45 @@ class LeaderPlanner:
             span_s = max(span_s, path.finish_s - start_s)
         span_s = min(max(SPAN_RATIO * span_s, MIN_SLOT_COUNT * MIN_SLOT_S), max_span_s)
         max_slot_count = min(MAX_CELL_COUNT // snapshot.held_counts.size, MAX_SLOT_COUNT)
+        has_stock = path.stock_count > 0 and snapshot.leader is not None
         while True:
             slot_count = max(min(int(span_s / MIN_SLOT_S), max_slot_count), MIN_SLOT_COUNT)
             model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
+            if class_recency:
+                model = replace(model, recency=np.array(class_recency)[snapshot.held_counts.any(0)])
             timeline = build_timeline(world, snapshot, span_s, slot_count)
-            path = search_leader_path(timeline, model, snapshot.leader)
+            path = self._search_paths(timeline, model, snapshot.leader, has_stock)
             if path.finish_s < start_s + span_s or span_s >= max_span_s:
                 break
             span_s = min(4 * span_s, max_span_s)
         expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
+        if path.stock_count:
+            hop_count = 1 + self._scenario.data.tile_bytes / self._scenario.training.model_bytes
+            work = compute_work(demand.cost, demand.min_sample_count)
+            round_s = work / np.median(world.tiles_per_s) + hop_count * self._budget.hop_s
+            round_s += compute_step_duration(self._scenario, demand.cost)
+            supply_s = max(SUPPLY_ROUND_COUNT * float(round_s), MIN_SUPPLY_S)
+            path = msgspec.structs.replace(path, supply_s=supply_s)
         planning_s = self._scenario.planner.planning_s
         if snapshot.leader is not None and planning_s != "measured":
             ready_s = start_s + ORBIT_PLANNING_RATIO * planning_s
             path = msgspec.structs.replace(path, ready_s=ready_s)
         return msgspec.structs.replace(path, expiry_s=max(expiry_s, path.ready_s + path.slot_s))
+
+    def limit_round(
+        self,
+        snapshot: PlannerInput,
+        path: LeaderPath,
+        demand: RoundDemand,
+        class_recency: tuple[float, ...],
+    ) -> RoundDemand:
+        """Return demand with the latest deadline and the classes that path requires."""
+        if snapshot.leader is None:
+            return demand
+        end_s = path.get_latest_deadline(snapshot.leader, snapshot.time_s)
+        target = self._scenario.training.target_accuracy
+        classes = find_required_classes(class_recency, snapshot, target)
+        return demand._replace(end_s=end_s, required_classes=classes)
 
     def choose_successor(
         self, snapshot: PlannerInput, path: LeaderPath, deadline_s: float, round_s: float
@@ -136,6 +182,23 @@ class LeaderPlanner:
             self._world, later, successor, self._state_bits, limit_s
         )
         return successor if arrival_s <= deadline_s + limit_s else None
+
+    def _search_paths(
+        self, timeline: Timeline, model: PathModel, leader: int | None, has_stock: bool
+    ) -> LeaderPath:
+        """Let tiles travel with the leader if the mesh is split and that is clearly sooner."""
+        moving_model = replace(model, tile_bits=8 * self._scenario.data.tile_bytes)
+        if has_stock:
+            return search_leader_path(timeline, moving_model, leader)
+        path = search_leader_path(timeline, model, leader)
+        sizes = timeline.sum_components(np.ones(timeline.labels.shape))
+        if self._scenario.planner.policy != "planned" or sizes.mean() > len(model.speeds) / 2:
+            return path
+        moving_path = search_leader_path(timeline, moving_model, leader)
+        min_gain_s = MIN_STOCK_GAIN * (path.finish_s - timeline.bounds_s[0])
+        if moving_path.finish_s + min_gain_s < path.finish_s:
+            return msgspec.structs.replace(moving_path, unmoved_finish_s=path.finish_s)
+        return path
 
     def _tabulate_rounds(
         self, snapshot: PlannerInput, predictor: Predictor, demand: RoundDemand
@@ -171,7 +234,7 @@ class LeaderPlanner:
         spare_wh_per_s = self._budget.compute_spare_energy(snapshot, end_s).clip(0) / span_s
         speeds = np.minimum(world.tiles_per_s, spare_wh_per_s / (self._budget.sample_wh + 1e-18))
         role_wh = compute_role_energy(scenario, world, self._budget, demand.cost)
-        may_move = scenario.planner.policy == "planned"
+        class_sample_count = sample_counts[0] / snapshot.held_counts.shape[1]
         return PathModel(
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
             speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
@@ -179,7 +242,7 @@ class LeaderPlanner:
             progress_rates=np.append(0, rates),
             max_progress_rates=spare_wh_per_s / (role_wh * round_counts[-1] + 1e-18),
             held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
-            scarce_tile_count=sample_counts[0] / snapshot.held_counts.shape[1] / SCARCE_DRAW_COUNT,
-            tile_bits=8 * scenario.data.tile_bytes if may_move else np.inf,
+            scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
+            tile_bits=np.inf,
             state_bits=self._state_bits,
         )

@@ -13,6 +13,7 @@ from orbital_rebalancer.planning.actions import Action
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
 from orbital_rebalancer.planning.leadership import (
     build_lease_schedule,
+    needs_restoration,
 )
 from orbital_rebalancer.planning.planner_state import PlannerState, decode_state, restore_state
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
@@ -28,6 +29,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_round,
 )
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
+from orbital_rebalancer.planning.scheduling.recency import record_classes
 from orbital_rebalancer.planning.scheduling.waiting import (
     MIN_WAIT_S,
     choose_wait,
@@ -35,6 +37,7 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     require_model_capacity,
 )
 from orbital_rebalancer.planning.snapshots import (
+    apply_transfers,
     build_initial_snapshot,
     delay_snapshot,
 )
@@ -124,7 +127,8 @@ class Planner:
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
         strategy.review_decision(snapshot, state)
         option = strategy.get_option(state.decision.action)
-        if snapshot.leader is None and state.decision.action.is_in_orbit:
+        needs_ground = needs_restoration(self._scenario, snapshot)
+        if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
             snapshot = msgspec.structs.replace(snapshot, planner_state=state.to_bytes())
             return build_lease_schedule(snapshot, state.path, strategy.charge_planning(False))
         if snapshot.leader is None and snapshot.round_count == 0:
@@ -163,17 +167,30 @@ class Planner:
             snapshot, draft.forest.sizes, draft.sample_totals > 0, np.concatenate(hops), transfers
         )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
+        sample_counts = compute_sample_counts(
+            snapshot.held_counts, draft.sample_totals, self._training.sampler, rng
+        )
+        if snapshot.leader is not None:
+            if start_s - state.busy_until_s > self.world.energy.period_s.max():
+                state.class_recency = (1.0,)  # The starved classes may never come into reach.
+            state.class_recency = record_classes(
+                state.class_recency, sample_counts, option.predictor
+            )
         successor = strategy.leaders.choose_successor(
             snapshot, state.path, draft.forest.deadline_s, state.round_s
         )
+        if snapshot.leader is not None and needs_ground:
+            successor = self.world.satellite_count
+        elif snapshot.leader is not None and state.path.stock_count and not state.pending_flows:
+            leader = snapshot.leader if successor is None else successor
+            later = msgspec.structs.replace(apply_transfers(snapshot, transfers), leader=leader)
+            state.pending_flows = self.redistributor.solve_supply(later, state, draft)
         return Schedule(
             start_s=start_s,
             deadline_s=draft.forest.deadline_s,
             hops=all_hops,
             training=draft.training,
-            sample_counts=compute_sample_counts(
-                snapshot.held_counts, draft.sample_totals, self._training.sampler, rng
-            ),
+            sample_counts=sample_counts,
             eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
             transfers=transfers,
             spans=spans[: len(transfers)],
@@ -249,11 +266,13 @@ class Planner:
         draft = (
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
-        if draft and not self._should_skip(snapshot, state, draft):
+        if draft and (snapshot.leader is not None or not self._should_skip(snapshot, state, draft)):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
-        end_s = state.path.get_latest_deadline(snapshot.leader, start_s)
-        wait_s = min(max(wait_s, plan.end_s - start_s), end_s - start_s)
+        wait_s = max(wait_s, plan.end_s - start_s)
+        if snapshot.leader is not None:
+            wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
+            wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
         state.skipped_s += wait_s if draft else 0
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
@@ -300,7 +319,6 @@ class Planner:
         if training.energy_budget_wh:
             total = min(round(action.sample_total), training.max_samples_per_round)
             training = replace(training, max_samples_per_round=total)
-        end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         for share in sorted({action.trainer_share, 1.0}):
             held_counts = (
                 snapshot.held_counts * select_trainers(snapshot.held_counts, share)[:, None]
@@ -314,7 +332,9 @@ class Planner:
                 ),
                 self.budget,
                 replace(snapshot, held_counts=held_counts),
-                option.demand._replace(end_s=end_s),
+                self.strategy.leaders.limit_round(
+                    snapshot, state.path, option.demand, state.class_recency
+                ),
                 state.round_s,
                 reservation,
             ):

@@ -59,6 +59,10 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Deadline of the last round, or of the last transfer before training."""
     silent_count: int = 0
     path: LeaderPath = LeaderPath()
+    supply_reason: MoveReason | None = None
+    """Why tiles travel with the leader."""
+    class_recency: tuple[float, ...] = ()
+    """Per class: the moving average of its presence in the rounds."""
     is_training: bool = False
     """False while a policy that moves first is still moving."""
     adopted_flows: SolvedFlows | None = None

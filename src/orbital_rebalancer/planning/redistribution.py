@@ -16,13 +16,18 @@ from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy, sum_radio_energy
-from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, TransferReservation
+from orbital_rebalancer.planning.scheduling.epoch import (
+    RoundDraft,
+    TransferReservation,
+    draft_control_epoch,
+)
 from orbital_rebalancer.planning.scheduling.pricing import (
     RemainingWorkEstimate,
     price_transfer_energy,
 )
 from orbital_rebalancer.planning.snapshots import apply_transfers
 from orbital_rebalancer.planning.strategy import Strategy
+from orbital_rebalancer.planning.supply import plan_supply
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
@@ -111,6 +116,24 @@ class Redistributor:
         state.backoff_count = float(backoff_count * plan.is_empty)
         state.next_solve_s = plan.is_empty * (start_s + state.backoff_count * interval_s)
         return flows
+
+    def solve_supply(
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
+    ) -> SolvedFlows | None:
+        """Route the tiles that travel with the leader, for the interval after draft."""
+        wall_start_s, world = time.perf_counter(), self._world
+        start_s = snapshot.time_s + self._strategy.charge_planning(True)
+        start_s = max(draft.forest.deadline_s, start_s)
+        if start_s + 1 >= world.contacts.end_s:
+            return None
+        later = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
+        later = msgspec.structs.replace(later, time_s=start_s)
+        forest = draft_control_epoch(world, self._budget, later, state.path.supply_s).forest
+        plan = plan_supply(world, later, state.path, forest, 8 * self._scenario.data.tile_bytes)
+        payload = self._fit_energy_budget(plan, snapshot, state).to_bytes()
+        planning_s = self._strategy.charge_planning(True, time.perf_counter() - wall_start_s)
+        ready_s = snapshot.time_s + planning_s
+        return SolvedFlows(payload, snapshot.time_s, ready_s, (), state.supply_reason)
 
     def _choose_interval(
         self, snapshot: PlannerInput, draft: RoundDraft, work: RemainingWorkEstimate

@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.policies.registry import build_policy, get_init
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.search import Search
+from orbital_rebalancer.planning.supply import explain_supply
 from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -138,7 +139,7 @@ class Strategy:
 
     def may_move(self, state: PlannerState) -> bool:
         """Return whether compute_demand can be other than empty."""
-        return bool(self._policy or state.decision.reason)
+        return bool(self._policy or (state.decision.reason and not state.path.stock_count))
 
     def compute_demand(
         self, snapshot: PlannerInput, state: PlannerState, delay_s: float, hop_cost_s: float
@@ -194,5 +195,15 @@ class Strategy:
         index = state.decision.action.option_index
         _, predictor, demand = self._options[True][index]
         state.path = self.leaders.update_path(
-            snapshot, state.path, predictor, demand, state.get_remaining_progress(index)
+            snapshot,
+            state.path,
+            predictor,
+            demand,
+            state.get_remaining_progress(index),
+            state.class_recency,
         )
+        if state.path.unmoved_finish_s < np.inf and not state.supply_reason:
+            tile_ratio = self._scenario.data.tile_bytes / self._scenario.training.model_bytes
+            tile_wh = float(self.budget.leaf_wh.mean()) * tile_ratio
+            algorithm = self._options[True][index].recipe.algorithm
+            state.supply_reason = explain_supply(snapshot, state.path, algorithm, tile_wh)

@@ -40,6 +40,14 @@ class RoundDemand(NamedTuple):
     """From the last report's arrival to the commit."""
     end_s: float = math.inf
     """The latest deadline, if the planner chooses the participants."""
+    min_duration_s: float = 0.0
+    """Shorter rounds have been evaluated already."""
+    required_classes: tuple[int, ...] = ()
+    """A round whose participants the planner chooses must sample one of these, if any is given."""
+
+    def has_required_class(self, held_counts: IntArray, trains: BoolArray) -> bool:
+        classes = list(self.required_classes)
+        return not classes or bool(held_counts[trains][:, classes].any())
 
 
 class Candidate(NamedTuple):
@@ -105,7 +113,8 @@ class CandidateBuilder:
     def compute_min_duration(self) -> float:
         """Return a lower bound on the duration of any round."""
         ready_s = (self._search.arrivals_s + self._min_training_s)[self.reachable]
-        return float(ready_s.min()) - self._search.start_s + self.demand.ground_s
+        duration_s = float(ready_s.min()) - self._search.start_s + self.demand.ground_s
+        return max(duration_s, self.demand.min_duration_s)
 
     def exclude_late_returns(self) -> None:
         """Make satellites ineligible whose update cannot reach the ground within the wait limit.
@@ -145,6 +154,7 @@ class CandidateBuilder:
         has_min_participation = bool(trains.sum() >= required_count) and self._covers_classes(
             trains, eligible
         )
+        has_min_participation &= self.demand.has_required_class(self._snapshot.held_counts, trains)
         sample_totals = np.where(trains, totals, 0).astype(np.int64)
         candidate = Candidate(
             forest, sample_totals, affordable, eligible, required_count, has_min_participation

@@ -13,6 +13,8 @@ from orbital_rebalancer.planning.scheduling.budget import (
     EnergyBudget,
     assign_roles,
     compute_margins,
+    compute_radio_energy,
+    compute_work,
 )
 from orbital_rebalancer.planning.scheduling.candidates import CandidateBuilder, RoundDemand
 from orbital_rebalancer.planning.scheduling.control_size import (
@@ -49,6 +51,10 @@ MIN_LOOKAHEAD_S = 10.0
 WAIT_RATIO = 4
 LOOKAHEAD_ROUND_COUNT = 3
 """The model is first offered the contacts of this many rounds, and later ones only if needed."""
+
+DRAINED_SAMPLE_COUNT = 3
+MAX_RADIO_RATIO = 0.25
+"""Satellites without the energy for that many samples spend at most this ratio on links."""
 
 PARTICIPANT_STREAM = 0x9A27
 """Separates the random stream of the participants from the seed's other uses."""
@@ -111,6 +117,7 @@ def draft_round(
     waits_s = _list_waits(training, world, snapshot, previous_s)
     best, best_time_s, reached_count = None, math.inf, 0
     is_auto = training.min_participation == "auto"
+    demand = demand if is_auto else demand._replace(end_s=math.inf, required_classes=())
     for wait_s in waits_s:
         links = get_leader_links(world, snapshot, snapshot.time_s, snapshot.time_s + wait_s)
         roles = assign_roles(world, snapshot, links, (cost.broadcast_bits + cost.update_bits) / 2)
@@ -122,13 +129,19 @@ def draft_round(
         search = ForestSearch(world, snapshot, roles, sizes, wait_s)
         is_reached = np.isfinite(search.arrivals_s)
         is_last = wait_s == waits_s[-1] or (not is_auto and _reaches_all(search))
+        is_last |= snapshot.time_s + wait_s >= demand.end_s
+        if not demand.has_required_class(snapshot.held_counts, is_reached):
+            return None
         if not is_last and not (is_auto and is_reached.sum() > reached_count):
             continue
         draft = _draft_from_search(
             scenario, predictor, budget, search, demand, previous_s, reservation
         )
+        if draft is None and (demand.required_classes or snapshot.time_s + wait_s >= demand.end_s):
+            break
         if draft is None:
             continue
+        demand = demand._replace(min_duration_s=wait_s)
         duration_s = draft.forest.deadline_s - snapshot.time_s
         if duration_s * draft.predicted_rounds < best_time_s:
             members = tuple(node for node in standbys if node in draft.forest.members)
@@ -141,11 +154,26 @@ def draft_round(
         is_prompt = (
             duration_s < wait_s / 2 or reached_count >= CONNECTED_SHARE * roles.may_join.sum()
         )
-        if is_last or snapshot.time_s + wait_s >= demand.end_s or (is_covered.all() and is_prompt):
+        if is_last or (is_covered.all() and is_prompt):
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.
-    return best
+    return None if best and is_auto and _wastes_energy(world, budget, snapshot, best) else best
+
+
+def _wastes_energy(
+    world: World, budget: EnergyBudget, snapshot: PlannerInput, draft: RoundDraft
+) -> bool:
+    """Return whether drained satellites that the job needs should charge for a larger round."""
+    cost, totals = draft.forest.sizes.cost, draft.sample_totals
+    training_wh = compute_work(cost, totals) * budget.sample_wh
+    spare_wh = budget.compute_spare_energy(snapshot, snapshot.time_s)
+    is_drained = spare_wh < DRAINED_SAMPLE_COUNT * budget.sample_wh
+    is_drained &= (budget.mean_income_w > 0) & (snapshot.levels_wh < world.energy.battery_wh)
+    if np.array_equal(snapshot.held_counts[~is_drained].any(0), snapshot.held_counts.any(0)):
+        return False
+    radio_wh = compute_radio_energy(world, draft.hops) @ is_drained
+    return bool(radio_wh > MAX_RADIO_RATIO * (training_wh @ is_drained) > 0)
 
 
 def _draft_from_search(
@@ -251,7 +279,7 @@ def _is_connected(search: ForestSearch) -> bool:
         return False
     hop_s = float(np.median(links.compute_durations(cost.broadcast_bits) + links.light_s))
     is_prompt = arrivals_s <= arrivals_s.min() + CONNECTED_HOP_COUNT * (hop_s + SLACK_S)
-    return bool(is_prompt.mean() >= CONNECTED_SHARE)
+    return bool(is_prompt.sum() >= CONNECTED_SHARE * search.roles.may_join.sum())
 
 
 def _select_participants(

@@ -21,6 +21,15 @@ from orbital_rebalancer.training.sampler import compute_expected_samples
 STEP_RATIO = 1.15
 """Ratio of consecutive durations that are compared by predicted mission time."""
 
+ROUND_COUNT_EXPONENT = 1.05
+"""Half as many rounds are worth 3.5% of the time, since each costs energy and a log entry."""
+
+MIN_SAMPLE_COUNT = 48
+"""A smaller round costs more, because the predictor is not fitted to it."""
+
+TIGHT_RATIO = 1.01
+"""Margin of a deadline over the time that nearly all trainers need."""
+
 SCAN_CUTOFF = 1.6
 """A scan ends at the first duration whose predicted mission time is this far above the best."""
 
@@ -33,9 +42,15 @@ class RoundShape(NamedTuple):
     predicted_rounds: float
 
     @property
-    def mission_time_s(self) -> float:
-        """Time to target if every round were like this one. Infinite below min_participation."""
-        return self.duration_s * self.predicted_rounds
+    def shortfall(self) -> float:
+        return max(MIN_SAMPLE_COUNT / (int(self.candidate.sample_totals.sum()) + 1), 1)
+
+    @property
+    def cost(self) -> float:
+        """About the time to target with such rounds only. Infinite below min_participation."""
+        return float(
+            self.shortfall**2 * self.duration_s * self.predicted_rounds**ROUND_COUNT_EXPONENT
+        )
 
 
 class DeadlineSearch:
@@ -56,8 +71,7 @@ class DeadlineSearch:
             training_s = min(training_s, max(training.horizon_s - snapshot.time_s, 0))
         self._highest_s = 2 * builder.max_wait_s + training_s + min_training_s
         self._highest_s += builder.demand.ground_s
-        if training.min_participation == "auto":
-            self._highest_s = min(self._highest_s, builder.demand.end_s - snapshot.time_s)
+        self._highest_s = min(self._highest_s, builder.demand.end_s - snapshot.time_s)
         self._sample_s = builder.demand.cost.sample_cost / builder.median_tiles_per_s
         self._evaluate = cache(self._evaluate_duration)
 
@@ -114,11 +128,18 @@ class DeadlineSearch:
             start, duration_s = best, best.duration_s + self._sample_s / 2
             while 0 < (duration_s := self._step_duration(duration_s, direction)) <= self._highest_s:
                 trial = self._evaluate(duration_s)
-                if trial.mission_time_s >= best.mission_time_s:
+                if trial.cost >= best.cost:
                     break
                 best = trial
             if best is not start:
                 break
+        # A few reports may use links that open late, and so keep the deadline from advancing.
+        forest, totals = best.candidate.forest, best.candidate.sample_totals
+        shortfalls_s = self._builder.compute_shortfalls(forest, totals.astype(float))[totals > 0]
+        tight_s = forest.deadline_s - self._snapshot.time_s + self._builder.demand.ground_s
+        tight_s = TIGHT_RATIO * (tight_s + float(np.quantile(shortfalls_s, 0.95)))
+        if TIGHT_RATIO * tight_s < best.duration_s:
+            return min(best, self._evaluate(tight_s), key=lambda shape: shape.cost)
         return best
 
     def _scan_deadlines(self) -> RoundShape | None:
@@ -136,9 +157,9 @@ class DeadlineSearch:
         best = self._evaluate(duration_s)
         while (duration_s := self._step_duration(duration_s, 2)) <= self._highest_s:
             trial = self._evaluate(duration_s)
-            if trial.mission_time_s < best.mission_time_s:
+            if trial.cost < best.cost:
                 best = trial
-            elif SCAN_CUTOFF * best.mission_time_s < trial.mission_time_s < np.inf:
+            elif SCAN_CUTOFF * best.cost * trial.shortfall**2 < trial.cost < np.inf:
                 break
         return best
 

@@ -1,0 +1,35 @@
+"""Which classes the recent rounds have sampled, and when training must wait for the others."""
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.planning.leader_path import update_recency
+from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.records.schedule import PlannerInput
+
+INITIAL_RECENCY = 0.3
+MIN_RECENCY = 0.25
+"""A class with a lower recency is starved."""
+
+
+def record_classes(
+    recency: tuple[float, ...], sample_counts: IntArray, predictor: Predictor
+) -> tuple[float, ...]:
+    """Return the recency after a round. It moves the model as far as a balanced round would."""
+    previous = np.broadcast_to(recency or INITIAL_RECENCY, sample_counts.shape[1])
+    if not sample_counts.any():
+        return tuple(previous.tolist())
+    balanced = sample_counts.mean(1, keepdims=True).repeat(len(previous), 1)
+    presence = sample_counts.any(0).astype(np.float64)
+    return tuple(
+        update_recency(previous, presence, 1 / predictor.predict_rounds(balanced)).tolist()
+    )
+
+
+def find_required_classes(
+    recency: tuple[float, ...], snapshot: PlannerInput, target_accuracy: float
+) -> tuple[int, ...]:
+    """Return the starved classes, if the others cannot reach target_accuracy without them."""
+    is_starved = (np.array(recency or 1.0) < MIN_RECENCY) & snapshot.held_counts.any(0)
+    is_required = is_starved & (is_starved.mean() >= 1 - target_accuracy)
+    return tuple(np.flatnonzero(is_required).tolist())

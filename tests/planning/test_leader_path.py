@@ -1,0 +1,77 @@
+"""The dynamic program over hand-made contact tables."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from planning.scheduling_worlds import build_table_world, connect_pairs
+
+from orbital_rebalancer.planning.leader_path import PathModel, search_leader_path
+from orbital_rebalancer.planning.snapshots import build_initial_snapshot
+from orbital_rebalancer.planning.timeline import build_timeline
+
+SATELLITE_COUNT = STATION = 6
+TILE_BITS = 2e8
+
+
+def search_path(contacts, leader, **changes):
+    """One satellite alone needs 1,000 s for the job."""
+    _, world = build_table_world(SATELLITE_COUNT, contacts)
+    model = PathModel(
+        remaining_progress=1.0,
+        speeds=np.ones(SATELLITE_COUNT),
+        cohort_speeds=np.array([0.0, 10.0]),
+        progress_rates=np.array([0.0, 0.01]),
+        max_progress_rates=np.ones(SATELLITE_COUNT),
+        held_counts=np.full((SATELLITE_COUNT, 3), 10**5),
+        scarce_tile_count=100.0,
+        tile_bits=np.inf,
+        state_bits=1e9,
+    )
+    model = replace(model, **changes)
+    timeline = build_timeline(world, build_initial_snapshot(world, model.held_counts), 2000, 200)
+    return search_leader_path(timeline, model, leader)
+
+
+def connect_station(satellites, start_s=0.0):
+    return connect_pairs([(STATION, satellite) for satellite in satellites], start_s)
+
+
+def test_leader_stays_in_a_connected_mesh():
+    contacts = connect_pairs([(0, 1), (1, 2), (2, 3)]) + connect_station([3])
+    assert search_path(contacts, 0).leaders == (0,)
+
+
+def test_leader_moves_to_a_larger_component_during_their_contact():
+    contacts = connect_pairs([(1, 2), (2, 3), (3, 4)]) + connect_pairs([(0, 1)], 100, 120)
+    path = search_path(contacts + connect_station([0, 1]), 0)
+    assert path.leaders == (0, 1)
+    assert 100 <= path.starts_s[1] < 120
+    assert path.finish_s < 400
+
+
+def test_path_ends_where_the_model_reaches_the_ground_soonest():
+    contacts = connect_pairs([(1, 2), (2, 3), (3, 4)]) + connect_pairs([(0, 1)], 100, 120)
+    path = search_path(contacts + connect_station([0]) + connect_station([1], 1800), 0)
+    assert path.leaders == (0,)
+
+
+def test_lease_goes_to_a_satellite_that_can_afford_the_role():
+    contacts = connect_pairs([(0, 1), (1, 2)]) + connect_station([0])
+    max_rates = np.where(np.arange(SATELLITE_COUNT) == 2, 1.0, 1e-4)
+    assert search_path(contacts, None, max_progress_rates=max_rates).leaders == (2,)
+
+
+def test_small_cohort_with_all_classes_is_preferred_to_a_large_one_without():
+    contacts = connect_pairs([(1, 2), (2, 3), (3, 4), (4, 5)]) + connect_station([0, 1])
+    held_counts = 10**5 * np.array([[1, 1, 1]] + [[1, 1, 0]] * 5)
+    assert search_path(contacts, None, held_counts=held_counts).leaders == (0,)
+
+
+@pytest.mark.parametrize(("tile_bits", "is_finished"), [(TILE_BITS, True), (np.inf, False)])
+def test_leader_collects_classes_only_if_tiles_may_move(tile_bits, is_finished):
+    contacts = connect_pairs([(0, 1)], 0, 200) + connect_pairs([(0, 2)], 300, 500)
+    held_counts = 10**5 * np.eye(3, dtype=int)[[0, 1, 2, 0, 0, 0]]
+    contacts += connect_station(range(SATELLITE_COUNT))
+    path = search_path(contacts, None, held_counts=held_counts, tile_bits=tile_bits)
+    assert (path.finish_s < 2000) == is_finished

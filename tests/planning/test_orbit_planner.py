@@ -1,0 +1,121 @@
+"""Leases, handovers, standbys and travelling tiles on hand-made contact tables."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+from planning.schedule_validator import validate_schedule
+from planning.scheduling_worlds import (
+    build_planner,
+    build_table_world,
+    build_walker_case,
+    connect_pairs,
+    run_epochs,
+)
+
+from orbital_rebalancer.planning.snapshots import advance_snapshot
+
+ORBIT_LEADER = {
+    "training.aggregator": "orbit",
+    "training.algorithm": "shampoo",
+    "training.min_participation": "auto",
+    "training.target_accuracy": 0.88,
+    "training.tiles_per_s": 2,
+}
+SEQUENTIAL_CONTACTS = [
+    *connect_pairs([(3, 0)]),
+    *connect_pairs([(0, 1)], 0, 200),
+    *connect_pairs([(0, 2)], 3000, 3200),
+]
+"""Satellite 0 always reaches the station, and meets each of the others once."""
+
+
+def run_until(scenario, world, label_counts, end_s):
+    planner = build_planner(scenario, world, label_counts)
+    schedules, snapshot = [], planner.build_initial_snapshot()
+    while snapshot.time_s < end_s:
+        schedules.append(planner.schedule_epoch(snapshot))
+        validate_schedule(scenario, world, snapshot, schedules[-1])
+        snapshot = advance_snapshot(snapshot, schedules[-1], world)
+    return schedules, snapshot
+
+
+def run_sequential_contacts(policy):
+    overrides = ORBIT_LEADER | {"planner.policy": policy}
+    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, overrides)
+    return run_until(scenario, world, 10000 * np.eye(3, dtype=int), 3300)
+
+
+def test_lease_precedes_rounds_with_two_stable_standbys():
+    (lease, *rounds), _ = run_epochs(*build_walker_case(ORBIT_LEADER), 6)
+    assert (lease.deadline_s, len(lease.hops)) == (1.0, 0)
+    assert {schedule.leader for schedule in rounds} == {lease.successor}
+    assert {frozenset(schedule.standbys) for schedule in rounds} == {frozenset(rounds[0].standbys)}
+    assert len(rounds[0].standbys) == 2
+
+
+def test_slow_processors_train_on_one_tile_with_little_overhead():
+    overrides = ORBIT_LEADER | {"training.tiles_per_s": 0.01, "training.flops": 1e12}
+    schedules, _ = run_epochs(*build_walker_case(overrides), 12)
+    for schedule in schedules[2:]:
+        training_s = schedule.training["end_s"] - schedule.training["start_s"]
+        assert schedule.deadline_s - schedule.start_s < 1.05 * training_s.max()
+        assert len(schedule.training) >= 50
+
+
+def test_leader_follows_the_larger_component():
+    contacts = connect_pairs([(5, 0)], 0, 20) + connect_pairs([(0, 1)], 100, 130)
+    contacts += connect_pairs([(1, 2), (2, 3), (3, 4)]) + connect_pairs([(5, 4)], 200)
+    scenario, world = build_table_world(5, contacts, ORBIT_LEADER)
+    schedules, _ = run_until(scenario, world, np.full((5, 3), 10000), 160)
+    assert schedules[0].successor == 0
+    assert len(schedules[-1].training) == 4
+
+
+def test_leader_collects_a_stock_from_satellites_that_never_meet():
+    schedules, snapshot = run_sequential_contacts("planned")
+    assert (snapshot.held_counts[0] >= 500).all()
+    assert schedules[-1].sample_counts.any(0).all()
+    for schedule in schedules:
+        assert not len(schedule.transfers) or (schedule.plan_age_s >= 4 and schedule.move_reason)
+
+
+def test_training_pauses_until_a_starved_class_is_in_reach():
+    schedules, _ = run_sequential_contacts("none")
+    starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
+    assert not ((starts_s > 1500) & (starts_s < 2700)).any()
+    assert any(schedule.sample_counts[2].any() for schedule in schedules)
+
+
+def test_drained_satellites_charge_for_large_rounds():
+    overrides = ORBIT_LEADER | {"training.tiles_per_s": 0.1, "energy.eclipse_factor": 1}
+    scenario, world, label_counts = build_walker_case(overrides)
+    energy = world.energy
+    spare_wh = np.append(50, np.linspace(0.05, 0.15, 59))
+    incomes_w = energy.idle_w + 2
+    energy = replace(
+        energy,
+        initial_wh=energy.reserve_wh + spare_wh,
+        sunlit_income_w=incomes_w,
+        eclipse_income_w=incomes_w,
+    )
+    schedules, _ = run_until(scenario, replace(world, energy=energy), label_counts, 600)
+    trainer_counts = [len(schedule.training) for schedule in schedules if len(schedule.training)]
+    assert np.mean(trainer_counts) >= 10
+
+
+def test_ground_leads_while_a_lost_class_is_restored():
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), ORBIT_LEADER)
+    label_counts = 1000 * np.eye(2, dtype=int)
+    planner = build_planner(scenario, world, label_counts)
+    snapshot = msgspec.structs.replace(
+        run_epochs(scenario, world, label_counts, 2)[1][-1],
+        held_counts=0 * label_counts,
+        missing_counts=label_counts,
+    )
+    leaders = []
+    while not (leaders and leaders[-1] is not None):
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+        leaders.append(snapshot.leader)
+    assert leaders[0] is None
+    assert snapshot.held_counts.any(0).all()
