@@ -131,8 +131,11 @@ def _check_samples(
             history.has_gap(row[0], epoch.number),
         )
     uncovered = set(np.flatnonzero(sample_counts.any(axis=0)).tolist())
+    quotas = sample_counts[round_record.contributions["satellite"]]
+    if epoch.plans[0].schedule.get_recipe().replay_share:  # a replayed tile may fill any quota
+        uncovered -= set(np.flatnonzero(quotas.any(axis=0)).tolist())
     # Each class's largest planned sample is read first, which usually ends the search.
-    largest = sample_counts[round_record.contributions["satellite"]].argmax(axis=0) if rows else ()
+    largest = quotas.argmax(axis=0) if rows else ()
     for index in chain((indices[row] for row in largest), indices):
         if not uncovered:
             break
