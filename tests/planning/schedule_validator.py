@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.records.arrays import (
     CHUNK_COUNT,
     FRAGMENT_COUNT,
@@ -280,4 +281,5 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
             <= schedule.deadline_s
         )
         wait_s = model_arrivals_s[satellite] - schedule.start_s
-        assert wait_s <= training.max_contact_wait_s + solve_s + world.contacts.max_table_light_s
+        max_wait_s = get_max_wait(training, world, schedule.leader)
+        assert wait_s <= max_wait_s + solve_s + world.contacts.max_table_light_s

@@ -26,7 +26,7 @@ def test_every_satellite_receives_a_model_that_outlasts_one_pass():
         for start_s in (0, 100, 200)
         for satellite in range(4)
         for row in (
-            (4, satellite, start_s, start_s + 40, 2e6),
+            (4, satellite, start_s, start_s + 48, 2e6),
             (satellite, 4, start_s, start_s + 90, 1e9),
         )
     ]
@@ -35,3 +35,14 @@ def test_every_satellite_receives_a_model_that_outlasts_one_pass():
     stripe_hops = schedule.hops[schedule.hops["kind"] == HopKind.MODEL]
     assert len(schedule.training) == 4
     assert len(set(stripe_hops["contact"])) == 4 * 3
+
+
+def test_default_round_waits_for_later_passes_if_the_uplink_is_slow():
+    contacts = [
+        row
+        for satellite in range(4)
+        for row in connect_pairs([(4, satellite)], 150 * satellite, 5000, 1e6)
+    ]
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    schedule = schedule_first_round(4, contacts, overrides, 1000 * np.eye(4, dtype=int))
+    assert len(schedule.training) == 4

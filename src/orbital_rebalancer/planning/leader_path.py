@@ -155,7 +155,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         later_s = np.inf
         if slot == slot_count - 1:
             # Without a finished path, rank the others by the rate at which they gain value.
-            values = np.maximum(_compute_values(model, progress, stocks) + progress, 1e-12) / 2
+            values = _compute_values(model, 2 * progress, stocks - model.own_stocks).clip(1e-12) / 2
             later_s = end_s + (end_s - bounds_s[0]) * shortfalls / values
         finishes_s = np.where(shortfalls > 0, later_s, finishes_s)
         last = int(np.lexsort((-progress, finishes_s))[0])

@@ -124,7 +124,7 @@ class Search:
         if low == "auto":
             low = self._options[action.option_index].demand.min_sample_count
         tiles_per_s = self._models[action.is_in_orbit].world.tiles_per_s.mean()
-        waiting_total = float(2 * training.max_contact_wait_s * tiles_per_s)
+        waiting_total = float(2 * training.contact_wait_s * tiles_per_s)
         return low, max(low, training.max_samples_per_round, waiting_total)
 
     def _may_select_trainers(self, action: Action) -> bool:

@@ -139,7 +139,8 @@ class Strategy:
 
     def may_move(self, state: PlannerState) -> bool:
         """Return whether compute_demand can be other than empty."""
-        return bool(self._policy or (state.decision.reason and not state.path.stock_count))
+        has_stock = state.decision.action.is_in_orbit and state.path.stock_count
+        return bool(self._policy or (state.decision.reason and not has_stock))
 
     def compute_demand(
         self, snapshot: PlannerInput, state: PlannerState, delay_s: float, hop_cost_s: float

@@ -75,7 +75,7 @@ class StoppingRule:
     def poll_satellites(self) -> None:
         """Await a report from every satellite, since any may have lost tiles after its last."""
         self._unreported = np.ones_like(self._unreported)
-        self._polling_end_s = self._committed.time_s + self._settings.max_contact_wait_s
+        self._polling_end_s = self._committed.time_s + self._settings.contact_wait_s
 
     def find_stop(self, read_clock_s: Callable[[], float]) -> Stop | None:
         """Return why no epoch follows the last commit, or None if one does."""

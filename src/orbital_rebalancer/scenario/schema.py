@@ -307,8 +307,12 @@ class TrainingSettings(Section, frozen=True):
         ),
     ] = "auto"
     max_contact_wait_s: Annotated[
-        Positive, describe_key("Longest model delivery, each way, for a satellite to be eligible.")
-    ] = 300.0
+        Positive | None,
+        describe_key(
+            "Longest model delivery, each way, for a satellite to be eligible. If unset: 300, or "
+            'one orbit if the ground leads and `min_participation` is "auto".'
+        ),
+    ] = None
     target_accuracy: Annotated[
         PositiveShare,
         describe_key("Class-balanced validation accuracy that three consecutive versions reach."),
@@ -331,6 +335,11 @@ class TrainingSettings(Section, frozen=True):
         if self.algorithm != "auto":
             return self.algorithm
         return None if self.server_momentum is None else "fedavgm"
+
+    @property
+    def contact_wait_s(self) -> float:
+        """max_contact_wait_s, or the shorter of its two defaults."""
+        return self.max_contact_wait_s or 300.0
 
     @property
     def min_contributor_share(self) -> float:

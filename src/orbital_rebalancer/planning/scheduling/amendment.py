@@ -35,7 +35,7 @@ def schedule_amendment(
     """Return the hops that fetch the updates of targets[N], or None if none is in time."""
     ground_s = scenario.ground.round_overhead_s + cost.server_s
     light_s = world.contacts.max_table_light_s
-    max_wait_s = min(scenario.training.max_contact_wait_s + light_s, max_duration_s)
+    max_wait_s = min(scenario.training.contact_wait_s + light_s, max_duration_s)
     highest_s = min(
         max_duration_s, 2 * max_wait_s, world.contacts.end_s - snapshot.time_s - ground_s
     )

@@ -88,9 +88,7 @@ class CandidateBuilder:
         # A slow satellite takes part with a partial batch instead of delaying the deadline.
         self._min_totals = np.maximum(np.floor(self.batch_totals * self.speed_shares), 1)
         self._min_training_s = self.compute_training_times(self._min_totals)
-        longest_s = max(
-            self.compute_median_time(demand.min_sample_count), training.max_contact_wait_s
-        )
+        longest_s = max(self.compute_median_time(demand.min_sample_count), training.contact_wait_s)
         self.reachable = np.isfinite(search.arrivals_s) & (self.max_totals > 0)
         self.reachable &= self._min_training_s <= longest_s
         self._can_return = self.reachable

@@ -32,6 +32,7 @@ from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
     compute_step_duration,
 )
+from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -130,6 +131,7 @@ def draft_round(
         is_reached = np.isfinite(search.arrivals_s)
         is_last = wait_s == waits_s[-1] or (not is_auto and _reaches_all(search))
         is_last |= snapshot.time_s + wait_s >= demand.end_s
+        is_last |= wait_s >= training.contact_wait_s and bool(is_reached[roles.may_join].all())
         if not demand.has_required_class(snapshot.held_counts, is_reached):
             return None
         if not is_last and not (is_auto and is_reached.sum() > reached_count):
@@ -137,7 +139,7 @@ def draft_round(
         draft = _draft_from_search(
             scenario, predictor, budget, search, demand, previous_s, reservation
         )
-        if draft is None and (demand.required_classes or snapshot.time_s + wait_s >= demand.end_s):
+        if draft is None and (demand.required_classes or is_last):
             break
         if draft is None:
             continue
@@ -246,7 +248,8 @@ def _list_waits(
     """Return growing limits on the model's delivery. Distant contacts are slow to generate."""
     short_s = max(LOOKAHEAD_ROUND_COUNT * previous_s, MIN_LOOKAHEAD_S)
     max_wait_s = min(
-        training.max_contact_wait_s, max(training.horizon_s - snapshot.time_s, short_s)
+        get_max_wait(training, world, snapshot.leader),
+        max(training.horizon_s - snapshot.time_s, short_s),
     )
     step_count = max(math.ceil(math.log(max_wait_s / short_s, WAIT_RATIO)), 0)
     waits_s = [*(short_s * WAIT_RATIO**step for step in range(step_count)), max_wait_s]

@@ -40,9 +40,16 @@ def require_feasibility(world: World, snapshot: PlannerInput) -> None:
             )
 
 
+def get_max_wait(training: TrainingSettings, world: World, leader: int | None) -> float:
+    """Return training.max_contact_wait_s, or its default for the rounds of leader."""
+    if training.max_contact_wait_s or training.min_participation != "auto" or leader is not None:
+        return training.contact_wait_s
+    return float(world.energy.period_s.max())
+
+
 def require_model_capacity(scenario: Scenario, world: World, model_bits: float) -> None:
     """Raise InfeasibleError if all uplinks together cannot carry model_bits in time."""
-    ground, max_wait_s = scenario.ground, scenario.training.max_contact_wait_s
+    ground, max_wait_s = scenario.ground, get_max_wait(scenario.training, world, None)
     link_count = len(ground.stations) * min(ground.terminal_count, world.satellite_count)
     capacity_bits = (ground.uplink_rate_bps or ground.rate_bps) * link_count * max_wait_s
     if not world.contacts.is_computed:
@@ -73,6 +80,6 @@ def choose_wait(
     wait_s = next_uplink_s
     if (uplink_waits_s <= 0).any():
         wait_s = backoff_s
-        if wait_s > training.max_contact_wait_s:
+        if wait_s > training.contact_wait_s:
             wait_s = min(wait_s, next_uplink_s)
     return max(min(wait_s, training.horizon_s - start_s), MIN_WAIT_S)

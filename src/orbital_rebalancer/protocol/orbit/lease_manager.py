@@ -222,7 +222,7 @@ class LeaseManager:
             state.is_stopping, state.probe = True, None
             if not state.is_returned:
                 state.unanswered = sorted({*state.unanswered, state.leader})
-                state.due_s = time_s + self._training.max_contact_wait_s
+                state.due_s = time_s + self._training.contact_wait_s
         elif self.is_leased and time_s >= state.due_s and not self._find_extension():
             if state.is_stopping or state.is_returned or state.is_probed:
                 return (yield from self._end_lease())
