@@ -106,6 +106,7 @@ class Job:
             seed=self.scenario.seed,
             class_offsets=self.class_offsets,
             record_byte_count=self.dataset.spec.record_byte_count,
+            max_tile_count=self.world.storage_bytes[satellite] / self.scenario.data.tile_bytes,
             tile_bits=8 * self.scenario.data.tile_bytes,
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,

@@ -200,7 +200,9 @@ class SatelliteExecutor:
             case effects.ReconcileStore():
                 store.reconcile_ownership(effect.owned, effect.base_epoch)
             case effects.StageTiles():
-                return store.stage_tiles(effect.epoch, effect.first_id, effect.records)
+                return store.stage_tiles(
+                    effect.epoch, effect.first_id, effect.records, effect.max_tile_count
+                )
             case effects.SyncTiles():
                 store.sync_tiles(effect.buffer)
             case effects.GetTransferBuffer():

@@ -111,6 +111,8 @@ class StageTiles(Effect, frozen=True):
     first_id: int
     records: ByteArray
     time_s: float
+    max_tile_count: float
+    """The satellite's storage. No leader knows the copies that it keeps for other forks."""
 
 
 class SyncTiles(Effect, frozen=True):

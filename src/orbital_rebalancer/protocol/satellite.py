@@ -76,6 +76,7 @@ class SatelliteConfig:
     class_offsets: list[int]
     tile_bits: float
     record_byte_count: int
+    max_tile_count: float
     energy: EnergyModel
     """The model of this satellite alone."""
     model: Model
@@ -335,7 +336,12 @@ class SatelliteMachine:
     ) -> TileRelay:
         config, tag = self._config, self.tag
         scope = RelayScope(
-            config.satellite, tag, *interval_s, config.tile_bits, config.record_byte_count
+            config.satellite,
+            tag,
+            *interval_s,
+            config.tile_bits,
+            config.record_byte_count,
+            config.max_tile_count,
         )
         reservations = [] if tag.attempt else self._list_earlier_reservations() + new_reservations
         return TileRelay(scope, reservations, planned_hops, buffer)

@@ -65,7 +65,10 @@ def _get_tile_offset(fragments: Fragments) -> int:
 class TileInbox:
     """Adds arriving fragments to a TransferBuffer. Tolerates duplicates and gaps."""
 
-    def __init__(self, buffer: TransferBuffer, epoch: int, record_byte_count: int) -> None:
+    def __init__(
+        self, buffer: TransferBuffer, epoch: int, record_byte_count: int, max_tile_count: float
+    ) -> None:
+        self._max_tile_count = max_tile_count
         self.received = set(buffer.received)
         self.partial_tiles = {tile.transfer_id: tile for tile in buffer.partial_tiles}
         self._epoch, self._record_byte_count = epoch, record_byte_count
@@ -84,7 +87,8 @@ class TileInbox:
         boundary = stop_id * FRAGMENT_COUNT
         if first_id < stop_id:
             tiles = slice_fragments(fragments, first_id * FRAGMENT_COUNT, boundary, size)
-            if (yield StageTiles(self._epoch, first_id, tiles.data.reshape(-1, size), time_s)):
+            records = tiles.data.reshape(-1, size)
+            if (yield StageTiles(self._epoch, first_id, records, time_s, self._max_tile_count)):
                 self.received.add((transfer_id, _get_tile_offset(tiles), first_id, stop_id))
         if fragments.first <= boundary < fragments.stop:
             tail = slice_fragments(fragments, boundary, fragments.stop, size)

@@ -33,6 +33,7 @@ class RelayScope(NamedTuple):
     end_s: float
     tile_bits: float
     record_byte_count: int
+    max_tile_count: float
 
 
 class TileRelay:
@@ -46,7 +47,9 @@ class TileRelay:
         buffer: TransferBuffer,
     ) -> None:
         self.scope, self._reservations = scope, reservations
-        self._inbox = TileInbox(buffer, scope.tag.epoch, scope.record_byte_count)
+        self._inbox = TileInbox(
+            buffer, scope.tag.epoch, scope.record_byte_count, scope.max_tile_count
+        )
         self.inbound: dict[StreamKey, tuple[int, int, int]] = {}
         """The source, next offset and stop offset of each stream that has not ended."""
         self._streams: dict[StreamKey, TileStream] = {}

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 from bisect import bisect_left
 from collections.abc import Callable
 from typing import NamedTuple
@@ -206,7 +207,9 @@ class TileStore:
             self._record_recovery(has_bad_tiles=True)
         return None
 
-    def stage_tiles(self, epoch: int, first_id: int, records: ByteArray) -> bool:
+    def stage_tiles(
+        self, epoch: int, first_id: int, records: ByteArray, max_tile_count: float = math.inf
+    ) -> bool:
         """Verify records and append those that the store lacks. Return whether that worked."""
         incoming = [(first_id, first_id + len(records))]
         if not self._is_open or records.shape[1:] != (self._record_byte_count,):
@@ -221,8 +224,11 @@ class TileStore:
         if self._staged is None:
             self._staged = SegmentAdded(self._next_segment, epoch, [])
             self._next_segment += 1
+        new_ranges = self._find_new_ranges(incoming, self._staged)
+        if count_tiles(self.held + self._staged.ranges + new_ranges) > max_tile_count:
+            return False
         try:
-            for first, stop in self._find_new_ranges(incoming, self._staged):
+            for first, stop in new_ranges:
                 data = records[first - first_id : stop - first_id].reshape(-1).data
                 self.disk.append(get_segment_name(self._staged.segment), data)
                 self._staged.ranges.append((first, stop))

@@ -32,11 +32,25 @@ class Parcel(msgspec.Struct, frozen=True):
     route: tuple[int, ...]
     """The remaining contacts."""
     ready_s: float
+    lease: int
     confers_leadership: bool = False
     """If so, a satellite that cannot deliver the whole bundle opens it itself."""
     failure_count: int = 0
     avoided_nodes: tuple[int, ...] = ()
     avoided_contacts: tuple[int, ...] = ()
+    pauses: tuple[tuple[float, float], ...] = ()
+    """When urgent parcels have used its next contact since ready_s."""
+    keepers: tuple[int, ...] = ()
+    """The relays that have kept a copy of its checkpoint."""
+
+    @property
+    def is_urgent(self) -> bool:
+        """A parcel without tensors interrupts the others."""
+        return self.tensor_byte_count == 0
+
+    @property
+    def is_checkpoint(self) -> bool:
+        return self.kind == "Report" and self.count == 1 and not self.is_urgent
 
     @property
     def key(self) -> str:
@@ -77,11 +91,11 @@ class Arrival(msgspec.Struct, frozen=True, tag=True):
 
 
 class Acknowledge(msgspec.Struct, frozen=True, tag=True):
-    """Whether target has taken custody of the parcel key. The link is free from free_s."""
+    """Whether target has taken custody of the parcel key. segments are those of Transmit."""
 
     key: str
     target: int
-    free_s: float
+    segments: Segments
     is_sent: bool
     is_accepted: bool
 

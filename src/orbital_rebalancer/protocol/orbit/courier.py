@@ -20,6 +20,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Arrival,
     AskService,
     Parcel,
+    Segments,
     SendArrival,
     Transmit,
 )
@@ -36,6 +37,8 @@ MAX_FAILURE_COUNT = 4
 MAX_AVOIDED_NODE_COUNT = 32
 """Detours around this many relays do not count as failures."""
 RETRY_DELAY_S = 1.0
+KEEPER_COUNT = 3
+"""The last relays of a checkpoint keep it, so that a new lease need not uplink a model."""
 MAX_INBOX_BUNDLE_COUNT = 16
 """Incomplete bundles that a node keeps. Some of their fragments may never come."""
 
@@ -78,7 +81,8 @@ class Courier:
 
     def build_request(self, destination: int, bundle: Bundle) -> RouteRequest:
         bits = self.count_bits(len(encode(bundle)), len(bundle.tensors))
-        return RouteRequest(self.node, destination, self.time_s, bits, self.mailbox.free_s)
+        free_s = self.mailbox.free_s if bundle.tensors else {}
+        return RouteRequest(self.node, destination, self.time_s, bits, free_s)
 
     def route_bundle(self, destination: int, bundle: Bundle) -> Effects[Routing]:
         routing: Routing = yield AskService(self.build_request(destination, bundle))
@@ -95,7 +99,8 @@ class Courier:
         mailbox, count = self.mailbox, len(routing.routes)
         if count == 0:
             return
-        mailbox.bundle_count, mailbox.free_s = mailbox.bundle_count + 1, routing.free_s
+        mailbox.bundle_count += 1
+        mailbox.free_s = routing.free_s if bundle.tensors else mailbox.free_s
         name = f"{self.node}-{round(1000 * self.time_s)}-{mailbox.bundle_count}"
         is_handover = isinstance(bundle, Replication) and bundle.downlink is not None
         fields = _split_bytes(encode(replace(bundle, tensors=b"")), count)
@@ -111,6 +116,7 @@ class Courier:
                 tensor_byte_count=len(tensors),
                 route=route,
                 ready_s=self.time_s,
+                lease=bundle.lease,
                 confers_leadership=count == 1 and (is_handover or isinstance(bundle, Grant)),
             )
             mailbox.outbox.append(parcel)
@@ -136,6 +142,8 @@ class Courier:
                     *sizes,
                 )
             )
+            if parcel.is_checkpoint and len(parcel.route) <= KEEPER_COUNT:
+                parcel = replace(parcel, keepers=(self.node, *parcel.keepers)[:KEEPER_COUNT])
             if call.is_delivered:
                 yield SendArrival(
                     min(call.target, self._ground), Arrival(parcel, data, call.segments)
@@ -148,7 +156,8 @@ class Courier:
             return []
         mailbox.last_arrival, self.data[parcel.key] = (parcel.key, self.time_s), data
         if parcel.destination != self.node:
-            mailbox.outbox.append(replace(parcel, route=parcel.route[1:], ready_s=self.time_s))
+            forwarded = replace(parcel, route=parcel.route[1:], ready_s=self.time_s, pauses=())
+            mailbox.outbox.append(forwarded)
             return []
         mailbox.inbox.append(parcel)
         keys = [replace(parcel, index=index).key for index in range(parcel.count)]
@@ -167,7 +176,7 @@ class Courier:
         """Release or reroute parcel. Return its bundle's fragments if this node is to open it."""
         mailbox, contact, data = self.mailbox, parcel.route[0], self.data.pop(parcel.key)
         mailbox.outbox = [
-            replace(other, ready_s=max(other.ready_s, call.free_s))
+            _yield_link(other, parcel, call.segments or [(self.time_s, self.time_s)])
             if other.route[0] == contact
             else other
             for other in mailbox.outbox
@@ -209,10 +218,18 @@ class Courier:
             parcel,
             route=routing.routes[0],
             ready_s=ready_s,
+            pauses=(),
             failure_count=parcel.failure_count + (not is_detour),
             avoided_nodes=nodes,
             avoided_contacts=contacts,
         )
+
+
+def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments) -> Parcel:
+    """Return waiting after sent has used their contact during segments."""
+    if sent.is_urgent and not waiting.is_urgent:
+        return replace(waiting, pauses=(*waiting.pauses, *segments))
+    return replace(waiting, ready_s=max(waiting.ready_s, segments[-1][1]))
 
 
 def _split_bytes(data: bytes, count: int) -> list[bytes]:

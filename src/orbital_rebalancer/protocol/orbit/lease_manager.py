@@ -38,6 +38,7 @@ LEASE_ORBIT_COUNT = 4
 HEARTBEAT_SLACK_S = 2.0
 PROBE_LATENCY_FACTOR = 1.5
 MAX_WAITING_COUNT = 16
+KEEPER_ATTEMPT_COUNT = 2
 
 
 class LeaseState(msgspec.Struct):
@@ -56,10 +57,10 @@ class LeaseState(msgspec.Struct):
     is_returned: bool = False
     stop: Stop | None = None
     unanswered: list[int] = []
-    waiting: list[tuple[str, int | None]] = []
-    """(bundle, keeper) of each report that is not yet committed. It may have overtaken another."""
-    keeper: tuple[str, int, int] | None = None
-    """(bundle, satellite, version) of the newest checkpoint, if a relay has kept it."""
+    waiting: list[tuple[str, tuple[int, ...]]] = []
+    """(bundle, keepers) of each uncommitted report. It may have overtaken another."""
+    keepers: list[tuple[str, int, int]] = []
+    """(bundle, satellite, version) for the next leases: relays that have the newest checkpoint."""
     notice_energy_wh: float = 0.0
 
 
@@ -100,11 +101,10 @@ class LeaseManager:
         yield from self._append_lease(keeper[1] if keeper else holder, time_s, "granted")
 
     def _find_keeper(self) -> tuple[str, int, int] | None:
-        keeper = self._state.keeper
+        keeper = next(iter(self._state.keepers), None)
         return keeper if keeper and keeper[2] == self._log.committed.model_version else None
 
-    def handle_call(self, call: Call, time_s: float, sender: int = 0) -> Effects[Status]:
-        """sender is the satellite from which an Arrival comes."""
+    def handle_call(self, call: Call, time_s: float) -> Effects[Status]:
         courier, state = self._courier, self._state
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         state.mailbox.clock_s = time_s
@@ -117,14 +117,13 @@ class LeaseManager:
             yield from self._save_state()
         elif isinstance(call, Arrival):
             if fragments := (yield from courier.accept_parcel(call.parcel, call.data)):
-                keeper = sender if call.parcel.count == 1 else None
-                self._open_bundle(call.parcel.bundle, fragments, keeper)
+                self._open_bundle(call.parcel.bundle, fragments, call.parcel.keepers)
             yield from self._save_state()
         elif isinstance(call, Wake):
             yield from self._handle_wake()
         return self.build_status()
 
-    def _open_bundle(self, name: str, fragments: list[bytes], keeper: int | None) -> None:
+    def _open_bundle(self, name: str, fragments: list[bytes], keepers: tuple[int, ...]) -> None:
         state, bundle = self._state, join_fragments(fragments)
         assert isinstance(bundle, Heartbeat | Report), "the ground receives no other bundles"
         is_current = self.is_leased and bundle.lease == self._log.committed.lease
@@ -142,7 +141,7 @@ class LeaseManager:
             else:
                 needs_notice = bool(state.waiting)
                 self._reports[name] = encode(bundle)
-                state.waiting = [*state.waiting, (name, keeper)][-MAX_WAITING_COUNT:]
+                state.waiting = [*state.waiting, (name, keepers)][-MAX_WAITING_COUNT:]
         if needs_notice and bundle.leader not in state.unanswered:
             state.unanswered.append(bundle.leader)
 
@@ -154,14 +153,14 @@ class LeaseManager:
         assert isinstance(report, Report)
         return report
 
-    def _find_extension(self) -> tuple[str, int | None] | None:
+    def _find_extension(self) -> tuple[str, tuple[int, ...]] | None:
         """Return the first of the waiting reports that include the head of the log."""
         if not self.is_leased or self._log.stopping.has_result or self._state.is_returned:
             return None
-        for name, keeper in self._state.waiting:
+        for name, keepers in self._state.waiting:
             report = self._get_report(name)
             if slice_entries(report.parent_hash, report.entries, self._log.head_hash) is not None:
-                return name, keeper
+                return name, keepers
         return None
 
     def _save_state(self) -> Effects[None]:
@@ -169,7 +168,7 @@ class LeaseManager:
         log, state, checkpoints = self._log, self._state, []
         head_hash, digests = log.head_hash, set()
         if extension := self._find_extension():
-            name, keeper = extension
+            name, keepers = extension
             report, round_count, loss = self._get_report(name), log.committed.round_count, None
             for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
                 record, head_hash = yield from log.journal_entry(zlib.decompress(entry))
@@ -184,11 +183,13 @@ class LeaseManager:
                         model=model, round_count=round_count, bundle=name, data_hash=data_hash
                     )
                 )
-                state.keeper = None if keeper is None else (name, keeper, model.version)
+                state.keepers = [
+                    (name, keeper, model.version) for keeper in keepers * KEEPER_ATTEMPT_COUNT
+                ]
             if report.is_final:
                 state.is_returned, state.stop = True, report.stop
                 state.due_s = self._courier.time_s
-                state.keeper = state.keeper if report.is_expired else None
+                state.keepers = state.keepers if report.is_expired else []
         state.waiting = [
             waiting
             for waiting in state.waiting
@@ -317,7 +318,7 @@ class LeaseManager:
             notice=replace(self._build_notice(), expiry_s=self._compute_expiry_s(courier.time_s)),
         )
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
-        state.notice_energy_wh = previous.notice_energy_wh
+        state.notice_energy_wh, state.keepers = previous.notice_energy_wh, previous.keepers[1:]
         routing = yield from courier.route_bundle(state.leader, grant)
         budget_wh = (1 - NOTICE_BUDGET_SHARE) * (self._training.energy_budget_wh or math.inf)
         if not routing.routes or committed.spent_wh + routing.energy_wh > budget_wh:

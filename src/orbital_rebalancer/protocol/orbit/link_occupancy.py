@@ -53,14 +53,14 @@ class LinkOccupancy:
         time_s, remaining_s = max(parcel.ready_s, start_s), parcel.bits / rate_bps
         if time_s + remaining_s > end_s:
             return Transmission(parcel.ready_s, source, target, [], False)
-        busy = sorted(
-            interval_s
+        busy = [
+            tuple(interval_s)
             for epoch in self._epochs
             if epoch.deadline_s > time_s
             for interval_s in epoch.intervals_s[epoch.contacts == contact].tolist()
-        )
+        ]
         segments = []
-        for busy_start_s, busy_end_s in [*busy, [end_s, end_s]]:
+        for busy_start_s, busy_end_s in [*sorted([*busy, *parcel.pauses]), (end_s, end_s)]:
             if (finish_s := time_s + remaining_s) <= busy_start_s:
                 segments.append((time_s, finish_s))
                 return Transmission(finish_s + light_s, source, target, segments, True)

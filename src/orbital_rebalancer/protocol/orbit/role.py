@@ -16,7 +16,6 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Notice,
     Replica,
     Replication,
-    Report,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
@@ -29,7 +28,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Transmit,
     Wake,
 )
-from orbital_rebalancer.protocol.orbit.courier import Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.orbit.courier import KEEPER_COUNT, Courier, Mailbox, join_fragments
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
 from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
 from orbital_rebalancer.protocol.orbit.tenure import Tenure
@@ -45,7 +44,7 @@ from orbital_rebalancer.records.tensor_files import (
 
 MAX_WAITING_COUNT = 8
 """Replications that a standby keeps while an earlier one is still on its way."""
-KEPT_CHECKPOINT_COUNT = 2
+KEPT_CHECKPOINT_COUNT = 4
 
 
 class RoleState(msgspec.Struct):
@@ -59,7 +58,7 @@ class RoleState(msgspec.Struct):
     handover: tuple[int, int] = (0, 0)
     """(epoch, successor) of this satellite's last handover."""
     checkpoints: list[str] = []
-    """The last reports that it downlinked. A new lease can start from one of them."""
+    """The last reports that it relayed. A new lease can start from one of them."""
 
 
 _ROLE_DECODER = build_decoder(RoleState)
@@ -102,17 +101,20 @@ class OrbitRole:
             yield from courier.transmit_parcel(parcel, call)
             return self._build_status()
         if isinstance(call, Arrival):
+            account = yield from self._member.read_account(time_s)
+            is_obsolete = call.parcel.lease < account.lease and not call.parcel.is_urgent
             load = f"receive {call.parcel.key}", call.segments, energy.receive_w[satellite], time_s
             if not (yield from self._debit_load(*load)):
                 return replace(self._build_status(), is_refused=True)
+            if is_obsolete:  # it would only occupy the downlinks
+                return self._build_status()
         self._state.mailbox.clock_s, fragments = time_s, []
         if isinstance(call, Wake):
             yield from self._handle_wake(call, term, slot)
         elif isinstance(call, Arrival):
             fragments = yield from courier.accept_parcel(call.parcel, call.data)
         elif parcel is not None:
-            is_last_hop = call.is_accepted and len(parcel.route) == parcel.count == 1
-            if is_last_hop and parcel.kind == Report.__name__ and parcel.tensor_byte_count:
+            if call.is_accepted and len(parcel.route) <= KEEPER_COUNT and parcel.is_checkpoint:
                 self._parts[parcel.bundle] = courier.data[parcel.key]
                 self._state.checkpoints.append(parcel.bundle)
                 del self._state.checkpoints[:-KEPT_CHECKPOINT_COUNT]

@@ -87,11 +87,11 @@ class TimeService:
         events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
         cached, self._transmissions, ready_s = self._transmissions, {}, self._time_s
         for node, status in self._statuses.items():
-            contacts = set()
+            queues = set()
             for index, parcel in enumerate(status.parcels):
                 ready_s = min(ready_s, parcel.ready_s)
-                if parcel.route[0] not in contacts:  # each contact has a FIFO queue
-                    contacts.add(parcel.route[0])
+                if (queue := (parcel.route[0], parcel.is_urgent)) not in queues:
+                    queues.add(queue)
                     hop = cached.get((node, parcel)) or self._find_transmission(parcel)
                     self._transmissions[node, parcel] = hop
                     events.append((hop.due_s, HOP, node, index))
@@ -185,7 +185,7 @@ class TimeService:
         """Serve the requests of node until its call ends. Return None if it fails."""
         tag = self._build_call_tag()
         if node == self._ground:
-            return (yield from self._call_ground(tag, call, node))
+            return (yield from self._call_ground(tag, call))
         yield self._build_send(node, tag, call)
         return (yield from self._complete_call(tag, node, node))
 
@@ -204,8 +204,8 @@ class TimeService:
             yield from self._receive_event()
         return (yield from self._note_status(node, reply))
 
-    def _call_ground(self, tag: Tag, call: calls.Call, sender: int) -> Effects[Status]:
-        handler, result = self.manager.handle_call(call, self._time_s, sender), None
+    def _call_ground(self, tag: Tag, call: calls.Call) -> Effects[Status]:
+        handler, result = self.manager.handle_call(call, self._time_s), None
         while True:
             try:
                 effect = handler.send(result)
@@ -276,8 +276,7 @@ class TimeService:
                 return
             if (is_sent := not status.is_refused) and is_delivered:
                 is_accepted = yield from self._await_arrival(node, target)
-        free_s = hop.segments[-1][1] if hop.segments else self._time_s
-        acknowledge = calls.Acknowledge(parcel.key, target, free_s, is_sent, is_accepted)
+        acknowledge = calls.Acknowledge(parcel.key, target, hop.segments, is_sent, is_accepted)
         yield from self._call_node(node, acknowledge)
 
     def _await_arrival(self, node: int, target: int) -> Effects[bool]:
@@ -288,5 +287,5 @@ class TimeService:
             return status is not None and not status.is_refused
         reply = yield from self._receive_reply(tag, target, node)
         if isinstance(reply, calls.Arrival):
-            yield from self._call_ground(tag, reply, node)
+            yield from self._call_ground(tag, reply)
         return reply is not None
