@@ -114,6 +114,9 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     checkpoint_round_count: int = 0
     checkpoint_s: float = 0.0
     checkpoint_wh: float = 0.0
+    has_lost_report: bool = False
+    pause_end_s: float = 0.0
+    """After a loss, the queues get until then to drain behind the one report that is sent again."""
     next_heartbeat: tuple[int, float] | None = None
     """The satellite from which the ground expects it, and the latest time for it to leave."""
 

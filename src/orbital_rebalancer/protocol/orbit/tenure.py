@@ -117,7 +117,7 @@ class LeaderOutbox:
             is_due |= deadline_s - downlink.checkpoint_s >= 2 * CHECKPOINT_SHARE * deadline_s
         else:
             is_due = is_heartbeat_due
-        if is_due:
+        if is_due and not (downlink.in_flight and self._courier.time_s < downlink.pause_end_s):
             yield from self._send_report(False, None)
 
     def return_lease(self, stop: Stop | None) -> Effects[None]:
@@ -133,7 +133,8 @@ class LeaderOutbox:
         digests = {digest for digest, _ in self._replica.tail}
         in_flight = [report for report in downlink.in_flight if report[0] in digests]
         if is_all or (in_flight and in_flight[0][1] + RESEND_DELAY_S < notice.time_s):
-            in_flight, downlink.checkpoint_s = [], 0.0
+            in_flight, downlink.has_lost_report = [], True
+            downlink.checkpoint_s = downlink.pause_end_s = 0.0
         if not in_flight:
             downlink.checkpoint_round_count = max(notice.version_rounds, default=0)
         downlink.in_flight = in_flight
@@ -163,6 +164,8 @@ class LeaderOutbox:
                 return
         if self._post_bundle(self._ground, report, routing) < math.inf:
             downlink.in_flight.append((replica.head_hash, routing.arrival_s))
+            if downlink.has_lost_report:
+                downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
             if has_checkpoint:
                 yield from self._server.publish_checkpoint(report.tensors)
                 downlink.checkpoint_round_count = replica.state.round_count
