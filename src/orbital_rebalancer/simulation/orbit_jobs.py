@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
-from orbital_rebalancer.simulation.jobs import build_custom_job, build_planner
+from orbital_rebalancer.simulation.jobs import ShuttlePolicy, build_custom_job, build_planner
 
 FIRST_ORBIT_SEED = 3_000_000
 
@@ -26,6 +27,7 @@ _COMMON: dict[str, Any] = {
     "training.horizon_s": 4000,
     "faults.random_max_duration_s": 45,
     "data.tiles_per_satellite": 40,
+    "planner.policy": f"{__name__}:FiniteShuttlePolicy",
     "energy.allowance_wh_per_orbit": 1000,
 }
 _LARGE = {"constellation.satellites_per_plane": 3}
@@ -55,6 +57,15 @@ ORBIT_OVERRIDES: tuple[dict[str, Any], ...] = (
 )
 
 
+class FiniteShuttlePolicy(ShuttlePolicy):
+    """Stops at about the time that the faults do, so that all surplus copies can be freed."""
+
+    def compute_demand(self, context: PolicyContext) -> Demand:
+        if context.round_count < 7 and context.time_s < 200:
+            return super().compute_demand(context)
+        return Demand.from_targets(context.held_counts, context.held_counts)
+
+
 @cache
 def build_orbit_job(index: int) -> Job:
     overrides = _COMMON | {"seed": index} | ORBIT_OVERRIDES[index]
@@ -65,13 +76,11 @@ def build_orbit_job(index: int) -> Job:
 
 
 @cache
-def _build_variant_planner(index: int, is_in_orbit: bool, moves_tiles: bool) -> EpochPlanner:
+def _build_variant_planner(index: int, is_in_orbit: bool) -> EpochPlanner:
     job = build_orbit_job(index)
     scenario = job.scenario
     if not is_in_orbit:
         scenario = replace(scenario, training=replace(scenario.training, aggregator="ground"))
-    if not moves_tiles:
-        scenario = replace(scenario, planner=replace(scenario.planner, policy="none"))
     return build_planner(scenario, job.world, job.dataset, job.initial_counts, job.trainer)
 
 
@@ -83,12 +92,12 @@ class RotatingPlanner:
         self._handover_probability = rng.choice([0, 0.15, 0.4])
         self._ground_probability = rng.choice([0, 0.5])
         self.is_settling = False
-        """Once set, no further tiles move, and the leader changes only when it has to."""
+        """Once set, the leader changes only when it has to."""
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         rng = Random(self._seed + snapshot.epoch)
         is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
-        planner = _build_variant_planner(self._job_index, is_in_orbit, not self.is_settling)
+        planner = _build_variant_planner(self._job_index, is_in_orbit)
         schedule = planner.schedule_epoch(snapshot)
         if snapshot.leader is None or schedule.successor is not None:
             return schedule
@@ -103,5 +112,5 @@ class RotatingPlanner:
         return replace(schedule, standbys=tuple(members[:2]))
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
-        planner = _build_variant_planner(self._job_index, False, False)
+        planner = _build_variant_planner(self._job_index, False)
         return planner.schedule_amendment(snapshot, targets)
