@@ -29,14 +29,15 @@ FOLD_COUNT = 4
 JOB_TERMS = {"mlp": (0, 1), "synthetic": (0, 1), "deep": (0, 1)}
 SHARED_PRIORS = {
     "level": {"1": (3, 1), "mlp*synthetic": (0, 0.5), "deep*target": (0, 0.3)}
+    | {"target*target": (0, 0.1), "synthetic*target": (0, 0.3)}
     | JOB_TERMS
     | {"batch_norm": (-0.4, 0), "pretrained": (-0.8, 0), "narrow": (0.1, 0.1)},
     "level_power": {"1": (1, 0.3)},
     "batch": {"1": (6, 1)} | JOB_TERMS,
     "batch_power": {"1": (1, 0.3)},
     "imbalance": {"1": (0, 0.3)},
-    "absence": {"1": (-2, 0.2)},
-    "reuse": {"1": (-1.5, 1)} | JOB_TERMS,
+    "absence": {"1": (-2, 0.5)},
+    "reuse": {"1": (-1, 1)} | JOB_TERMS,
     "serial": {"1": (-2, 1)},
     "step_gain": {"1": (-0.2, 0.3)},
     "skew": {"1": (0, 1), "target": (0, 0.3), "batch_norm": (0.5, 0)} | JOB_TERMS,
@@ -49,7 +50,7 @@ ALGORITHM_PRIORS = {
     "level_power": {"1": (0, 0.3)},
     "batch": {"1": (0, 1)},
 }
-ONE_GRADIENT_PRIORS = {"reuse": {"1": (0, 0.5)}}
+ONE_GRADIENT_PRIORS = {"batch_power": {"1": (0, 0.3)}, "reuse": {"1": (0, 0.5)}}
 LOCAL_STEP_PRIORS = {"serial": {"1": (0, 1.5)}, "skew": {"1": (0, 1)}}
 SGD_TERMS = {
     "level": {"momentum": -0.8, "rate": -0.44, "batch": -0.33},

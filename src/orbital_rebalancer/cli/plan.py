@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.cli.options import (
     JsonOption,
     PolicyOption,
@@ -26,6 +27,12 @@ from orbital_rebalancer.cli.output import (
 )
 
 SHOWN_MOVE_COUNT = 10
+TIME_USE_NAMES = {
+    "arithmetic_s": "on arithmetic",
+    "link_s": "on links",
+    "contact_wait_s": "waiting for contacts",
+    "energy_wait_s": "waiting for energy",
+}
 
 
 def plan_moves(
@@ -67,9 +74,12 @@ def _print_plan(report: dict[str, Any]) -> None:
         print("The target is not reachable with any policy.")
         return
     columns = ("time (s)", "90% interval", "rounds", "moved tiles", "share", "energy (Wh)")
-    print_table(("policy", *columns, "algorithm"), map(_format_forecast, report["forecasts"]))
+    print_table(
+        ("policy", *columns, "algorithm", "leader"), map(_format_forecast, report["forecasts"])
+    )
+    _print_time_use(report)
     if report["algorithms"]:
-        print("\nEach algorithm at its best, if the whole job trained on one placement:")
+        print("\nA rough estimate for each algorithm, if the whole job trained on one placement:")
         print_table(
             ("algorithm", "placement", "samples", "rounds", "round (s)", "time (s)"),
             map(msgspec.structs.astuple, report["algorithms"]),
@@ -93,7 +103,7 @@ def _print_plan(report: dict[str, Any]) -> None:
             (
                 point.energy_budget_wh,
                 point.energy_wh,
-                point.mission_time_s if point.reaches_target else "not reached",
+                _format_time(point.mission_time_s, True) if point.reaches_target else "not reached",
             )
             for point in report["energy_curve"]
         ),
@@ -112,6 +122,23 @@ def _print_plan(report: dict[str, Any]) -> None:
         _print_moves(report["moves"])
 
 
+def _print_time_use(report: dict[str, Any]) -> None:
+    parts = (
+        f"{_format_seconds(report['time_use'][key])} {name}" for key, name in TIME_USE_NAMES.items()
+    )
+    print(f"\nWhere the mission time goes: {', '.join(parts)}.")
+    ground_s, time_s = report["ground_training_s"], report["predicted_mission_time_s"]
+    if ground_s is not None and (time_s is None or ground_s < time_s):
+        print(
+            "Training on the ground would be sooner: downlinking enough tiles and training there "
+            f"takes about {_format_seconds(ground_s)}."
+        )
+
+
+def _format_seconds(time_s: float) -> str:
+    return f"{time_s:,.0f} s{format_hours(time_s)}"
+
+
 def _print_moves(moves: list[dict[str, Any]]) -> None:
     class_counts: Counter[str] = Counter()
     for move in moves:
@@ -128,7 +155,7 @@ def _print_moves(moves: list[dict[str, Any]]) -> None:
 
 
 def _format_time(time_s: float, is_reached: bool) -> str:
-    return f"{'' if is_reached else '> '}{time_s:,.0f}"
+    return f"{'' if is_reached else '> '}{time_s:,.0f}{format_hours(time_s)}"
 
 
 def _format_forecast(forecast: dict[str, Any]) -> tuple[Any, ...]:
@@ -144,4 +171,5 @@ def _format_forecast(forecast: dict[str, Any]) -> tuple[Any, ...]:
         f"{forecast['moved_share']:.2%}",
         forecast["energy_wh"],
         forecast["algorithm"],
+        forecast["aggregator"],
     )

@@ -31,7 +31,7 @@ class Action(NamedTuple):
     floor_count: float = 0.0
     """Tiles of every class that the satellite with the most samples to draw is raised to."""
     target_name: str | None = None
-    """Names a fixed placement to move towards instead."""
+    """Names a fixed placement to move towards instead, up to floor_count if that is set."""
 
 
 class Outcome(NamedTuple):

@@ -78,6 +78,8 @@ class CostModel:
         cost = option.demand.cost
         radio_wh = self._bit_wh * (cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits)
         remaining, spent_wh = self.remaining_progress[action.option_index], np.zeros(len(counts))
+        has_move = action.floor_count or action.target_name in self.fixed_targets
+        missed_progress = np.zeros(counts.shape[1])
         tile_count = transfer_wh = delivery_s = 0.0
         sums = [np.zeros(5)]  # progress, active time, rounds, energy and samples, after each period
         last: tuple[FloatArray, FloatArray, float] | None = None
@@ -96,7 +98,7 @@ class CostModel:
 
         for period, (first_s, last_s) in enumerate(pairwise(self.cohorts.active_bounds_s.tolist())):
             duration_s, earlier_counts, unmoved_share = last_s - first_s, counts, 0.0
-            if duration_s and (action.floor_count or action.target_name in self.fixed_targets):
+            if last_s > self.planning_s and has_move:
                 counts, energy_wh, time_share = self._move(action, period, counts, spent_wh)
                 if counts is not earlier_counts:
                     delay_s = max(self.planning_s + round_s - first_s, 0)
@@ -121,6 +123,13 @@ class CostModel:
                 )
                 if share
             )
+            # A model goes only so far without classes that its target needs.
+            is_absent = (self._period_members[period] & is_trainer) @ counts < 1
+            missed_progress *= is_absent
+            if is_absent.mean() >= 1 - self.scenario.training.target_accuracy:
+                limit = max(TUNING.max_missed_progress - missed_progress.max(), progress / 100)
+                progress = min(progress, limit)
+            missed_progress += progress * is_absent
             work = round_count, duty @ energy_wh, round_count * (duty @ totals)
             sums.append(sums[-1] + (progress, duration_s, *work))
             if sums[-1][0] >= remaining:
@@ -147,7 +156,8 @@ class CostModel:
     def compute_targets(self, action: Action, start_s: float, end_s: float) -> FloatArray:
         """Return the counts[N, C] that the move of action aims at during the interval."""
         if action.target_name:
-            return self.fixed_targets[action.target_name].astype(np.float64)
+            limits = np.maximum(self.snapshot.held_counts, action.floor_count or math.inf)
+            return np.asarray(np.minimum(self.fixed_targets[action.target_name], limits))
         speeds = self._speeds * select_trainers(self.snapshot.held_counts, action.trainer_share)
         shares = self.cohorts.compute_floor_shares(start_s, end_s, speeds)
         floor_counts = np.minimum(action.floor_count, self.max_floor_counts / action.trainer_share)
@@ -210,6 +220,11 @@ class CostModel:
             for rates in (timeline.sum_components(timeline.uplink_bps), timeline.downlink_bps)
         )
         return min(uplink_bps, self._mesh_bps), min(downlink_bps, self._mesh_bps)
+
+    @cached_property
+    def _period_members(self) -> list[BoolArray]:
+        bounds_s = pairwise(map(self.cohorts.get_time, self.cohorts.active_bounds_s))
+        return [self.cohorts.measure_presence(start, end - start) > 1e-9 for start, end in bounds_s]
 
     @cached_property
     def _mesh_bps(self) -> float:

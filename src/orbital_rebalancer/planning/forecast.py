@@ -121,6 +121,7 @@ def forecast_run(
         stop_reason = f"{missed} within training.energy_budget_wh = {training.energy_budget_wh:g}"
     stop_reason = profile.unreachable_reason or stop_reason
     _, low, high = estimate_remaining_progress(planner.predictor, ProgressState())
+    low_s, high_s = (end_s if stop_reason else predict_end(bound)[0] for bound in (low, high))
     rounds = [schedule for schedule in schedules if schedule.recipe]
     trainer_count = sum(len(schedule.training) for schedule in rounds)
     moving = [schedule for schedule in schedules if len(schedule.transfers)]
@@ -134,9 +135,7 @@ def forecast_run(
     decision = states[min(1, len(schedules))].decision
     return Forecast(
         mission_time_s=end_s,
-        interval_s=(end_s, end_s)
-        if stop_reason
-        else (predict_end(low)[0], min(predict_end(high)[0], 1e9)),
+        interval_s=(min(low_s, end_s), min(max(high_s, end_s), 1e9)),
         reaches_target=not stop_reason,
         stop_reason=stop_reason or "the target is predicted",
         scheduled_s=final.time_s,

@@ -30,7 +30,7 @@ MAX_TIME_RATIO = 1.5
 """An algorithm that is predicted to be this much slower than the first gets no trial."""
 ROUND_RATIO = 3.0
 """A trial ends at this multiple of its predicted rounds, or of the run's predicted samples."""
-MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 6, 600
+MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 6, 300
 
 
 def train_pilot(

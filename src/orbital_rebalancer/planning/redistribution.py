@@ -89,7 +89,11 @@ class Redistributor:
         snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         energy = price_transfer_energy(self._world, self._budget, snapshot, work, end_s)
         budgets_wh = energy.surplus_wh
-        if state.decision.reason:  # Only a move that saves time may take energy from training.
+        # Only the part of a demand that saves time may take energy from training.
+        reason, is_planned = state.decision.reason, self._scenario.planner.policy == "planned"
+        if reason and (
+            is_planned or start_s < reason.time_s + reason.delivery_s + 2 * work.round_s
+        ):
             budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
         routing = self._build_state(snapshot, draft, work, budgets_wh, energy.prices_s_per_wh)
         routing = msgspec.structs.replace(routing, waits_for_contacts=not state.is_training)

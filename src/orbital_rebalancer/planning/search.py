@@ -61,9 +61,10 @@ class Search:
                 unmoved = best = min(unmoved, action, key=self.compute_cost)
         for ideal in self.ideal_actions:
             if self.compute_cost(ideal) + TUNING.min_move_gain < self.compute_cost(best):
-                starts = [[ideal._replace(target_name=name) for name in fixed_targets]]
-                starts += [list(self._list_floors(ideal))] * may_plan_moves
-                best = min([best, *map(self._descend, filter(None, starts))], key=self.compute_cost)
+                starts = [ideal._replace(target_name=name) for name in fixed_targets]
+                for name in [None] if may_plan_moves else fixed_targets:
+                    starts += self._list_floors(ideal._replace(target_name=name))
+                best = min(best, self._descend(starts or [best]), key=self.compute_cost)
         return Decision(
             best,
             self.predict_outcome(best),
@@ -96,7 +97,7 @@ class Search:
         highest = min(self._models[ideal.is_in_orbit].max_floor_counts.max(), 4096)
         for floor_count in (4.0 ** np.arange(1, max(math.log(highest + 1, 4), 1) + 0.5)).tolist():
             for share in (1.0, 1 / 8) if self._may_select_trainers(ideal) else (1.0,):
-                yield ideal._replace(target_name=None, floor_count=floor_count, trainer_share=share)
+                yield ideal._replace(floor_count=floor_count, trainer_share=share)
 
     def _descend(self, starts: Iterable[Action]) -> Action:
         """Return the local minimum that is reached from the best of starts."""

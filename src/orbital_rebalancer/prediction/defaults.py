@@ -67,7 +67,7 @@ BATCH_SIZE_RANGE = (16, 128)
 GAP_RANGE = (0.02, 0.3)
 """The measured range of the ceiling minus the target."""
 MIN_GAP = 0.02
-WORST_ERROR_RATIO = 2.4
+WORST_ERROR_RATIO = 2.0
 """The error rate of the worst class over the mean of all classes."""
 MEASURED_CLASS_COUNT = 10
 MEASURED_TILE_SIZE = 16
@@ -163,7 +163,6 @@ def list_unmeasured_settings(scenario: Scenario) -> list[str]:
         "learning_rate": LEARNING_RATE_RANGE,
         "server_momentum": MOMENTUM_RANGE,
         "batch_size": BATCH_SIZE_RANGE,
-        "target_class_recall": (0, 0),
     }
     names = [
         f"training.{key} = {value:g}"
