@@ -1,0 +1,77 @@
+"""Routes of bundles over a table of contacts, and the link layer that executes them."""
+
+import dataclasses
+import math
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from orbital_rebalancer.constellation.contacts import ContactPlan
+from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.protocol.orbit.calls import Parcel
+from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
+from orbital_rebalancer.records.arrays import CONTACT, HOP
+from orbital_rebalancer.records.routes import RouteRequest
+from orbital_rebalancer.simulation.jobs import build_small_job
+
+GROUND = 6
+
+
+def build_world(*contacts):
+    """Each contact is (source, target, start_s, end_s), at 100 bit/s."""
+    rows = np.array([(*contact, 100.0, 0.0) for contact in contacts], CONTACT)
+    return dataclasses.replace(build_small_job(0).world, contacts=ContactPlan(rows))
+
+
+def list_paths(world, routing):
+    return [world.contacts.rows["target"][list(route)].tolist() for route in routing.routes]
+
+
+def test_bundle_waits_at_a_relay_for_a_later_contact():
+    world = build_world((0, 1, 0, 100), (1, GROUND, 500, 600), (0, GROUND, 900, 1000))
+    routing = route_bundle(world, RouteRequest(0, GROUND, 0.0, 1000.0))
+    assert (list_paths(world, routing), routing.arrival_s) == ([[1, GROUND]], 510)
+    assert routing.energy_wh == pytest.approx(3 * 60 * 10 / 3600)
+    detour = route_bundle(world, RouteRequest(0, GROUND, 0.0, 1000.0, avoided_nodes=(1,)))
+    assert detour.arrival_s == 910
+
+
+def test_ground_does_not_relay_between_satellites():
+    world = build_world((0, GROUND, 0, 100), (GROUND, 1, 0, 100))
+    assert route_bundle(world, RouteRequest(0, 1, 0.0, 100.0)).arrival_s == math.inf
+
+
+def test_large_bundle_uses_every_station_and_several_passes():
+    world = build_world((GROUND, 0, 0, 60), (GROUND + 1, 0, 0, 60), (GROUND, 0, 1000, 1060))
+    routing = route_bundle(world, RouteRequest(GROUND, 0, 0.0, 15_000.0))
+    assert sorted(routing.routes) == [(0,), (0,), (1,), (1,), (2,)]
+    assert routing.arrival_s == 1030
+
+
+def test_second_bundle_avoids_the_link_of_the_first():
+    world = build_world((0, GROUND, 0, 100), (0, GROUND + 1, 1, 101))
+    request = RouteRequest(0, GROUND, 0.0, 1000.0)
+    second = route_bundle(world, replace(request, free_s=route_bundle(world, request).free_s))
+    assert (list_paths(world, second), second.arrival_s) == ([[GROUND + 1]], 11)
+
+
+@pytest.mark.parametrize(
+    ("end_s", "pauses", "expected_segments", "is_complete"),
+    [
+        (100, (), [(0, 4), (7, 13)], True),
+        (100, ((8, 9),), [(0, 4), (7, 8), (9, 14)], True),
+        (12, (), [(0, 4), (7, 12)], False),
+        (9, (), [], False),
+    ],
+)
+def test_parcel_uses_the_time_that_plans_and_urgent_parcels_leave(
+    end_s, pauses, expected_segments, is_complete
+):
+    hops, occupancy = np.zeros(2, HOP), LinkOccupancy()
+    hops["contact"], hops["start_s"], hops["end_s"] = [0, 1], [4, 0], [7, 20]
+    occupancy.add_schedule(SimpleNamespace(start_s=0.0, deadline_s=20.0, hops=hops))
+    parcel = Parcel("bundle", "Report", 0, 1, GROUND, 1000.0, 100, (0,), 0.0, 1, pauses=pauses)
+    hop = occupancy.find_transmission(parcel, build_world((0, 1, 0, end_s)).contacts.rows)
+    assert (hop.segments, hop.is_complete) == (expected_segments, is_complete)

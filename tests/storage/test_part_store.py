@@ -1,0 +1,54 @@
+"""Parts are replaced atomically, and survive a power loss."""
+
+import itertools
+from random import Random
+
+import pytest
+
+from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.storage.part_store import (
+    MAX_INLINE_BYTES,
+    MAX_MANIFEST_FILE_BYTES,
+    PartStore,
+)
+
+
+def build_parts(number):
+    large = bytes([number // 2]) * (MAX_INLINE_BYTES + 1)
+    return {"small": bytes([number]) * MAX_INLINE_BYTES, "large": large}
+
+
+@pytest.mark.parametrize("crash_index", range(45))
+def test_power_loss_leaves_the_last_saved_parts_or_the_next(crash_index):
+    operations, saved = itertools.count(), {}
+
+    def reach_crash_point():
+        if next(operations) == crash_index:
+            raise KeyboardInterrupt
+
+    disk = MemoryDisk(Random(crash_index), reach_crash_point)
+    store = PartStore(disk)
+    with pytest.raises(KeyboardInterrupt):
+        for parts in map(build_parts, range(30)):
+            assert store.save_parts(parts)
+            saved = parts
+    disk.lose_power()
+    store = PartStore(disk)
+    assert store.load_parts() in (saved, parts)
+    assert store.save_parts({"next": b"1"})
+    assert PartStore(disk).load_parts() == {"next": b"1"}
+
+
+def test_disk_use_is_bounded():
+    disk = MemoryDisk(Random(0))
+    store = PartStore(disk)
+    for number in range(100):
+        store.save_parts(build_parts(number))
+    assert sum(map(len, disk.copy_files().values())) < 2 * MAX_MANIFEST_FILE_BYTES
+
+
+def test_corrupt_parts_are_not_returned():
+    disk = MemoryDisk(Random(0))
+    PartStore(disk).save_parts(build_parts(1))
+    disk.corrupt_files()
+    assert PartStore(disk).load_parts() == {}
