@@ -17,7 +17,6 @@ from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import (
     Debited,
     DiskDamaged,
-    HostStopped,
     ReceiptIssued,
     Sent,
     Stored,
@@ -257,18 +256,7 @@ def continue_from_relay(run):
 def test_checker_reports_edit(tmp_path, edit, expected_code):
     cluster = start_cluster(tmp_path, True)
     cluster.run_until_epoch(LAST_EPOCH)
-    job, records = cluster.job, cluster.read_records()
-    run = Recording(
-        job.scenario,
-        records,
-        [1] * len(records),
-        cluster.log.read_terms(),
-        [[*cluster.events, HostStopped()]],
-        job.build_world_record(),
-        job.world.contacts.rows,
-        {satellite: disk.copy_files() for satellite, disk in enumerate(cluster.disks)},
-        cluster.tensors.archive,
-    )
+    run = Recording.from_cluster(cluster)
     assert run.check().violations == []
     edit(run)
     assert expected_code in get_codes(run.check())

@@ -172,7 +172,10 @@ class Custody:
         if durability is None or not self._can_know_commit(event.base_epoch, durability):
             phrase = f"assumed the commit of epoch {event.base_epoch} and deleted"
             self._require_empty(ranges, "delete-before-commit", epoch, phrase)
-        required = []
+        # An old disk can bring back lost tiles for which a former owner has since given a receipt.
+        changes = (change for number, change in self._owned.changes if number < epoch)
+        returned = self._rolled_back.find_present(r for change in changes for r in change.returned)
+        ranges, required = TileSet(returned).find_absent(ranges), []
         if durability is not None:
             required = self._owned.seek_commit(durability.base_epoch).find_present(ranges)
         later = self._collect_required().find_present(ranges)

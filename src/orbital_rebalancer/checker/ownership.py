@@ -23,6 +23,8 @@ class Change:
     """Per range of sent."""
     received: Ranges = field(default_factory=list)
     """Like sent, it includes restorations, and missing tiles that return to a former owner."""
+    returned: Ranges = field(default_factory=list)
+    """The missing tiles among sent that went to a former owner."""
 
 
 class Handoff(NamedTuple):
@@ -153,6 +155,7 @@ class Ownership:
                 ranges = moved.find_absent(missing.find_present(owned))
                 changes[owner].sent += ranges
                 changes[owner].targets += [satellite] * len(ranges)
+                changes[owner].returned += ranges
                 returned.add(ranges)
             changes[satellite].received += returned.list_ranges()
             moved.add(returned.list_ranges())
