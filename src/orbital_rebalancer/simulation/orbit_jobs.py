@@ -99,8 +99,10 @@ class RotatingPlanner:
         is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
         planner = _build_variant_planner(self._job_index, is_in_orbit)
         schedule = planner.schedule_epoch(snapshot)
-        if snapshot.leader is None or schedule.successor is not None:
+        if schedule.successor is not None or not is_in_orbit:
             return schedule
+        if snapshot.leader is None:
+            return replace(schedule, successor=rng.randrange(len(snapshot.silent)))
         if rng.random() < self._handover_probability and not self.is_settling:
             nodes = set(range(len(snapshot.silent) + 1)) - {snapshot.leader}
             return replace(schedule, standbys=(), successor=rng.choice(sorted(nodes)))
