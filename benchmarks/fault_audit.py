@@ -1,67 +1,72 @@
-"""Audits a run against P1 to P4 for fault_check.py, without the product's checker or stores.
+"""Audits a run against P1 to P4, without the product's checker, stores or chain resolver.
 
-Only the log's decoder is imported. Ownership is one array element per tile. The journal reader,
-the checksums, the unpacking of sums and the battery are implemented again here.
+    python benchmarks/fault_audit.py HOST_DIRECTORY OBSERVED_FILE
+
+fault_check.py uses the class. The command audits one host of a finished job that lost no disk,
+against the output of `fault_observer.py --payloads`. On host 0 it includes the history.
+
+Only the log's decoder is imported. Each entry of each fork has an array with every tile's owner.
 """
 
+import base64
 import hashlib
-import struct
-import zlib
+import json
+import sqlite3
+import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 import safetensors.numpy
+from fault_batteries import compute_levels, list_lease_loads, list_plan_loads
+from fault_files import (
+    Events,
+    compute_sum_checksum,
+    decode_events,
+    list_ids,
+    read_file,
+    read_gauges,
+    read_store,
+)
 
-from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import build_decoder
-from orbital_rebalancer.records.log import Commit, Genesis, Plan, decode_log_record
+from orbital_rebalancer.records.log import (
+    Checkpoint,
+    Commit,
+    Delivery,
+    Genesis,
+    Lease,
+    ModelVersion,
+    Plan,
+    Succession,
+    decode_log_record,
+)
 from orbital_rebalancer.records.run_directory import WorldRecord
 
 TOLERANCE_WH = 1e-6
 
 
-def compute_keys(count: int) -> Any:
-    """Return SplitMix64(i) | 1 for each i below count."""
-    state = np.arange(count, dtype=np.uint64) + np.uint64(0x9E3779B97F4A7C15)
-    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
-        state = (state ^ (state >> shift)) * np.uint64(factor)
-    return state ^ (state >> 31) | np.uint64(1)
+class Link(NamedTuple):
+    """An entry of any fork, and the state after it."""
+
+    record: Any
+    owners: Any
+    is_missing: Any
+    leader: int | None = None
+    round_count: int = 0
+    checksum: int | None = None
+    """Of the last round's sum, unless the optimizer has restarted since."""
 
 
-def list_ids(ranges: Iterable[Any]) -> Any:
-    return np.concatenate([np.empty(0, np.int64), *(np.arange(*bounds) for bounds in ranges)])
-
-
-def read_file(path: Path) -> bytes:
-    """Return no bytes if path is absent."""
-    with suppress(FileNotFoundError):
-        return path.read_bytes()
-    return b""
-
-
-def decode_events(data: bytes) -> list[dict[str, Any]]:
-    """Return the complete lines of a part of a history file."""
-    events = []
-    for line in data.splitlines():
-        with suppress(msgspec.DecodeError):
-            events.append(msgspec.json.decode(line, type=dict))
-    return events
-
-
-def compute_sum_checksum(tensors: dict[str, Any]) -> int:
-    term_count, count, value_bits = tensors["header"].tolist()
-    byte_count, bit_count = divmod(value_bits + (term_count - 1).bit_length(), 8)
-    whole, rest = np.split(tensors["packed"], [byte_count * count])
-    bits = np.unpackbits(rest.reshape(bit_count, -(-count // 8)), axis=1, count=count)
-    values = 256 ** np.arange(byte_count) @ whole.reshape(byte_count, count)
-    values += (2 ** np.arange(bit_count) @ bits) << 8 * byte_count
-    vector = np.concatenate([tensors["exact"], values]).view(np.uint64)
-    return int(vector @ compute_keys(len(vector)))
+def read_payloads(directory: Path, first_index: int = 0) -> list[bytes]:
+    """Read the SQLite log in directory, if it has one."""
+    uri = f"{(directory / 'commit-log.sqlite').as_uri()}?mode=ro"
+    query = "SELECT payload FROM entries WHERE entry_index >= ? ORDER BY entry_index"
+    with suppress(sqlite3.OperationalError), closing(sqlite3.connect(uri, uri=True)) as log:
+        return [row[0] for row in log.execute(query, [first_index])]
+    return []
 
 
 class Audit:
@@ -73,11 +78,20 @@ class Audit:
         self.counts: Counter[str] = Counter()
         self.payloads: list[bytes] = []
         self.commits: list[Commit] = []
-        self._plans: dict[int, Plan] = {}
+        self.plans: dict[int, Plan] = {}
+        self._links: dict[bytes, Link] = {}
+        """These three cover every fork."""
+        self._head_hash = b""
+        """Of the committed chain."""
+        self._versions: list[ModelVersion] = []
+        self._checkpoints: list[tuple[Checkpoint, Link]] = []
+        self._first_lease_s = np.inf
         self.destroyed: dict[int, set[int]] = defaultdict(set)
         """Per satellite, the tiles that were on its disk when the driver damaged it."""
         self.restart_count = 0
         """Of the whole job. Only these permit a rewind."""
+        self.local_satellites: list[int] | None = None
+        """Set if host_directories are only some of the job's."""
 
     def require_valid(self, condition: Any, code: str, detail: object) -> None:
         """Count one comparison, and record a violation unless condition holds."""
@@ -86,176 +100,251 @@ class Audit:
             self.violations.append(f"{code}: {detail}")
 
     def add_entry(self, payload: bytes) -> None:
-        """Record an entry that the log has confirmed, and read its sum before it is deleted."""
-        record = decode_log_record(payload)
+        """Record an entry that the log has confirmed."""
+        record, digest = decode_log_record(payload), hashlib.sha256(payload).digest()
+        self.payloads.append(payload)
         if isinstance(record, Genesis):
             counts, self._record_byte_count = record.initial_counts, record.record_byte_count
-            self.satellite_count = len(counts)
-            satellites = np.tile(np.arange(len(counts)), counts.shape[1])
-            self._initial_owners = satellites.repeat(counts.T.ravel())
+            satellites = np.tile(np.arange(len(counts), dtype=np.int16), counts.shape[1])
+            self._initial_owners = owners = satellites.repeat(counts.T.ravel())
+            self._links[digest] = Link(record, owners, np.zeros(len(owners), bool))
+            self._head_hash = digest
+        elif isinstance(record, Delivery):
+            self._advance_head(record.previous_hash)
+            for checkpoint in record.checkpoints:
+                self._versions.append(checkpoint.model)
+                self._checkpoints.append((checkpoint, self._links[self._head_hash]))
         else:
-            is_chained = record.previous_hash == hashlib.sha256(self.payloads[-1]).digest()
-            self.require_valid(is_chained, "P2 hash chain", len(self.payloads))
-        self.payloads.append(payload)
-        if isinstance(record, Plan) and record.attempt == 0:
-            self._plans[record.epoch] = record
-        elif isinstance(record, Commit):
-            self.commits.append(record)
-            for data in self._read_tensor_copies(record.model.files.update) if record.model else ():
-                tensors, rows = safetensors.numpy.load(data), record.model.contributions
-                actual = compute_sum_checksum(tensors), tensors["header"][0]
-                self.require_valid(
-                    actual == (rows["checksum"].sum(), len(rows)), "P3 sum", record.epoch
-                )
+            self._links[digest] = link = self._build_link(record)
+            if isinstance(record, Lease) or link.leader is None:
+                is_chained = record.previous_hash == self._head_hash
+                self.require_valid(is_chained, "P2 hash chain", len(self.payloads))
+                self._advance_head(digest)
+
+    def _build_link(self, record: Any) -> Link:
+        link = self._links[record.previous_hash]._replace(record=record)
+        if isinstance(record, Lease):
+            self._first_lease_s = min(self._first_lease_s, record.time_s)
+            self.counts["lease_count"] += record.holder is not None
+            return link._replace(leader=record.holder, checksum=None)
+        if isinstance(record, Succession):
+            self.require_valid(link.leader is not None, "P2 lease", len(self.payloads))
+            self.counts[f"{record.cause}_succession_count"] += 1
+            return link._replace(leader=record.leader)
+        if isinstance(record, Plan):
+            self.require_valid(record.schedule.leader == link.leader, "P2 lease", record.epoch)
+            if record.attempt == 0:
+                self.require_valid(record.epoch not in self.plans, "P2 unique epoch", record.epoch)
+                self.plans[record.epoch] = record
+        return self._apply_commit(record, link) if isinstance(record, Commit) else link
+
+    def _apply_commit(self, commit: Commit, link: Link) -> Link:
+        self.commits.append(commit)
+        if outcome := commit.get_round():
+            checksum = int(outcome.contributions["checksum"].sum())
+            link = link._replace(round_count=link.round_count + 1, checksum=checksum)
+        for data in self._read_tensor_copies(commit.model.files.update) if commit.model else ():
+            tensors = safetensors.numpy.load(data)  # a later round deletes this file
+            actual = compute_sum_checksum(tensors), tensors["header"][0]
+            expected = link.checksum, len(commit.model.contributions)
+            self.require_valid(actual == expected, "P3 sum", commit.epoch)
+        if not (len(commit.lost) or len(commit.handoffs) or commit.returns):
+            return link
+        owners, is_missing = link.owners.copy(), link.is_missing.copy()
+        for _, first, stop in commit.lost.tolist():
+            is_missing[first:stop] = True
+        rows = zip(commit.handoffs.tolist(), commit.handoff_epochs.tolist(), strict=True)
+        for (transfer, first, stop), epoch in rows:
+            source, target = self.plans[epoch].schedule.transfers[transfer].item()[:2]
+            owner = source if source < len(commit.silent) else target
+            self.require_valid((owners[first:stop] == owner).all(), "P1 handoff", commit.epoch)
+            owners[first:stop], is_missing[first:stop] = target, False
+        for satellite, first, stop in commit.returns:
+            self.require_valid(is_missing[first:stop].all(), "P1 return", commit.epoch)
+            owners[first:stop], is_missing[first:stop] = satellite, False
+        return link._replace(owners=owners, is_missing=is_missing)
+
+    def _list_uncommitted(self, digest: bytes) -> list[Any] | None:
+        """Return the entries from digest back to the head, or None on an abandoned fork."""
+        records = []
+        while digest != self._head_hash:
+            records.append(record := self._links[digest].record)
+            if isinstance(record, Genesis):
+                return None
+            digest = record.previous_hash
+        return records
+
+    def _advance_head(self, digest: bytes) -> None:
+        records, self._head_hash = self._list_uncommitted(digest), digest
+        self.require_valid(records is not None, "P2 extends the head", len(self.payloads))
+        for commit in (record for record in records or () if isinstance(record, Commit)):
+            for satellite, first, stop in commit.lost.tolist():
+                is_destroyed = self.destroyed[satellite].issuperset(range(first, stop))
+                detail = commit.epoch, satellite, first, stop
+                self.require_valid(is_destroyed, "P1 only destroyed tiles are lost", detail)
 
     def _read_tensor_copies(self, name: str) -> list[bytes]:
         copies = (read_file(directory / "tensors" / name) for directory in self._directories)
         return [data for data in copies if hashlib.sha256(data).hexdigest() in name]
 
     def read_store(self, directory: Path) -> Any:
-        """Return the ids of the intact tiles that a restart would find in directory."""
-        segments = np.where(self._initial_owners == int(directory.name), 0, -1)
-        positions = np.cumsum(segments == 0) - 1
-        journal, offset = read_file(directory / "journal-v1"), 0
-        while offset + 8 <= len(journal):
-            length, checksum = struct.unpack_from("<II", journal, offset)
-            payload = memoryview(journal)[offset + 8 : offset + 8 + length]
-            if not 0 < length == len(payload) or zlib.crc32(payload) != checksum:
-                offset += 1
-                continue
-            offset += 8 + length
-            record = msgspec.msgpack.decode(payload)
-            ids = list_ids(record.get("ranges", ()))
-            segments[ids], positions[ids] = record.get("segment", -1), np.arange(len(ids))
-        intact, size = [list_ids(())], self._record_byte_count
-        for segment in set(segments.tolist()) - {-1}:
-            data = read_file(directory / f"segment-{segment}.tiles")
-            words = np.frombuffer(data[: len(data) // size * size], "<u8").reshape(-1, size // 8)
-            ids = np.flatnonzero((segments == segment) & (positions < len(words)))
-            pixels, checksums = words[positions[ids], :-1], words[positions[ids], -1]
-            terms = np.column_stack(((ids + 1).astype(np.uint64), pixels ^ (pixels >> 29)))
-            intact.append(ids[terms @ compute_keys(size // 8) == checksums])
-        return np.concatenate(intact)
+        return read_store(directory, self._initial_owners, self._record_byte_count)
 
     def audit_stopped_job(self) -> int:
-        """Compare the confirmed commits with the disks. Return how many tiles no owner holds."""
-        owners, is_missing = self._replay_commits(None)
-        is_held, is_excused = np.zeros_like(is_missing), is_missing.copy()
-        for store in (path for host in self._directories for path in host.glob("satellites/*")):
-            ids = self.read_store(store)
-            is_held[ids[owners[ids] == int(store.name)]] = True
+        """Compare the log with the disks. Return how many tiles no committed owner holds."""
+        stores = (path for host in self._directories for path in host.glob("satellites/*"))
+        held = {int(store.name): self.read_store(store) for store in stores}
+        newest_hash = next(reversed(self._links))
+        if self._list_uncommitted(newest_hash):
+            self._audit_owners(self._links[newest_hash], held, "P1 provisional owner holds")
+        versions = [version.files for version in self._versions]
+        for name in [files.model for files in versions] + [files.state for files in versions[-1:]]:
+            self.require_valid(self._read_tensor_copies(name), "P2 file is intact", name)
+        return self._audit_owners(self._links[self._head_hash], held, "P1 owner holds its tiles")
+
+    def _audit_owners(self, link: Link, held: dict[int, Any], code: str) -> int:
+        owners, is_excused = link.owners, link.is_missing.copy()
+        is_absent = np.isin(owners, self.local_satellites or np.unique(owners))
+        for satellite, ids in held.items():
+            is_absent[ids[owners[ids] == satellite]] = False
         for satellite, destroyed in self.destroyed.items():
             ids = np.fromiter(destroyed, np.int64)
             is_excused[ids[owners[ids] == satellite]] = True
-        lost_counts = Counter(owners[~is_held & ~is_excused].tolist())
-        self.require_valid(not lost_counts, "P1 owner holds its tiles", lost_counts)
-        versions = [commit.model.files for commit in self.commits if commit.model]
-        for name in [files.model for files in versions] + [files.state for files in versions[-1:]]:
-            self.require_valid(self._read_tensor_copies(name), "P2 file is intact", name)
-        return int(np.count_nonzero(~is_held))
+        lost_counts = Counter(owners[is_absent & ~is_excused].tolist())
+        self.require_valid(not lost_counts, code, lost_counts)
+        copies = np.unique(np.concatenate(list(held.values())))
+        self.counts["missing_with_copy_count"] = int(is_absent[copies].sum())
+        return int(is_absent.sum())
 
-    def audit_finished_job(self, payloads: list[bytes], summary: dict[str, Any]) -> None:
-        """payloads is the final log."""
-        self.require_valid(
-            payloads == self.payloads, "P2 confirmed entries are final", len(payloads)
-        )
+    def audit_finished_job(self, summary: dict[str, Any]) -> None:
+        is_final = read_payloads(self._directories[0]) == self.payloads
+        self.require_valid(is_final, "P2 confirmed entries are final", len(self.payloads))
         missing_count = self.audit_stopped_job()
+        stated_count = sum(summary["missing_tile_counts"].values())
         is_stated = missing_count == 0 or summary["verdict"] != "passed"
-        self.require_valid(is_stated, "P1 verdict", f"{missing_count} tiles are missing")
-        events = defaultdict(list)
-        for index, directory in enumerate(self._directories):
-            for path in sorted(directory.glob(f"history/host-{index}-*.jsonl")):
-                for event in decode_events(path.read_bytes()):
-                    events[event["event"]].append(event)
-        self._replay_commits(events["Trained"])
+        detail = f"{missing_count} tiles are missing, and the summary states {stated_count}"
+        self.require_valid(is_stated and stated_count >= missing_count, "P1 verdict", detail)
+        events: Events = defaultdict(list)
+        # A host's own file replaces host 0's copy.
+        paths = {
+            path.name: path for host in self._directories for path in host.glob("history/*.jsonl")
+        }
+        for name in sorted(paths):
+            for event in decode_events(paths[name].read_bytes()):
+                events[event["event"]].append(event)
+        self._audit_rounds(events)
+        self._audit_steps(events)
         self._audit_batteries(events)
-        versions = [commit.model for commit in self.commits if commit.model]
-        numbers = [model.version for model in versions]
+        numbers = [model.version for model in self._versions]
         self.require_valid(numbers == list(range(1, len(numbers) + 1)), "P2 versions", numbers)
         digest = hashlib.sha256(read_file(self._directories[0] / "model.safetensors")).hexdigest()
-        self.require_valid(digest in versions[-1].files.model, "P2 final model", digest)
-        rewind_count = len({event["term"] for event in events["Rewound"]})
-        self.require_valid(rewind_count <= self.restart_count, "P4 free repeats", rewind_count)
-        self.counts.update(missing_tile_count=missing_count, rewind_count=rewind_count)
+        self.require_valid(digest in self._versions[-1].files.model, "P2 final model", digest)
+        first_terms: dict[tuple[int, int], int] = {}
+        for event in sorted(events["Sent"], key=lambda event: event["term"]):
+            first_terms.setdefault((event["epoch"], event["attempt"]), event["term"])
+        terms = {
+            event["term"]
+            for event in events["Rewound"]
+            if first_terms.get((event["epoch"], event["attempt"]), np.inf) < event["term"]
+        }
+        self.require_valid(len(terms) <= self.restart_count, "P4 free repeats", terms)
+        self.counts.update(missing_tile_count=missing_count, rewind_count=len(terms))
 
-    def _replay_commits(self, trainings: list[dict[str, Any]] | None) -> tuple[Any, Any]:
-        """Return each tile's owner, and whether the log calls it missing."""
-        owners, is_missing = self._initial_owners.copy(), np.zeros(len(self._initial_owners), bool)
+    def _audit_rounds(self, events: Events) -> None:
         samples = {
-            (event["epoch"], event["satellite"], event["checksum"]): event["ranges"]
-            for event in trainings or ()
+            (event["epoch"], event["satellite"], event["checksum"], event["model_hash"]): event[
+                "ranges"
+            ]
+            for event in events["Trained"]
         }
-        for commit in self.commits:
-            if commit.model and trainings:
-                self._audit_round(commit, owners, samples)
-            for satellite, first, stop in commit.lost.tolist():
-                is_destroyed = self.destroyed[satellite].issuperset(range(first, stop))
+        for commit in filter(Commit.get_round, self.commits):
+            owners, epoch, sampled = self._links[commit.previous_hash].owners, commit.epoch, []
+            for satellite, sample_count, checksum in commit.get_round().contributions.tolist():
+                key = epoch, satellite, checksum, self.plans[epoch].round.broadcast_hash
+                self.require_valid(key in samples, "P3 training is recorded", (epoch, satellite))
+                sampled.append(ids := list_ids(samples.get(key, ())))
+                if key in samples:
+                    is_owned = len(ids) == sample_count and (owners[ids] == satellite).all()
+                    self.require_valid(is_owned, "P3 trained by the owner", (epoch, satellite))
+            ids = np.concatenate(sampled)
+            self.require_valid(len(np.unique(ids)) == len(ids), "P3 once", epoch)
+
+    def _audit_steps(self, events: Events) -> None:
+        """Require that a checkpoint is the result of exactly the rounds of its own chain."""
+        inputs, outputs = defaultdict(set), defaultdict(set)
+        for event in events["Stepped"]:
+            inputs[event["update_checksum"]].add(tuple(event["before"]))
+            outputs[event["update_checksum"]].add(tuple(event["after"]))
+        for commit in filter(Commit.get_round, self.commits):
+            previous = self._links[commit.previous_hash].checksum
+            checksum = int(commit.get_round().contributions["checksum"].sum())
+            self.require_valid(outputs[checksum], "P3 step is recorded", commit.epoch)
+            self.require_valid(
+                len(outputs[checksum]) <= len(inputs[checksum]), "P2 replicas agree", commit.epoch
+            )
+            if outputs[previous] and inputs[checksum]:
                 self.require_valid(
-                    is_destroyed, "P1 only destroyed tiles are lost", (satellite, first)
+                    inputs[checksum] & outputs[previous], "P3 step input", commit.epoch
                 )
-                is_missing[first:stop] = True
-            rows = zip(commit.handoffs.tolist(), commit.handoff_epochs.tolist(), strict=True)
-            for (transfer, first, stop), epoch in rows:
-                source, target = self._plans[epoch].schedule.transfers[transfer].item()[:2]
-                owner = source if source < self.satellite_count else target
-                self.require_valid((owners[first:stop] == owner).all(), "P1 handoff", commit.epoch)
-                owners[first:stop], is_missing[first:stop] = target, False
-        return owners, is_missing
+        sources = {(event["data_hash"], event["source_hash"]) for event in events["ModelEncoded"]}
+        for checkpoint, link in self._checkpoints:
+            expected = {(checkpoint.data_hash, state[-1]) for state in outputs[link.checksum]}
+            is_valid = checkpoint.round_count == link.round_count and (
+                expected & sources or not expected
+            )
+            self.require_valid(is_valid, "P2 checkpoint source", checkpoint.model.version)
 
-    def _audit_round(self, commit: Commit, owners: Any, samples: dict[Any, Any]) -> None:
-        sampled = []
-        for satellite, sample_count, checksum in commit.model.contributions.tolist():
-            sampled.append(ids := list_ids(samples.get((commit.epoch, satellite, checksum), ())))
-            is_owned = len(ids) == sample_count and (owners[ids] == satellite).all()
-            self.require_valid(is_owned, "P3 trained by the owner", (commit.epoch, satellite))
-        self.require_valid(np.bincount(np.concatenate(sampled)).max() == 1, "P3 once", commit.epoch)
-
-    def _audit_batteries(self, events: dict[str, list[dict[str, Any]]]) -> None:
-        """Charge every recorded send and training step that no rewind made void."""
+    def _audit_batteries(self, events: Events) -> None:
+        """After the first lease the log's levels are estimates, so the gauges are compared."""
         world = build_decoder(WorldRecord).decode(read_file(self._directories[0] / "world.msgpack"))
-        terms = {(event["epoch"], event["attempt"]): event["term"] for event in events["Rewound"]}
-        admissions = {
-            (event["satellite"], event["epoch"], event["attempt"]): event["admission"]
-            for event in events["Debited"]
+        loads = list_plan_loads(world, events)
+        debits = {
+            (event["satellite"], tuple(load))
+            for event in events["Debited"] + events["LoadDebited"]
+            for load in event["loads"]
         }
-        loads = defaultdict(list)
-        for event in events["Sent"]:
-            if event["term"] >= terms.get((event["epoch"], event["attempt"]), 0):
-                interval_s, source, target = (
-                    (event["start_s"], event["end_s"]),
-                    event["source"],
-                    event["target"],
-                )
-                if source < self.satellite_count:
-                    loads[source].append((*interval_s, world.transmit_w[source]))
-                key = (target, event["epoch"] - event.get("plan_age", 0), event["attempt"])
-                if key in admissions and not (admissions[key] and event["kind"] == HopKind.TILES):
-                    loads[target].append((*interval_s, world.receive_w[target]))
-        for event in events["Trained"]:
-            load = (event["start_s"], event["end_s"], world.compute_w[event["satellite"]])
-            if (event["epoch"], 0) not in terms or load not in loads[event["satellite"]]:
-                loads[event["satellite"]].append(load)
-        gains_w = world.sunlit_income_w - world.eclipse_income_w
-        for satellite, start_s, end_s in world.sunlight.tolist():
-            loads[satellite].append((start_s, end_s, -gains_w[satellite]))
-        for satellite in range(self.satellite_count):
-            self._audit_battery(world, satellite, loads[satellite])
+        schedules = [self.plans[commit.epoch].schedule for commit in self.commits if commit.round]
+        for satellite, load in list_lease_loads(world, events, schedules):
+            self.require_valid(
+                (satellite, load) in debits, "P4 debit is recorded", (satellite, load)
+            )
+            loads[satellite].append(load)
+        gauges = {
+            key: gauge for host in self._directories for key, gauge in read_gauges(host).items()
+        }
+        exact = [commit for commit in self.commits if commit.time_s <= self._first_lease_s]
+        for satellite, reserve_wh in enumerate(world.reserve_wh):
+            stated = [(commit.time_s, commit.levels_wh[satellite]) for commit in exact]
+            stated += [gauges[satellite]] if schedules and satellite in gauges else []
+            times_s = [self.commits[-1].time_s, *(time_s for time_s, _ in stated)]
+            levels_wh = compute_levels(world, satellite, loads[satellite], times_s)
+            margin_wh = min(levels_wh.values()) - reserve_wh
+            excess_wh = max(level_wh - levels_wh[time_s] for time_s, level_wh in stated)
+            self.require_valid(margin_wh > -TOLERANCE_WH, "P4 reserve", (satellite, margin_wh))
+            self.require_valid(excess_wh < TOLERANCE_WH, "P4 charged", (satellite, excess_wh))
 
-    def _audit_battery(self, world: Any, satellite: int, loads: list[tuple[float, ...]]) -> None:
-        steps = [(max(start_s, 0.0), -power_w) for start_s, _, power_w in loads]
-        steps += [(max(end_s, 0.0), power_w) for _, end_s, power_w in loads]
-        logged_wh = {commit.time_s: commit.levels_wh[satellite] for commit in self.commits}
-        level_wh, previous_s = world.initial_wh[satellite], 0.0
-        min_level_wh, max_excess_wh = level_wh, 0.0
-        net_w = world.eclipse_income_w[satellite] - world.idle_w[satellite]
-        for time_s, step_w in sorted(steps + [(time_s, 0.0) for time_s in logged_wh]):
-            if time_s > self.commits[-1].time_s:
-                break
-            level_wh += net_w * (time_s - previous_s) / 3600
-            level_wh = min(level_wh, world.battery_wh[satellite])
-            net_w, previous_s = net_w + step_w, time_s
-            min_level_wh = min(min_level_wh, level_wh)
-            max_excess_wh = max(max_excess_wh, logged_wh.get(time_s, 0.0) - level_wh)
-        margin_wh = min_level_wh - world.reserve_wh[satellite]
-        self.require_valid(margin_wh > -TOLERANCE_WH, "P4 reserve", (satellite, margin_wh))
-        self.require_valid(max_excess_wh < TOLERANCE_WH, "P4 charged", (satellite, max_excess_wh))
+
+def main() -> None:
+    directory, observed_path = (Path(argument).resolve() for argument in sys.argv[1:])
+    audit = Audit([directory])
+    audit.local_satellites = [int(path.name) for path in directory.glob("satellites/*")]
+    for row in decode_events(observed_path.read_bytes()):
+        if "payload" not in row:
+            continue
+        index, payload = row["index"], base64.b64decode(row["payload"])
+        if index == len(audit.payloads):
+            audit.add_entry(payload)
+        else:  # a restarted observer has read it again
+            audit.require_valid(audit.payloads[index] == payload, "P2 entry is unchanged", index)
+    if summary := read_file(directory / "summary.json"):
+        audit.audit_finished_job(json.loads(summary))
+    else:
+        audit.audit_stopped_job()
+    counts = Counter(violation.partition(":")[0] for violation in audit.violations)
+    print(json.dumps({"violation_counts": counts, "comparisons": audit.counts}))
+    print(*audit.violations, sep="\n")
+    sys.exit(bool(counts))
+
+
+if __name__ == "__main__":
+    main()

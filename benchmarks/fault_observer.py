@@ -8,6 +8,7 @@ in the final log, and wall_s shows how long each outage lasted.
 """
 
 import argparse
+import base64
 import hashlib
 import json
 import tempfile
@@ -23,7 +24,7 @@ from orbital_rebalancer.transport.credentials import derive_credentials, read_se
 POLL_INTERVAL_S = 0.05
 
 
-def follow_log(log: EtcdLog) -> None:
+def follow_log(log: EtcdLog, has_payloads: bool) -> None:
     """Return after the last entry of the job."""
     index, term = 0, 0
     while True:
@@ -37,7 +38,10 @@ def follow_log(log: EtcdLog) -> None:
                 row |= {"kind": type(record).__name__, "epoch": getattr(record, "epoch", None)}
                 if hasattr(record, "silent"):
                     row |= {"silent_count": int(record.silent.sum()), "time_s": record.time_s}
+                    row |= {"leader": record.leader, "has_round": bool(record.get_round())}
                 row["sha256"] = hashlib.sha256(entry.payload).hexdigest()
+                if has_payloads:
+                    row["payload"] = base64.b64encode(entry.payload).decode()
                 print(json.dumps(row), flush=True)
                 index = entry.index + 1
                 if row["kind"] == "Finish":
@@ -49,11 +53,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_name")
     parser.add_argument("endpoints", nargs="+")
+    parser.add_argument("--payloads", action="store_true", help="include them, for fault_audit.py")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as key_directory:
         secret = read_secret()
         credentials = derive_credentials(secret, Path(key_directory)) if secret else None
-        follow_log(EtcdLog(arguments.endpoints, arguments.run_name, credentials))
+        log = EtcdLog(arguments.endpoints, arguments.run_name, credentials)
+        follow_log(log, arguments.payloads)
 
 
 if __name__ == "__main__":

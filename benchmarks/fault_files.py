@@ -1,0 +1,89 @@
+"""Reads stores, sums, gauges and histories for the fault audit, without the product's readers."""
+
+import struct
+import zlib
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+Events = dict[str, list[dict[str, Any]]]
+"""The history by event name."""
+
+
+def compute_keys(count: int) -> Any:
+    """Return SplitMix64(i) | 1 for each i below count."""
+    state = np.arange(count, dtype=np.uint64) + np.uint64(0x9E3779B97F4A7C15)
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+        state = (state ^ (state >> shift)) * np.uint64(factor)
+    return state ^ (state >> 31) | np.uint64(1)
+
+
+def list_ids(ranges: Iterable[Any]) -> Any:
+    return np.concatenate([np.empty(0, np.int64), *(np.arange(*bounds) for bounds in ranges)])
+
+
+def read_file(path: Path) -> bytes:
+    """Return no bytes if path is absent."""
+    with suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""
+
+
+def decode_events(data: bytes) -> list[dict[str, Any]]:
+    """Return the complete lines of a part of a history file."""
+    events = []
+    for line in data.splitlines():
+        with suppress(msgspec.DecodeError):
+            events.append(msgspec.json.decode(line, type=dict))
+    return events
+
+
+def compute_sum_checksum(tensors: dict[str, Any]) -> int:
+    term_count, count, value_bits = tensors["header"].tolist()
+    byte_count, bit_count = divmod(value_bits + (term_count - 1).bit_length(), 8)
+    whole, rest = np.split(tensors["packed"], [byte_count * count])
+    bits = np.unpackbits(rest.reshape(bit_count, -(-count // 8)), axis=1, count=count)
+    values = 256 ** np.arange(byte_count) @ whole.reshape(byte_count, count)
+    values += (2 ** np.arange(bit_count) @ bits) << 8 * byte_count
+    vector = np.concatenate([tensors["exact"], values]).view(np.uint64)
+    return int(vector @ compute_keys(len(vector)))
+
+
+def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
+    """Return the ids of the intact tiles of size bytes that a restart would find in directory."""
+    segments = np.where(initial_owners == int(directory.name), 0, -1)
+    positions = np.cumsum(segments == 0) - 1
+    journal, offset = read_file(directory / "journal-v1"), 0
+    while offset + 8 <= len(journal):
+        length, checksum = struct.unpack_from("<II", journal, offset)
+        payload = memoryview(journal)[offset + 8 : offset + 8 + length]
+        if not 0 < length == len(payload) or zlib.crc32(payload) != checksum:
+            offset += 1
+            continue
+        offset += 8 + length
+        record = msgspec.msgpack.decode(payload)
+        ids = list_ids(record.get("ranges", ()))
+        segments[ids], positions[ids] = record.get("segment", -1), np.arange(len(ids))
+    intact = [list_ids(())]
+    for segment in set(segments.tolist()) - {-1}:
+        data = read_file(directory / f"segment-{segment}.tiles")
+        words = np.frombuffer(data[: len(data) // size * size], "<u8").reshape(-1, size // 8)
+        ids = np.flatnonzero((segments == segment) & (positions < len(words)))
+        pixels, checksums = words[positions[ids], :-1], words[positions[ids], -1]
+        terms = np.column_stack(((ids + 1).astype(np.uint64), pixels ^ (pixels >> 29)))
+        intact.append(ids[terms @ compute_keys(size // 8) == checksums])
+    return np.concatenate(intact)
+
+
+def read_gauges(host_directory: Path) -> dict[int, tuple[float, float]]:
+    """Return (time_s, level_wh) for each satellite of the host."""
+    slots = struct.iter_unpack("<?2d47x", read_file(host_directory / "gauges"))
+    return {
+        index: (time_s, level_wh)
+        for index, (is_set, time_s, level_wh) in enumerate(slots)
+        if is_set
+    }

@@ -1,0 +1,198 @@
+"""The processes of a job that fault_check.py applies faults to."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+from fault_audit import Audit, read_payloads
+from fault_files import decode_events
+from fault_runs import start_command
+
+from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.storage.commit_log import LogUnavailableError
+from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+PORTS_PER_HOST = 300
+COMMIT_TIMEOUT_S = 240
+BUNDLE_KINDS = ("Replication", "Report", "Notice")
+
+Store = tuple[Path, psutil.Process]
+
+
+class JobEndedError(Exception):
+    """Every launcher has exited."""
+
+
+class Job:
+    """The launchers of one run, and an audit that follows its log."""
+
+    def __init__(self, directory: Path, options: list[str], endpoints: list[str]) -> None:
+        self.directories = [directory / f"host-{index}" for index in range(3 if endpoints else 1)]
+        self.audit = Audit(self.directories)
+        self.launchers: dict[int, subprocess.Popen[bytes]] = {}
+        self.max_commit_gap_s, self._commit_clock_s = 0.0, time.monotonic()
+        self.fault_count = 0
+        self.log = EtcdLog(endpoints, "audit") if endpoints else None
+        self._options = options
+        if endpoints:
+            self._options = [*options, "--hosts", find_free_hosts(3), "--run-name", "audit"]
+            self._options += ["--set", f"cluster.etcd_endpoints={json.dumps(endpoints)}"]
+            self._options += ["--set", "cluster.standby_count=2"]
+
+    def start_host(self, index: int) -> None:
+        directory = self.directories[index]
+        if self.log:
+            arguments = ["launch", *self._options, "--index", index, "--output", directory]
+        elif directory.exists():
+            arguments = ["resume", directory]
+        else:
+            arguments = ["run", *self._options, "--output", directory]
+        self.launchers[index] = start_command(directory, *arguments)
+
+    def list_processes(self, *hosts: int) -> list[psutil.Process]:
+        """Return each running launcher among hosts, followed by its descendants."""
+        launchers = [self.launchers[index] for index in hosts or self.launchers]
+        parents = [
+            psutil.Process(launcher.pid) for launcher in launchers if launcher.poll() is None
+        ]
+        return [
+            process for parent in parents for process in (parent, *parent.children(recursive=True))
+        ]
+
+    def map_open_paths(self) -> dict[Path, psutil.Process]:
+        """Return a process for each file or directory that the job has open."""
+        processes = {}
+        for process in self.list_processes():
+            with suppress(OSError):
+                for link in Path(f"/proc/{process.pid}/fd").iterdir():
+                    with suppress(OSError):
+                        processes[link.readlink()] = process
+        return processes
+
+    def map_stores(self) -> dict[int, Store]:
+        """Return the directory and the process of each running satellite."""
+        return {
+            int(path.name): (path, process)
+            for path, process in self.map_open_paths().items()
+            if path.parent.name == "satellites" and path.name.isdigit()
+        }
+
+    def list_replicas(self) -> list[int]:
+        """Wait until a satellite leads, and return it followed by its standbys."""
+
+        def list_satellites() -> list[int]:
+            schedule = self.audit.plans[max(self.audit.plans)].schedule
+            return [] if schedule.leader is None else [schedule.leader, *schedule.standbys]
+
+        return self.wait_until(list_satellites)
+
+    def follow_log(self) -> None:
+        audit, commit_count = self.audit, len(self.audit.commits)
+        with suppress(LogUnavailableError):
+            for entry in self.log.read_entries(len(audit.payloads)) if self.log else ():
+                audit.add_entry(entry.payload)
+        for payload in read_payloads(self.directories[0], len(audit.payloads)):
+            audit.add_entry(payload)
+        gap_s = time.monotonic() - self._commit_clock_s
+        if len(audit.commits) > commit_count:
+            self.max_commit_gap_s = max(self.max_commit_gap_s, gap_s if commit_count else 0.0)
+            self._commit_clock_s += gap_s
+        elif gap_s > COMMIT_TIMEOUT_S:
+            raise TimeoutError(f"no commit within {COMMIT_TIMEOUT_S} s of epoch {commit_count}")
+
+    def wait_until(self, condition: Callable[[], Any]) -> Any:
+        """Follow the log until condition returns a true value, and return that."""
+        while not (result := condition()):
+            has_ended = all(launcher.poll() is not None for launcher in self.launchers.values())
+            self.follow_log()
+            if has_ended:
+                raise JobEndedError
+            time.sleep(0.005)
+        return result
+
+    def wait_for_commits(self, commit_count: int) -> None:
+        stop = len(self.audit.commits) + commit_count
+        self.wait_until(lambda: len(self.audit.commits) >= stop)
+
+    def wait_for_entries(self, entry_count: int) -> None:
+        stop = len(self.audit.payloads) + entry_count
+        self.wait_until(lambda: len(self.audit.payloads) >= stop)
+
+    def wait_for_message(self, *kinds: HopKind | str) -> Store:
+        """Return one end of the next message or parcel of a random kind.
+
+        After two commits without such a message, any kind will do.
+        """
+        stores = self.map_stores()
+        kinds = kinds or (*HopKind, *(BUNDLE_KINDS if self.audit.counts["lease_count"] else ()))
+        kind, end = random.choice(kinds), random.choice(["source", "target"])
+        stop = len(self.audit.commits) + 2
+        with max(self.directories[0].glob("history/host-0-*.jsonl")).open("rb") as history:
+            history.seek(0, os.SEEK_END)
+
+            def list_satellites() -> list[int]:
+                return [
+                    event[end]
+                    for event in decode_events(history.read())
+                    if event.get(end) in stores
+                    and (event["kind"] == kind or len(self.audit.commits) >= stop)
+                ]
+
+            return stores[self.wait_until(list_satellites)[-1]]
+
+    def kill_hosts(self, *hosts: int, number: int | None = None) -> None:
+        """Kill all processes of hosts at once, or send signal number to the first launcher."""
+        processes = self.list_processes(*hosts)
+        send_signal(processes[:1] if number else processes, number or signal.SIGKILL)
+        for index in hosts or self.launchers:
+            self.launchers[index].wait(COMMIT_TIMEOUT_S)
+        wait_for_status(processes, psutil.STATUS_ZOMBIE)
+
+    def record_destruction(self, store: Path) -> None:
+        self.audit.destroyed[int(store.name)].update(self.audit.read_store(store).tolist())
+
+
+def find_free_hosts(host_count: int) -> str:
+    port_count = host_count * PORTS_PER_HOST
+    for first_port in random.sample(range(2000, 12000, port_count), 10):
+        with suppress(OSError):
+            # The first port stays bound, which keeps concurrent checks out of the block.
+            socket.create_server(("127.0.0.1", first_port)).detach()
+            for port in (ports := range(first_port + 1, first_port + port_count)):
+                socket.create_server(("127.0.0.1", port)).close()
+            return ",".join(f"127.0.0.1:{port}" for port in ports[::PORTS_PER_HOST])
+    raise OSError(f"found no {port_count} consecutive free ports")
+
+
+def send_signal(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def wait_for_status(processes: list[psutil.Process], status: str) -> None:
+    """Return once each of processes has status, or has ended."""
+    deadline_s = time.monotonic() + COMMIT_TIMEOUT_S
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            while process.status() not in (status, psutil.STATUS_ZOMBIE):
+                if time.monotonic() > deadline_s:
+                    raise TimeoutError(f"{process} is not {status} after {COMMIT_TIMEOUT_S} s")
+                time.sleep(0.002)
+
+
+@contextmanager
+def suspend_processes(processes: list[psutil.Process]) -> Iterator[None]:
+    send_signal(processes, signal.SIGSTOP)
+    wait_for_status(processes, psutil.STATUS_STOPPED)
+    yield
+    send_signal(processes[::-1], signal.SIGCONT)
