@@ -66,7 +66,7 @@ class OrbitLeader:
         self._outbox = LeaderOutbox(config, courier, server, replica, tenure)
         self._budget_wh = config.scenario.training.energy_budget_wh
         self.last_sum = last_sum
-        """The sum of the last epoch's round. The standbys get it with the next plan."""
+        """The sum of the round that the standbys lack. They get it with the next plan."""
         self.handover: tuple[int, int] | None = None
         """(epoch, successor) once the state is on its way."""
 
@@ -135,7 +135,6 @@ class OrbitLeader:
         """Charge a plan whose reports no leader has."""
         outcome = EpochOutcome(self._correct_levels(), self._config.energy)
         outcome.plans.append(get_open_plan(self._replica))
-        self.last_sum = b""
         yield from self._append_record(self._complete_commit(outcome.build_commit(b"", None)))
         self._tenure.shortfalls_wh, self._tenure.bundle_energy_wh = {}, 0.0
 
