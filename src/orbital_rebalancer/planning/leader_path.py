@@ -190,7 +190,7 @@ def _spread(labels: IntArray, mask: BoolArray) -> BoolArray:
 def compute_downlink_times(timeline: Timeline) -> FloatArray:
     """Return when a message that leaves a satellite in a slot can reach a station."""
     times_s = np.empty(timeline.labels.shape)
-    later_s = np.full(len(times_s[0]), timeline.bounds_s[-1])
+    later_s = np.full(len(times_s[0]), 2 * timeline.bounds_s[-1] - timeline.bounds_s[0])
     minima_s = np.full(timeline.labels.max() + 1, np.inf)
     for slot in reversed(range(len(times_s))):
         later_s[timeline.downlink_bps[slot] > 0] = timeline.bounds_s[slot]

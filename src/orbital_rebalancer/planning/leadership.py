@@ -140,7 +140,7 @@ class LeaderPlanner:
             span_s = min(4 * span_s, max_span_s)
         expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
         if path.stock_count:
-            hop_count = 1 + self._scenario.data.tile_bytes / self._scenario.training.model_bytes
+            hop_count = 0.2 + self._scenario.data.tile_bytes / self._scenario.training.model_bytes
             work = compute_work(demand.cost, demand.min_sample_count)
             round_s = work / np.median(world.tiles_per_s) + hop_count * self._budget.hop_s
             round_s += compute_step_duration(self._scenario, demand.cost)
@@ -206,7 +206,9 @@ class LeaderPlanner:
         """Return the size, progress rate, rounds and samples of the best balanced cohorts."""
         count, class_count = snapshot.held_counts.shape
         training, cost = self._scenario.training, demand.cost
-        overhead_s = compute_step_duration(self._scenario, cost) + self._budget.hop_s
+        step_s = compute_step_duration(self._scenario, cost)
+        link_s = self._budget.hop_s * (cost.broadcast_bits + cost.update_bits)
+        link_s /= 8 * training.model_bytes
         totals = [demand.min_sample_count * 3**power for power in range(7)]
         if training.samples_per_round != "auto":
             totals = [training.samples_per_round]
@@ -215,7 +217,8 @@ class LeaderPlanner:
             options = []
             for total in map(float, totals):
                 rounds = predictor.predict_rounds(np.full((size, class_count), total / class_count))
-                round_s = overhead_s + float(compute_work(cost, total)) / tiles_per_s
+                round_s = step_s + float(compute_work(cost, total)) / tiles_per_s
+                round_s += link_s * (size > 1)
                 options.append((size, 1 / (rounds * round_s), rounds, rounds * size * total))
             columns.append(max(options))
         return np.array(columns).T
@@ -239,7 +242,7 @@ class LeaderPlanner:
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
             speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
             cohort_speeds=np.append(0, sizes),
-            progress_rates=np.append(0, rates),
+            progress_rates=np.append(0, np.maximum.accumulate(rates)),
             max_progress_rates=spare_wh_per_s / (role_wh * round_counts[-1] + 1e-18),
             held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
             scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),

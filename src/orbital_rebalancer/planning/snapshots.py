@@ -82,7 +82,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     if schedule.successor is None:
         return snapshot
     bits = LEASE_BITS if snapshot.leader is None else decode_state(snapshot).path.state_bits
-    for max_wait_s in 60.0, float(world.energy.period_s.max()):
+    for max_wait_s in 60.0, 2 * float(world.energy.period_s.max()):
         arrival_s = estimate_handover_arrival(world, snapshot, schedule.successor, bits, max_wait_s)
         if arrival_s < np.inf:
             break

@@ -149,14 +149,10 @@ def draft_round(
             members = tuple(node for node in standbys if node in draft.forest.members)
             best = draft._replace(step_s=step_s, standbys=members)
             best_time_s = duration_s * draft.predicted_rounds
-        reached_count = len(draft.forest.members)
-        is_covered = snapshot.held_counts[draft.forest.members].any(0) >= snapshot.held_counts.any(
-            0
-        )
-        is_prompt = (
-            duration_s < wait_s / 2 or reached_count >= CONNECTED_SHARE * roles.may_join.sum()
-        )
-        if is_last or (is_covered.all() and is_prompt):
+        reached_count, counts = int(is_reached.sum()), snapshot.held_counts
+        is_covered = np.array_equal(counts[draft.sample_totals > 0].any(0), counts.any(0))
+        is_complete = reached_count >= CONNECTED_SHARE * roles.may_join.sum()
+        if is_last or (is_covered and (is_complete or duration_s < wait_s / 2)):
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.

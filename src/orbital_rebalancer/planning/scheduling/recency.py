@@ -7,6 +7,9 @@ from orbital_rebalancer.planning.leader_path import update_recency
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.schedule import PlannerInput
 
+MAX_MEAN_RECALL = 0.9
+"""What the sampled classes are assumed to reach at best."""
+
 INITIAL_RECENCY = 0.3
 MIN_RECENCY = 0.25
 """A class with a lower recency is starved."""
@@ -31,5 +34,5 @@ def find_required_classes(
 ) -> tuple[int, ...]:
     """Return the starved classes, if the others cannot reach target_accuracy without them."""
     is_starved = (np.array(recency or 1.0) < MIN_RECENCY) & snapshot.held_counts.any(0)
-    is_required = is_starved & (is_starved.mean() >= 1 - target_accuracy)
+    is_required = is_starved & (MAX_MEAN_RECALL * (1 - is_starved.mean()) < target_accuracy)
     return tuple(np.flatnonzero(is_required).tolist())
