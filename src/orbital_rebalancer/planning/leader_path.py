@@ -243,11 +243,15 @@ def _hand_over(
     targets = np.repeat(np.arange(count), np.diff(offsets))
     sources = timeline.graph.indices[offsets[0] : offsets[-1]] % count
     own_values = _compute_values(model, progress, stocks)
+    rates_bps, labels = timeline.graph.data[offsets[0] : offsets[-1]], timeline.labels[slot]
+    # The best label of a component may also move to any member, over a quarter as many hops.
+    _, components, sizes = np.unique(labels, return_inverse=True, return_counts=True)
+    best_members = np.lexsort((own_values, labels))[sizes.cumsum() - 1][components]
+    sources, targets = np.append(sources, best_members[targets]), np.tile(targets, 2)
+    hop_counts = 1 + sizes[components[targets]] / 4 * (np.arange(len(targets)) >= len(rates_bps))
     edges = np.flatnonzero(own_values[sources] > own_values[targets])
-    sources, targets, rates_bps = (
-        sources[edges],
-        targets[edges],
-        timeline.graph.data[offsets[0] + edges],
+    sources, targets, hop_counts, rates_bps = (
+        column[edges] for column in (sources, targets, hop_counts, np.tile(rates_bps, 2))
     )
     history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
     bits = (
@@ -257,7 +261,10 @@ def _hand_over(
         model, model.own_stocks[targets], CARRIED_SHARE * stocks[sources], bits
     )
     mean_rate = model.remaining_progress / (timeline.bounds_s[-1] - timeline.bounds_s[0])
-    inherited = progress[sources] - HANDOVER_COST_RATIO * mean_rate * model.state_bits / rates_bps
+    inherited = (
+        progress[sources]
+        - HANDOVER_COST_RATIO * mean_rate * hop_counts * model.state_bits / rates_bps
+    )
     values, best_values = _compute_values(model, inherited, carried), own_values.copy()
     np.maximum.at(best_values, targets, values)
     edges = np.flatnonzero((values == best_values[targets]) & (values > own_values[targets]))

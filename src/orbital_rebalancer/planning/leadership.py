@@ -48,7 +48,7 @@ MIN_SCARCE_TILE_COUNT = 150
 SCARCE_DRAW_COUNT = 10
 """A class counts as half present if the job would draw each of its tiles this often."""
 
-MAX_HANDOVER_HOP_COUNT = 3
+MAX_HANDOVER_HOP_COUNT = 10
 
 MIN_SUPPLY_S = 15.0
 SUPPLY_ROUND_COUNT = 8

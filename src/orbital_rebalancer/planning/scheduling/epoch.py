@@ -165,7 +165,7 @@ def _wastes_energy(
     """Return whether drained satellites that the job needs should charge for a larger round."""
     cost, totals = draft.forest.sizes.cost, draft.sample_totals
     training_wh = compute_work(cost, totals) * budget.sample_wh
-    spare_wh = budget.compute_spare_energy(snapshot, snapshot.time_s)
+    spare_wh = budget.compute_spare_energy(snapshot, draft.forest.deadline_s)
     is_drained = spare_wh < DRAINED_SAMPLE_COUNT * budget.sample_wh
     is_drained &= (budget.mean_income_w > 0) & (snapshot.levels_wh < world.energy.battery_wh)
     if np.array_equal(snapshot.held_counts[~is_drained].any(0), snapshot.held_counts.any(0)):
