@@ -106,3 +106,39 @@ tiles. The earlier results are at commit `4d6373f`.
   leave `free` nothing to gain.
 - **Wrong guess: the cost of `none` in `fixed_trainer`.** It needs over 600 rounds, five times the
   estimate that balanced the shards.
+
+## The competitors of orbit.toml
+
+The rows behind the tables of version 0.2.0 are at commit `7402c9d`.
+
+**Ground training.** A bisection over sample sizes 10% apart finds the smallest that reaches the target with
+`shampoo`, flips and rotations, in 800 rounds of 500 samples. With 400 tiles a class on seed 100, the best accuracy was:
+
+| Weight decay | 0.04 | 0.12 | 0.3 |
+|---|---|---|---|
+| No replay | 0.892 | 0.894 | 0.882 |
+| Replay share 0.6 | 0.891 | 0.895 | 0.884 |
+
+I use 0.12 with replay, and did not tune it again for `conv_net`. The link time is the bound in which every downlink
+is always full. Routing each class through a fragmented mesh would make it longer in `pairwise` and `rings`, but
+any heuristic of mine could be a weak baseline. The bound cannot flatter us.
+
+The new trainer helps this competitor too. It needs about 300 tiles a class for 0.88, and so 8,100 s, where the
+prototype had estimated 22,700 s. For 0.85 it needs 3,700 s, against 10,900 to 15,100 s.
+
+**Published algorithms in orbit.** A round in orbit is cheap, so they take one local step. I ran 27 link-free trials
+with 1,200 balanced samples a round and an average of 0.95, on seed 100. These are the rounds to 0.88, or in
+parentheses the best accuracy of a trial that missed it within 1,700 or 2,000 rounds:
+
+| `fedadam`: momentum, weight decay | Step 0.007 | 0.015 | 0.03 |
+|---|---|---|---|
+| 0.8, 0.006 | (0.872) | **1,422** | 1,462 |
+| 0.9, 0.003 | (0.865) | 1,642 | 1,562 |
+| 0.9, 0.01 | (0.861) | **1,442** | (0.873) |
+| 0.95, 0.006 | (0.866) | (0.880) | 1,582 |
+| 0.9, 0.12 | | | (0.816) |
+
+Wrong guess: that the weight decay of `kfac`, 0.12, would carry over. It costs up to 6 points here. `fedavgm` did
+not reach 0.88 in 2,000 rounds; its best was 0.876, with a step of 0.05 and a momentum of 0.96. The settings through
+the ground are the earlier finalists, plus averaging and a weight decay of the same order per round. They were not
+tuned again, and nothing was tuned for `conv_net`.

@@ -1,29 +1,65 @@
 """The mission-time benchmark of docs/benchmarks.md.
 
     python benchmarks/mission_time run DATA_DIRECTORY OUTPUT_DIRECTORY
+    python benchmarks/mission_time ground DATA_DIRECTORY OUTPUT_DIRECTORY
     python benchmarks/mission_time tables benchmarks/mission_time/results
 
 DATA_DIRECTORY holds eurosat_rgb.zip and landcover_igbp.npz. `run` skips the runs that already have
-a checked row in OUTPUT_DIRECTORY/*.csv, so repeating it resumes.
+a checked row in OUTPUT_DIRECTORY/*.csv, so repeating it resumes. `ground` measures training on the
+ground, which needs no cluster.
 
 On N machines, pass --shard I/N. Then copy every machine's OUTPUT_DIRECTORY/shards/*.csv into one
 OUTPUT_DIRECTORY/shards, and call `merge`.
 """
 
 import argparse
+import csv
 from pathlib import Path
 
+import msgspec
+from design import LAB_TIMES_S, REFERENCE_TIMES_S, Run
 from execution import execute_runs, select_shard
+from ground_training import GroundResult, measure_ground_training
 from markdown_tables import format_tables
 from result_tables import is_counted, read_results, write_results
 from stages import STAGES
 
+from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.experiments.seeds import parse_seeds
+from orbital_rebalancer.scenario.tables import write_table
+
+GROUND_PATH = Path("ground-training/samples.csv")
 
 
 def merge_shards(output_directory: Path) -> None:
     paths = [*output_directory.glob("*.csv"), *sorted(output_directory.glob("shards/*.csv"))]
     write_results(output_directory / "runs.csv", read_results(paths))
+
+
+def select_runs(arguments: argparse.Namespace, stages: list[str]) -> list[Run]:
+    runs = {run for stage in stages for run in STAGES[stage]}
+    if arguments.seeds:
+        runs = {run._replace(seed=seed) for run in runs for seed in arguments.seeds}
+    return sorted(run for run in runs if run.scenario in (arguments.scenario or [run.scenario]))
+
+
+def read_ground_results(output_directory: Path) -> list[GroundResult]:
+    path = output_directory / GROUND_PATH
+    lines = path.read_text().splitlines()[1:] if path.exists() else []
+    return msgspec.convert(list(csv.reader(lines)), list[GroundResult], strict=False)
+
+
+def run_ground_training(arguments: argparse.Namespace) -> None:
+    path, results = (
+        arguments.output_directory / GROUND_PATH,
+        read_ground_results(arguments.output_directory),
+    )
+    finished = {Run(result.scenario, seed=result.seed) for result in results}
+    runs = [run for run in select_runs(arguments, ["planned"]) if run not in finished]
+    job_count = arguments.jobs or get_core_count() // 2
+    results += measure_ground_training(runs, arguments.data_directory.absolute(), job_count)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_table(path, GroundResult._fields, sorted(results))
 
 
 def run_stages(arguments: argparse.Namespace) -> None:
@@ -33,9 +69,7 @@ def run_stages(arguments: argparse.Namespace) -> None:
         raise SystemExit(f"--shard {arguments.shard}: expected 0 <= I < N.")
     (output_directory / "shards").mkdir(parents=True, exist_ok=True)
     results = read_results(output_directory.glob("*.csv"))
-    runs = {run for stage in arguments.stage or STAGES for run in STAGES[stage]}
-    if arguments.seeds:
-        runs = {run._replace(seed=seed) for run in runs for seed in arguments.seeds}
+    runs = select_runs(arguments, arguments.stage or list(STAGES))
     pending = [run for run in runs if not is_counted(run, results)]
     if shard := select_shard(pending, shard_index, shard_count):
         path = output_directory / "shards" / f"shard{shard_index}.csv"
@@ -50,21 +84,31 @@ def main() -> None:
     )
     commands = parser.add_subparsers(dest="command", required=True)
     run_parser = commands.add_parser("run", help="execute the runs that have no result")
-    run_parser.add_argument("data_directory", type=Path)
-    run_parser.add_argument("output_directory", type=Path)
+    for command in (run_parser, commands.add_parser("ground", help="measure ground training")):
+        command.add_argument("data_directory", type=Path)
+        command.add_argument("output_directory", type=Path)
+        command.add_argument(
+            "--scenario",
+            action="append",
+            choices=[*REFERENCE_TIMES_S, *LAB_TIMES_S],
+            help="default: all",
+        )
+        command.add_argument("--seeds", type=parse_seeds, help="replaces the measurement seeds")
+        command.add_argument("--jobs", type=int, help="simultaneous runs; default: half the cores")
     run_parser.add_argument("--stage", action="append", choices=STAGES, help="default: all")
-    run_parser.add_argument("--seeds", type=parse_seeds, help="replaces the measurement seeds")
     run_parser.add_argument("--shard", default="0/1", metavar="I/N")
-    run_parser.add_argument("--jobs", type=int, help="simultaneous runs; default: half the cores")
     for name, description in [("merge", "add shards/*.csv"), ("tables", "print the tables")]:
         commands.add_parser(name, help=description).add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
     if arguments.command == "run":
         run_stages(arguments)
+    elif arguments.command == "ground":
+        run_ground_training(arguments)
     elif arguments.command == "merge":
         merge_shards(arguments.output_directory)
     else:
-        for title, table in format_tables(read_results(arguments.output_directory.glob("*.csv"))):
+        results = read_results(arguments.output_directory.glob("*.csv"))
+        for title, table in format_tables(results, read_ground_results(arguments.output_directory)):
             print(f"## {title}\n\n{table}\n")
 
 

@@ -7,23 +7,24 @@ from orbital_rebalancer.experiments.seeds import apply_seed
 from orbital_rebalancer.scenario.loader import load_scenario, parse_value
 from orbital_rebalancer.scenario.schema import Scenario
 
-LAB_PATH = Path(__file__).resolve().parents[2] / "examples" / "lab.toml"
-RELEASED_RESULTS = {
-    "ocean": (945, 5900),
-    "dirichlet": (978, 6700),
-    "shards": (977, 9000),
-    "sparse": (3769, 16400),
-    "low_energy": (3657, 9900),
-    "hot_spot": (1050, 9500),
-    "ground_track": (1340, 6000),
-}
-"""Seconds and watt-hours of commit 4d6373f with its defaults and unlimited contacts, 3 seeds."""
-
-STANDARD_SCENARIOS = tuple(RELEASED_RESULTS)
-REDISTRIBUTION_SCENARIOS = ("slow_uplink", "deep_slow_uplink", "one_station")
-OTHER_SCENARIOS = ("iid", "deep", "batch_norm", "fixed_trainer")
-SCENARIOS = (*STANDARD_SCENARIOS, *REDISTRIBUTION_SCENARIOS, *OTHER_SCENARIOS)
-DEEP_SCENARIOS = ("deep_slow_uplink", "deep", "batch_norm")
+EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
+REFERENCE_TIMES_S = {
+    "ocean": 1500, "low_energy": 2500, "water_only": 1500, "mixed_incomes": 6000, "fast": 450,
+    "deep": 900, "sparse": 2500, "pairwise": 14000, "rings": 3300,
+}  # fmt: skip
+"""The scenarios of orbit.toml, with the mission time within which the defaults should finish."""
+LAB_PREFIX = "lab/"
+LAB_TIMES_S = {
+    "lab/ocean": 22, "lab/dirichlet": 22, "lab/shards": 21, "lab/sparse": 25, "lab/low_energy": 28,
+    "lab/hot_spot": 21, "lab/ground_track": 21, "lab/iid": 21, "lab/slow_uplink": 277,
+    "lab/deep_slow_uplink": 1039, "lab/one_station": 271, "lab/deep": 180, "lab/batch_norm": 152,
+    "lab/fixed_trainer": 724,
+}  # fmt: skip
+"""The scenarios of lab.toml, with the mission times of version 0.2.0."""
+DEEP_SCENARIOS = ("deep", "lab/deep_slow_uplink", "lab/deep", "lab/batch_norm")
+COMPETITOR_HORIZON_RATIO = 10
+"""A competitor stops at this multiple of REFERENCE_TIMES_S, and then gives a lower bound."""
+RELATIVE_COSTS = {"sparse": 2, "pairwise": 5, "rings": 3, "lab/fixed_trainer": 3}
 
 
 class Run(NamedTuple):
@@ -43,24 +44,24 @@ def expand_seeds(setting: Run, seed_count: int | None = None) -> list[Run]:
 
 
 def build_scenario(run: Run, data_directory: Path) -> Scenario:
-    overrides = {
+    name = run.scenario.removeprefix(LAB_PREFIX)
+    overrides: dict[str, object] = {
         "data.source": str(data_directory / "eurosat_rgb.zip"),
         "planner.policy": run.policy,
-        "import_directories": [str(LAB_PATH.parent), str(Path(__file__).resolve().parents[1])],
     }
-    if run.scenario == "ground_track":
+    if name == "ground_track":
         overrides["data.landcover"] = str(data_directory / "landcover_igbp.npz")
+    if run.policy != "planned" and run.scenario in REFERENCE_TIMES_S:
+        overrides["training.horizon_s"] = COMPETITOR_HORIZON_RATIO * REFERENCE_TIMES_S[name]
     for setting in run.overrides.split():
         key, value = setting.split("=")
         overrides[key] = parse_value(value)
-    variants = [] if run.scenario == "ocean" else [run.scenario]
-    return apply_seed(load_scenario(LAB_PATH, overrides, variants), run.seed, True)
+    path = EXAMPLES_DIRECTORY / ("orbit.toml" if name == run.scenario else "lab.toml")
+    variants = [] if name == "ocean" else [name]
+    return apply_seed(load_scenario(path, overrides, variants), run.seed, True)
 
 
 def estimate_cost(run: Run) -> float:
     """Return the run's approximate cost relative to a short run, to balance the shards."""
-    if run.scenario in DEEP_SCENARIOS:
-        return 15.0
-    if run.scenario == "fixed_trainer" or "training.batch_size" in run.overrides:
-        return 5.0
-    return {"one_station": 2.2, "slow_uplink": 1.5}.get(run.scenario, 1.0)
+    cost = 8 if run.scenario in DEEP_SCENARIOS else RELATIVE_COSTS.get(run.scenario, 1)
+    return cost * (3 if "training.algorithm" in run.overrides else 1)

@@ -1,119 +1,122 @@
 """The tables of docs/benchmarks.md."""
 
-from collections.abc import Iterator
-from statistics import fmean, geometric_mean, median
+from collections.abc import Iterator, Sequence
+from statistics import fmean, median
 
 import stages
-from design import (
-    OTHER_SCENARIOS,
-    REDISTRIBUTION_SCENARIOS,
-    RELEASED_RESULTS,
-    SCENARIOS,
-    STANDARD_SCENARIOS,
-    Run,
-)
-from result_tables import Results
+from design import LAB_PREFIX, LAB_TIMES_S, REFERENCE_TIMES_S, Run
+from ground_training import GroundResult
+from result_tables import Outcome, Results
 from summaries import Sample, collect_sample, find_fastest, format_ratio, format_table, format_time
 
 
+def format_name(scenario: str) -> str:
+    """A dagger marks the scenarios that were chosen because moving should pay."""
+    mark = " †" * (scenario in stages.REDISTRIBUTION_SCENARIOS)
+    return f"`{scenario.removeprefix(LAB_PREFIX)}`{mark}"
+
+
+def format_energy(sample: Sample) -> str:
+    return f"{sample.compute_geometric_mean('energy_wh'):,.0f}" if sample.outcomes else "not run"
+
+
 def format_defaults(results: Results) -> str:
-    rows, gains = [], []
-    for scenario, (released_s, released_wh) in RELEASED_RESULTS.items():
-        sample = collect_sample(Run(scenario), results)
-        high_target = collect_sample(Run(scenario, overrides=stages.HIGH_TARGET), results)
-        energy_wh = sample.compute_geometric_mean("energy_wh")
-        gains.append((released_s / sample.compute_geometric_mean(), released_wh / energy_wh))
-        rows.append([
-            f"`{scenario}`", format_time(sample), f"{gains[-1][0]:.0f}x", f"{energy_wh:,.0f}",
-            f"{gains[-1][1]:.0f}x", f"{sample.compute_mean('round_count'):.1f}",
-            f"{sample.compute_mean('test_accuracy'):.3f}", format_time(high_target),
-        ])  # fmt: skip
-    time_gain, energy_gain = (geometric_mean(column) for column in zip(*gains, strict=True))
-    rows.append(["**Mean**", "", f"**{time_gain:.0f}x**", "", f"**{energy_gain:.0f}x**", *[""] * 3])
-    names = "Scenario,Time (s),Gain,Energy (Wh),Gain,Rounds,Test accuracy,Time to 0.85 (s)"
+    rows = []
+    for setting in (*stages.REFERENCE_SETTINGS, *stages.SMALL_FLEET_SETTINGS):
+        if (sample := collect_sample(setting, results)).outcomes:
+            rows.append([
+                format_name(setting.scenario) + ", 60 satellites" * bool(setting.overrides),
+                len(sample.outcomes), format_time(sample), format_energy(sample),
+                f"{sample.compute_mean('round_count'):,.0f}",
+                f"{sample.compute_mean('moved_share'):.2%}",
+                f"{sample.compute_mean('test_accuracy'):.3f}",
+            ])  # fmt: skip
+    names = "Scenario,Seeds,Time (s),Energy (Wh),Rounds,Moved,Test accuracy"
     return format_table(names.split(","), rows)
 
 
 def format_policies(results: Results) -> str:
-    rows = []
-    for title, scenarios in [
-        ("Standard", STANDARD_SCENARIOS),
-        ("Redistribution", REDISTRIBUTION_SCENARIOS),
-        (None, OTHER_SCENARIOS),
-    ]:
-        pairs = []
-        for scenario in scenarios:
-            planned, free = (
-                collect_sample(Run(scenario, name), results) for name in ("planned", "free")
-            )
-            unmoved = stages.list_unmoved_settings(scenario)
-            fixed = [*unmoved, *(Run(scenario, policy) for policy in stages.FIXED_POLICIES)]
-            none, best = find_fastest(unmoved, results), find_fastest(fixed, results)
-            pairs.append([(other, planned) for other in (none, best, free)])
-            energies = (sample.compute_mean("transfer_energy_wh") for sample in (planned, best))
-            rows.append([
-                f"`{scenario}`", format_time(planned),
-                *(format_ratio([pair]) for pair in pairs[-1]),
-                f"`{best.setting.policy}`", f"{planned.compute_mean('moved_share'):.2%}",
-                " / ".join(f"{energy:,.0f}" for energy in energies),
-                f"{planned.compute_mean('test_accuracy'):.3f}",
-            ])  # fmt: skip
-        if title:
-            means = map(format_ratio, zip(*pairs, strict=True))
-            rows.append([f"**{title} set**", "", *means, *[""] * 4])
-    names = "Scenario,`planned` (s),Best `none`,Best fixed,`free`,Best fixed is,Moved"
-    return format_table(
-        [*names.split(","), "Transfer Wh: `planned` / best fixed", "Test accuracy"], rows
-    )
+    rows, policies = [], (*stages.FIXED_POLICIES, "free")
+    for scenario in REFERENCE_TIMES_S:
+        planned = collect_sample(Run(scenario), results)
+        others = [find_fastest(stages.list_unmoved_settings(scenario), results)]
+        others += [collect_sample(Run(scenario, policy), results) for policy in policies]
+        rows.append([
+            format_name(scenario), format_time(planned),
+            *(format_ratio([(other, planned)]) for other in others),
+            " / ".join(map(format_energy, [planned, *others[:2]])),
+        ])  # fmt: skip
+    names = ["Scenario", "`planned` (s)", "Best `none`", *(f"`{name}`" for name in policies)]
+    return format_table([*names, "Wh: `planned` / `none` / `full`"], rows)
+
+
+def format_ground_training(results: Results, ground_results: Sequence[GroundResult]) -> str:
+    """Return two tables. The break-even rate assumes that the job in orbit gains nothing by it."""
+    cost_rows, ratio_rows = [], []
+    for scenario in REFERENCE_TIMES_S:
+        if not (runs := [run for run in ground_results if run.scenario == scenario]):
+            continue
+        outcomes = {
+            run.seed: Outcome("reached", run.mission_time_s, energy_wh=run.energy_wh)
+            for run in runs
+        }
+        planned, ground = collect_sample(Run(scenario), results), Sample(Run(scenario), outcomes)
+        name, tile_count = format_name(scenario), fmean(run.tile_count for run in runs)
+        cost_rows.append(
+            [name, len(runs), f"{tile_count:,.0f}", format_time(ground), format_energy(ground)]
+        )
+        ratio = ground.compute_geometric_mean() / planned.compute_geometric_mean()
+        rate_text = f"{runs[0].rate_bps * ratio / 1e6:,.0f}" if planned.outcomes else "not run"
+        ratio_rows.append([name, format_ratio([(ground, planned)]), rate_text])
+    cost_names = ["Scenario", "Seeds", "Tiles", "Time (s)", "Downlink energy (Wh)"]
+    ratio_names = ["Scenario", "Ground training over `planned`", "It wins above (Mbit/s a link)"]
+    return f"{format_table(cost_names, cost_rows)}\n\n{format_table(ratio_names, ratio_rows)}"
 
 
 def format_baselines(results: Results) -> str:
-    rows, pairs = [], []
-    for scenario in STANDARD_SCENARIOS:
-        groups = [stages.list_baselines(Run(scenario), name) for name in stages.BASELINE_ALGORITHMS]
-        times = [format_time(find_fastest(group, results), False) for group in groups]
-        settings = [setting for group in groups for setting in group]
-        pairs.append((find_fastest(settings, results), collect_sample(Run(scenario), results)))
-        rows.append([f"`{scenario}`", *times, format_ratio(pairs[-1:])])
-    rows.append(["**Mean**", *[""] * len(stages.BASELINE_ALGORITHMS), format_ratio(pairs)])
-    names = [f"`{name}` (s)" for name in stages.BASELINE_ALGORITHMS]
-    return format_table(["Scenario", *names, "Best over `auto`"], rows)
-
-
-def format_unseen_jobs(results: Results) -> str:
     rows = []
-    for title, job in stages.UNSEEN_JOBS.items():
-        auto = collect_sample(job, results)
-        baseline = find_fastest(stages.list_baselines(job, "fedavgm"), results)
-        times = (format_time(sample, False) for sample in (auto, baseline))
-        rows.append([title, *times, format_ratio([(baseline, auto)], False)])
-    return format_table(["Job", "`auto` (s)", "`fedavgm` (s)", "Ratio"], rows)
+    for scenario in REFERENCE_TIMES_S:
+        groups = [stages.list_baselines(scenario, aggregator) for aggregator in stages.BASELINES]
+        times = [format_time(find_fastest(group, results), False) for group in groups]
+        best = find_fastest([setting for group in groups for setting in group], results)
+        ratio = format_ratio([(best, collect_sample(Run(scenario), results))])
+        rows.append([format_name(scenario), *times, ratio, format_energy(best)])
+    names = "Scenario,Through the ground (s),Led from orbit (s),Best over `planned`,Its energy (Wh)"
+    return format_table(names.split(","), rows)
+
+
+def compare_with_none(setting: Run, results: Results) -> list[str]:
+    """Return the cells `planned` (s), `none` and Moved."""
+    planned = collect_sample(setting, results)
+    ratio = format_ratio(
+        [(collect_sample(setting._replace(policy="none"), results), planned)], False
+    )
+    moved = f"{planned.compute_mean('moved_share'):.2%}" if planned.outcomes else "not run"
+    return [format_time(planned, False), ratio, moved]
 
 
 def format_map(results: Results) -> str:
-    rows = []
-    for point in stages.MAP_POINTS:
-        planned = collect_sample(point, results)
-        none = collect_sample(point._replace(policy="none"), results)
-        changes = [
-            text.split(".", 1)[1] for text in point.overrides.split() if "storage" not in text
-        ]
-        rows.append([
-            f"`{point.scenario}`", f"`{' '.join(changes)}`", format_time(planned, False),
-            format_ratio([(none, planned)], False), f"{planned.compute_mean('moved_share'):.2%}",
-        ])  # fmt: skip
+    rows = [
+        [format_name(point.scenario), f"`{point.overrides}`", *compare_with_none(point, results)]
+        for point in stages.MAP_POINTS
+    ]
     return format_table(["Scenario", "Change", "`planned` (s)", "`none`", "Moved"], rows)
+
+
+def format_lab(results: Results) -> str:
+    rows = [
+        [format_name(scenario), f"{released_s:,}", *compare_with_none(Run(scenario), results)]
+        for scenario, released_s in LAB_TIMES_S.items()
+    ]
+    return format_table(["Scenario", "Version 0.2.0 (s)", "`planned` (s)", "`none`", "Moved"], rows)
 
 
 def format_predictions(results: Results) -> str:
     rows = []
-    for title, settings in [
-        ("Benchmark scenarios", list(map(Run, SCENARIOS))),
-        ("Other jobs", list(stages.UNSEEN_JOBS.values())),
-    ]:
+    for title, scenarios in (("orbit.toml", REFERENCE_TIMES_S), ("lab.toml", LAB_TIMES_S)):
         for policy in ("planned", "none"):
-            samples = [collect_sample(run._replace(policy=policy), results) for run in settings]
-            rows.append([f"{title}, `{policy}`", *summarize_errors(samples)])
+            samples = [collect_sample(Run(scenario, policy), results) for scenario in scenarios]
+            rows.append([f"`{title}`, `{policy}`", *summarize_errors(samples)])
     names = "Runs,Reached,No time predicted,Median error,Worst,In the 90% interval"
     return format_table(names.split(","), rows)
 
@@ -133,10 +136,13 @@ def summarize_errors(samples: list[Sample]) -> list[object]:
     return [len(reached), len(reached) - len(runs), *shares]
 
 
-def format_tables(results: Results) -> Iterator[tuple[str, str]]:
+def format_tables(
+    results: Results, ground_results: Sequence[GroundResult]
+) -> Iterator[tuple[str, str]]:
     yield "Defaults", format_defaults(results)
     yield "Policies", format_policies(results)
     yield "When moving pays", format_map(results)
-    yield "Baseline algorithms", format_baselines(results)
-    yield "Other jobs", format_unseen_jobs(results)
+    yield "Ground training", format_ground_training(results, ground_results)
+    yield "Published algorithms", format_baselines(results)
+    yield "Fast ground links", format_lab(results)
     yield "Prediction", format_predictions(results)

@@ -1,121 +1,96 @@
 """The runs of each stage."""
 
-from design import (
-    DEEP_SCENARIOS,
-    REDISTRIBUTION_SCENARIOS,
-    SCENARIOS,
-    STANDARD_SCENARIOS,
-    Run,
-    expand_seeds,
-)
+from design import LAB_TIMES_S, REFERENCE_TIMES_S, Run, expand_seeds
 
-FIXED_POLICIES = ("full", "fraction:0.02", "fraction:0.5", "floor:10", "floor:100", "floor:400")
-FEWER_POLICIES = ("planned", "free", "full", "floor:100")
-BASELINE_KEYS = (
-    "samples_per_round", "batch_size", "learning_rate", "gradient_clip", "server_learning_rate",
-    "server_momentum",
-)  # fmt: skip
-BASELINE_ALGORITHMS = {
-    "fedavg": [(100, 5, 0.2, 1.5, 2, 0)],
-    "fedavgm": [(50, 2, 0.12, 1.5, 1.7, 0.91), (103, 5, 0.21, 1.44, 1.47, 0.91)],
-    "fedprox": [(100, 5, 0.2, 1.5, 2, 0)],
-    "fedadam": [(30, 2, 0.07, 2, 0.05, 0.82), (67, 5, 0.11, 2, 0.034, 0.82)],
-    "scaffold": [(123, 11, 0.124, 2, 0.86, 0.83)],
-}
-"""The finalists of each baseline's tuning, as values of BASELINE_KEYS."""
-OWN_ALGORITHMS = ("kfac", "soap")
-HIGH_TARGET = "training.target_accuracy=0.85"
+FIXED_POLICIES = ("full", "floor:100")
+REDISTRIBUTION_SCENARIOS = ("water_only", "mixed_incomes", "pairwise", "rings")
+"""Chosen because moving tiles should pay in them."""
+UNMOVED_SEARCH = (
+    "training.update_bits=20",
+    "training.algorithm=kfac training.update_bits=20",
+    "training.algorithm=shampoo training.aggregator=orbit training.samples_per_round=8",
+)
+"""The manual search of the policy none."""
 SHORT_SEED_COUNT = 3
 
-SMALL_FLEET = "constellation.planes=6 constellation.satellites_per_plane=10 links.max_range_km=5000"
-UNSEEN_JOBS = {
-    "`mlp` to 0.65": Run("shards", overrides="training.model=mlp training.target_accuracy=0.65"),
-    "8-pixel tiles, to 0.72": Run(
-        "ocean", overrides="data.tile_size=8 training.target_accuracy=0.72"
-    ),
-    "24-pixel tiles": Run("dirichlet", overrides="data.tile_size=24 data.tiles_per_satellite=5000"),
-    "60 satellites": Run("shards", overrides=SMALL_FLEET),
-    "`plane_images`": Run("shards", overrides="data.plane_images=true"),
+BASELINE_KEYS = (
+    "algorithm", "samples_per_round", "batch_size", "learning_rate", "gradient_clip",
+    "logit_adjustment", "server_learning_rate", "server_momentum", "average_decay", "weight_decay",
+)  # fmt: skip
+BASELINES = {
+    "ground": [
+        ("fedavgm", 50, 2, 0.12, 1.5, "true", 1.7, 0.91, 0.9, 0.0003),
+        ("fedadam", 30, 2, 0.07, 2, "true", 0.05, 0.82, 0.9, 0.01),
+    ],
+    "orbit": [
+        ("fedavgm", 2, 4096, 1, 1000, "false", 0.05, 0.96, 0.95, 0.002),
+        ("fedadam", 2, 4096, 1, 1000, "false", 0.015, 0.8, 0.95, 0.006),
+        ("fedadam", 1, 4096, 1, 1000, "false", 0.015, 0.9, 0.95, 0.01),
+    ],
 }
+"""By aggregator, the tuned values of BASELINE_KEYS. journal/mission-time-benchmark.md says how."""
 
 MAP_POINTS = [
+    *(Run("rings", overrides=f"links.cross_plane_share={share}") for share in (0.1, 0.5)),
+    *(Run("sparse", overrides=f"links.max_range_km={km}") for km in (1000, 1800)),
+    *(Run("water_only", overrides=f"training.tiles_per_s={rate}") for rate in (0.5, 2)),
     *(
-        Run(scenario, overrides=f"data.skew={skew} ground.uplink_rate_bps={rate}")
-        for scenario in ("slow_uplink", "deep_slow_uplink")
-        for skew in ("shards", "ocean")
-        for rate in ("100e3", "250e3", "1e6", "10e6")
-    ),
-    *(
-        Run(scenario, overrides=f"data.tile_bytes={size} data.storage_bytes=1e15")
-        for scenario in ("slow_uplink", "deep_slow_uplink")
-        for size in ("1e6", "270e6", "2.7e9")
+        Run(scenario, overrides=f"links.min_rate_bps={rate:g} links.max_rate_bps={2.5 * rate:g}")
+        for scenario in ("water_only", "rings")
+        for rate in (2e8, 5e9)
     ),
 ]
+SMALL_FLEET = "constellation.planes=6 constellation.satellites_per_plane=10 links.max_range_km=5000"
+SMALL_FLEET_SETTINGS = [Run(scenario, overrides=SMALL_FLEET) for scenario in ("ocean", "fast")]
 
 
-def list_baselines(setting: Run, algorithm: str) -> list[Run]:
-    """Return setting with each finalist of algorithm."""
-    horizon_s = 2000 if setting.scenario == "low_energy" else 1000
+def list_baselines(scenario: str, aggregator: str) -> list[Run]:
+    """Return the published algorithms, which move no tiles."""
     settings = []
-    for values in BASELINE_ALGORITHMS[algorithm]:
-        keys = {"algorithm": algorithm, "horizon_s": horizon_s}
-        keys.update(zip(BASELINE_KEYS, values, strict=True))
+    for values in BASELINES[aggregator]:
+        keys = {"aggregator": aggregator, **dict(zip(BASELINE_KEYS, values, strict=True))}
+        if aggregator == "ground":  # Its rounds are few, so a long horizon is affordable.
+            keys["horizon_s"] = 86400
         overrides = " ".join(f"training.{key}={value}" for key, value in keys.items())
-        settings.append(setting._replace(overrides=f"{setting.overrides} {overrides}".strip()))
+        settings.append(Run(scenario, "none", overrides))
     return settings
 
 
 def list_unmoved_settings(scenario: str) -> list[Run]:
     """Return `none` under the defaults, and then the candidates of its manual search."""
-    algorithms = OWN_ALGORITHMS if scenario in REDISTRIBUTION_SCENARIOS else ()
-    overrides = ["", *(f"training.algorithm={algorithm}" for algorithm in algorithms)]
-    return [Run(scenario, "none", override) for override in overrides]
+    search = UNMOVED_SEARCH if scenario in REDISTRIBUTION_SCENARIOS else ()
+    return [Run(scenario, "none", overrides) for overrides in ("", *search)]
 
 
-def expand_settings(settings: list[Run], seed_count: int | None = None) -> list[Run]:
-    return [run for setting in settings for run in expand_seeds(setting, seed_count)]
-
-
-def list_policy_runs(scenarios: list[str]) -> list[Run]:
-    settings = [
-        Run(scenario, policy)
-        for scenario in scenarios
-        for policy in ("planned", "free", *FIXED_POLICIES)
-        if scenario not in ("deep", "batch_norm") or policy in FEWER_POLICIES
+def expand_settings(
+    settings: list[Run], policies: tuple[str, ...] = (), seed_count: int | None = SHORT_SEED_COUNT
+) -> list[Run]:
+    """Return the runs of each setting with each of policies, or else with its own policy."""
+    return [
+        run
+        for setting in settings
+        for policy in policies or (setting.policy,)
+        for run in expand_seeds(setting._replace(policy=policy), seed_count)
     ]
-    settings += [run for scenario in scenarios for run in list_unmoved_settings(scenario)]
-    return expand_settings(settings)
 
 
-def list_map_runs(scenario: str) -> list[Run]:
-    points = [point for point in MAP_POINTS if point.scenario == scenario]
-    settings = [point._replace(policy=name) for point in points for name in ("planned", "none")]
-    return expand_settings(settings, SHORT_SEED_COUNT)
-
-
+REFERENCE_SETTINGS = list(map(Run, REFERENCE_TIMES_S))
 STAGES = {
-    "policies": list_policy_runs([name for name in SCENARIOS if name not in DEEP_SCENARIOS]),
-    "deep": list_policy_runs(list(DEEP_SCENARIOS)),
-    "high-target": expand_settings(
-        [Run(name, overrides=HIGH_TARGET) for name in STANDARD_SCENARIOS]
+    "planned": expand_settings(REFERENCE_SETTINGS, ("planned",), None),
+    "none": expand_settings(REFERENCE_SETTINGS, ("none",), None),
+    "policies": expand_settings(REFERENCE_SETTINGS, (*FIXED_POLICIES, "free"), None),
+    "none-search": expand_settings(
+        [run for name in REDISTRIBUTION_SCENARIOS for run in list_unmoved_settings(name)]
     ),
     "baselines": expand_settings(
         [
             run
-            for scenario in STANDARD_SCENARIOS
-            for algorithm in BASELINE_ALGORITHMS
-            for run in list_baselines(Run(scenario), algorithm)
-        ],
-        SHORT_SEED_COUNT,
+            for name in REFERENCE_TIMES_S
+            for key in BASELINES
+            for run in list_baselines(name, key)
+        ]
     ),
-    "unseen": expand_settings(
-        [
-            run
-            for job in UNSEEN_JOBS.values()
-            for run in (job, job._replace(policy="none"), *list_baselines(job, "fedavgm"))
-        ],
-        SHORT_SEED_COUNT,
-    ),
-    "map": list_map_runs("slow_uplink"),
-    "deep-map": list_map_runs("deep_slow_uplink"),
+    "map": expand_settings(MAP_POINTS, ("planned", "none")),
+    "small": expand_settings(SMALL_FLEET_SETTINGS),
+    "lab": expand_settings(list(map(Run, LAB_TIMES_S)), ("planned", "none")),
 }

@@ -14,4 +14,4 @@ def test_documented_tables_follow_from_the_published_results():
     tables = re.findall(r"(?:^\|.*\n)+", page, re.MULTILINE)
     assert tables
     assert [table for table in tables if table not in output] == []
-    assert "not run" not in output
+    assert "not run" not in page

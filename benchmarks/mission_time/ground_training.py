@@ -1,0 +1,121 @@
+"""The competitor that downlinks a class-balanced sample, and trains on it on the ground.
+
+The training is real, and finds the smallest sample that reaches the target. The link time is
+computed, and favours this competitor: every ground contact carries tiles of the right class at its
+full rate from time 0, whatever the batteries hold, and the training takes no time.
+"""
+
+import bisect
+import functools
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from design import Run, build_scenario
+from scipy.optimize import brentq
+
+from orbital_rebalancer.base.arrays import ByteArray
+from orbital_rebalancer.base.parallel import map_in_workers
+from orbital_rebalancer.constellation.world import World, build_world
+from orbital_rebalancer.datasets.dataset import load_dataset
+from orbital_rebalancer.scenario.loader import apply_overrides
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.convergence import find_target_round
+from orbital_rebalancer.training.recipes import list_recipes
+from orbital_rebalancer.training.trainer import build_trainer
+from orbital_rebalancer.training.trial import Trial, render_tile_pool
+
+GROUND_SETTINGS = {
+    "training.algorithm": "shampoo",
+    "training.update_bits": 64,
+    "training.weight_decay": 0.12,
+}
+CLASS_TILE_COUNTS = [round(20 * 2 ** (step / 7)) for step in range(63)]
+"""The sample sizes that are searched, 10% apart."""
+ROUND_SAMPLE_COUNT = 500
+MAX_ROUND_COUNT = 800
+EVALUATION_INTERVAL = 20
+
+
+class GroundResult(NamedTuple):
+    scenario: str
+    seed: int
+    tile_count: int
+    mission_time_s: float
+    energy_wh: float
+    """Of the downlinks alone."""
+    rate_bps: float
+
+
+def iterate_accuracies(scenario: Scenario, pool: ByteArray, sample_count: int) -> Iterator[float]:
+    """Train on pool[class, tile] on one node, and yield the last known accuracy in each round."""
+    dataset = load_dataset(scenario)
+    trainer = build_trainer(scenario, dataset.spec)
+    (recipe,) = list_recipes(scenario, trainer.model.layout, is_led_from_orbit=True)
+    trial, accuracy = Trial(scenario, dataset, pool, trainer), 0.0
+    held_counts = np.full((1, len(pool)), pool.shape[1])
+    while True:
+        result = trial.run_round(recipe, held_counts, sample_count)
+        is_due = trial.round_count % EVALUATION_INTERVAL == 0
+        if is_due or accuracy >= scenario.training.target_accuracy:
+            accuracy = float(result.recalls.mean())
+        yield accuracy
+
+
+def find_smallest_sample(scenario: Scenario) -> int:
+    """Return the fewest tiles with which three consecutive models reach the target."""
+    scenario, target = apply_overrides(scenario, GROUND_SETTINGS), scenario.training.target_accuracy
+    pool = render_tile_pool(scenario, load_dataset(scenario), build_world(scenario))
+
+    def reaches_target(class_tile_count: int) -> bool:
+        accuracies = iterate_accuracies(scenario, pool[:, :class_tile_count], ROUND_SAMPLE_COUNT)
+        round_count = find_target_round(next(accuracies) >= target for _ in range(MAX_ROUND_COUNT))
+        print(target, scenario.seed, class_tile_count, round_count, file=sys.stderr)
+        return round_count is not None
+
+    index = bisect.bisect_left(CLASS_TILE_COUNTS, True, key=reaches_target)
+    if index == len(CLASS_TILE_COUNTS):
+        raise ValueError(f"{CLASS_TILE_COUNTS[-1]} tiles a class do not reach {target}")
+    return len(pool) * CLASS_TILE_COUNTS[index]
+
+
+def compute_downlink_time(world: World, bits: float) -> float:
+    """Return the time at which the downlinks, all at their full rates, have carried bits."""
+
+    @functools.cache
+    def compute_surplus(end_s: float) -> float:
+        indices = world.contacts.get_overlapping(0, end_s)
+        rows = world.contacts.rows[indices]
+        rows = rows[rows["target"] >= world.satellite_count]
+        return float((rows["end_s"].clip(max=end_s) - rows["start_s"]) @ rows["rate_bps"]) - bits
+
+    end_s = 100.0
+    while compute_surplus(end_s) < 0:
+        end_s *= 1.3
+    return float(brentq(compute_surplus, 0, end_s, xtol=0.01))
+
+
+def measure_ground_training(
+    runs: Sequence[Run], data_directory: Path, job_count: int
+) -> list[GroundResult]:
+    """Scenarios with the same model, target and seed share one search."""
+    scenarios = {run: build_scenario(run, data_directory) for run in runs}
+
+    def get_job_key(scenario: Scenario) -> tuple[str, float, int]:
+        return scenario.training.model, scenario.training.target_accuracy, scenario.seed
+
+    jobs = dict(sorted({get_job_key(value): value for value in scenarios.values()}.items()))
+    counts = map_in_workers(find_smallest_sample, list(jobs.values()), job_count)
+    tile_counts = dict(zip(jobs, counts, strict=True))
+
+    def build_result(run: Run) -> GroundResult:
+        scenario = scenarios[run]
+        tile_count, rate_bps = tile_counts[get_job_key(scenario)], scenario.ground.rate_bps
+        bits = 8 * scenario.data.tile_bytes * tile_count
+        time_s = round(compute_downlink_time(build_world(scenario), bits), 1)
+        energy_wh = round(scenario.energy.transmit_w * bits / rate_bps / 3600, 1)
+        return GroundResult(run.scenario, run.seed, tile_count, time_s, energy_wh, rate_bps)
+
+    return map_in_workers(build_result, runs, job_count)
