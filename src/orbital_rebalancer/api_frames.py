@@ -17,8 +17,8 @@ from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
+    LinkSeries,
     SatelliteColumns,
-    compute_link_columns,
     compute_satellite_columns,
 )
 from orbital_rebalancer.scenario.tables import unescape_text
@@ -45,7 +45,7 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
     if table_name == "satellites":
         return _read_series(reader, SatelliteColumns._fields, compute_satellite_columns)
     if table_name == "links":
-        return _read_series(reader, LinkColumns._fields, compute_link_columns)
+        return _read_series(reader, LinkColumns._fields, LinkSeries(directory).compute_columns)
     if table_name == "epochs":
         return _read_epochs(reader)
     if table_name == "move_reasons":

@@ -8,7 +8,7 @@ from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import EpochData, RunData
 from orbital_rebalancer.report.run_findings import build_badge, describe_payoff
-from orbital_rebalancer.report.time_findings import explain_forecast_error
+from orbital_rebalancer.report.time_findings import compare_ground_training, explain_forecast_error
 
 EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__))
 SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
@@ -66,6 +66,12 @@ def test_a_run_outside_its_predicted_interval_has_a_caveat_with_the_cause():
     assert "20 rounds of 5 s on average; the forecast had 10 of 4 s" in caveat
 
 
+@pytest.mark.parametrize(("ground_s", "caveat_count"), [(None, 0), (101, 0), (99, 1)])
+def test_ground_training_is_named_only_if_it_is_sooner(ground_s, caveat_count):
+    run = replace(EMPTY_RUN, summary=SUMMARY, forecast={"ground_training_s": ground_s})
+    assert len(compare_ground_training(run)) == caveat_count
+
+
 def test_missing_tiles_are_in_the_badge():
     run = replace(EMPTY_RUN, summary=SUMMARY | {"missing_tile_counts": {"a": 2975}})
     badge = build_badge(run, {"verdict": "incomplete", "counts": {}})
@@ -77,6 +83,7 @@ def test_missing_tiles_are_in_the_badge():
     [
         ((150, 250), 100, [], "Probably yes."),
         ((150, 250), 195, [], "One run cannot tell."),
+        ((900, 1100), 500, [], "One run cannot tell."),
         ((90, 250), 100, [], "One run cannot tell."),
         ((50, 90), 100, [], "Probably not."),
         ((50, 90), 72, [], "One run cannot tell."),

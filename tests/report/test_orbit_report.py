@@ -21,6 +21,7 @@ def test_the_summary_separates_rounds_from_versions(orbit_run):
     assert summary["mission_time_s"] == versions["mission_time_s"].iloc[-1]
     assert summary["mission_time_s"] == pytest.approx(sum(summary[key] for key in TIME_CAUSES))
     assert summary["surplus_round_count"] == result.uncommitted_epochs["has_round"].sum() > 0
+    assert result.links["target"].str.startswith("gs").any()
     assert summary["energy_wh"] > epochs["energy_wh"].sum()
     assert summary["abandoned_round_count"] == summary["unscheduled_fault_count"] == 0
 

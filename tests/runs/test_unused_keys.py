@@ -55,4 +55,4 @@ def test_a_key_must_affect_at_least_one_scenario(assignment, unused_settings, us
 def test_unused_keys_of_a_file_get_a_notice():
     assert not any("no effect" in notice for notice in load_inputs(load_scenario()).notices)
     notices = load_inputs(load_scenario(None, ["constellation.contacts=walker.csv"])).notices
-    assert notices[0].endswith("its rate: links.max_range_km, ground.uplink_rate_bps.")
+    assert notices[-1].endswith("its rate: links.max_range_km, ground.uplink_rate_bps.")

@@ -64,7 +64,8 @@ def draw_leaders(run: RunData, tenures: Sequence[Tenure], figure: Figure) -> Non
         if group:
             leaders, starts_s, ends_s = zip(*group, strict=True)
             rows = [names.index(name) for name in leaders]
-            axes.hlines(rows, starts_s, ends_s, color, lw=3, capstyle="projecting", label=label)
+            axes.hlines(rows, starts_s, ends_s, color, lw=4, label=label)
+            axes.plot(starts_s, rows, "|", color=color, ms=4, mew=0.5)
     if len(names) <= MAX_NAMED_LEADER_COUNT:
         style.label_rows(axes, [style.format_label(name) for name in names])
     axes.set(xlabel=style.TIME_LABEL, ylabel="Leader", ylim=(len(names) - 0.5, -0.5))

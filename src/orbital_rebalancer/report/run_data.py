@@ -19,7 +19,7 @@ from orbital_rebalancer.runs.log_tables import RoundRow
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
-    compute_link_columns,
+    LinkSeries,
     compute_satellite_columns,
     sum_link_columns,
 )
@@ -104,21 +104,21 @@ def read_run(directory: RunDirectory) -> RunData:
     """Replay the commit log, one epoch at a time."""
     reader, world = LogReader(directory), read_world(directory)
     stored_summary = read_json(directory.summary) if directory.summary.exists() else {}
-    genesis, tables = reader.genesis, LogSummary(reader)
+    genesis, tables, link_series = reader.genesis, LogSummary(reader), LinkSeries(directory)
     epochs, move_reasons, link_totals = [], [], NO_LINKS
     sent_counts, received_counts = np.zeros((2, len(genesis.initial_counts)), np.int64)
     for record in reader.read_records():
         tables.add_record(record)
         if not (isinstance(record, LoggedEpoch) and record.is_in_results):
             continue
-        satellites, links = compute_satellite_columns(record), compute_link_columns(record)
+        satellites, links = compute_satellite_columns(record), link_series.compute_columns(record)
         sent_counts += satellites.sent_tile_count
         received_counts += satellites.received_tile_count
         link_totals = sum_link_columns([link_totals, links])
         move_reasons.append(record.plans[0].schedule.move_reason)
         epochs.append(_summarize_epoch(record, links))
-    # The summary of an earlier format lacks some of the totals.
-    summary: dict[str, Any] = {**tables.totals, **(stored_summary or tables.build_summary())}
+    # The summary of an earlier format lacks some keys.
+    summary = tables.build_summary() | stored_summary
     contacts, stations = read_contacts(directory), genesis.node_names[len(sent_counts) :]
     moves = [row for row in tables.transfers if row.source not in stations]
     return RunData(

@@ -17,7 +17,7 @@ from orbital_rebalancer.report.content import (
 )
 from orbital_rebalancer.report.fault_effects import FaultEffect
 from orbital_rebalancer.report.run_data import RunData
-from orbital_rebalancer.report.time_findings import explain_forecast_error
+from orbital_rebalancer.report.time_findings import compare_ground_training, explain_forecast_error
 from orbital_rebalancer.training.convergence import TARGET_STREAK
 
 PROMISES = {
@@ -138,8 +138,8 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     time_s, low_s, high_s = run.summary["mission_time_s"], other.low_s or 0, other.high_s or 0
     if other.reaches_target:
         forecast = (
-            f"{subject} is predicted to take {format_duration(other.mission_time_s)} "
-            f"(90% interval: {format_number(low_s)} to {format_number(high_s)} s)"
+            f"{subject} is predicted to take {format_duration(other.mission_time_s)}, with a "
+            f"90% interval of {format_number(low_s)} to {format_number(high_s)} s"
         )
     else:
         forecast = f"{subject} is predicted to miss the target"
@@ -149,7 +149,13 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
         return Finding(label, "Not known.", f"{forecast}. {advice}")
     predicted_gain = other.mission_time_s / max(own.mission_time_s, 1e-9)
     is_sooner = time_s < low_s and predicted_gain > MIN_PREDICTED_RATIO
-    if own.reaches_target and (is_sooner or not other.reaches_target):
+    if (
+        own.reaches_target
+        and time_s < (own.low_s or 0)
+        and predicted_gain < own.mission_time_s / time_s
+    ):
+        answer = "One run cannot tell."  # The forecast's error exceeds the gain that it predicts.
+    elif own.reaches_target and (is_sooner or not other.reaches_target):
         answer = "Probably yes." if has_moved else "Moving everything would not."
     elif time_s > high_s and predicted_gain < 1 / MIN_PREDICTED_RATIO and not has_faults:
         answer = "Probably not." if has_moved else "Probably yes."
@@ -199,7 +205,7 @@ def list_caveats(
             f"{format_number(sum(effect.added_s for effect in effects))} s, and the rounds "
             f"lack {format_count(summary['missed_update_count'], 'update')}."
         )
-    caveats += explain_forecast_error(run)
+    caveats += explain_forecast_error(run) + compare_ground_training(run)
     if silent_count := len(summary["silent_satellites"]):
         caveats.append(f"{format_count(silent_count, 'satellite')} did not answer at the end.")
     if recalls := summary["test_recalls"]:

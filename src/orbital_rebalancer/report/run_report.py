@@ -84,8 +84,7 @@ SECTION_TEXTS = {
     "link-utilization": (
         "Receivers and links",
         "The busiest receivers and links. Utilization is scheduled transmission time over the time "
-        "for which a link direction was open. It includes hops that a fault prevented. It omits "
-        "leases, checkpoints and the traffic to standbys.",
+        "for which a link direction was open. It includes hops that a fault prevented.",
     ),
     "battery": (
         "Battery levels",

@@ -9,7 +9,7 @@ TIME_CAUSES = {
     "contact_wait_s": "waiting for contacts",
     "energy_wait_s": "waiting for energy",
     "store_and_forward_s": "leases, handovers and the last checkpoint",
-    "overhead_s": "ground work and fault recovery",
+    "recovery_s": "fault recovery",
 }
 MIN_LISTED_SHARE = 0.005
 
@@ -23,6 +23,17 @@ def describe_time_use(run: RunData) -> Finding:
     ]
     text = "; ".join(parts).capitalize() or "No epoch was committed"
     return Finding("Time spent on", "", f"{text}.")
+
+
+def compare_ground_training(run: RunData) -> list[str]:
+    """Return a caveat if training on the ground is estimated to be sooner than the run."""
+    ground_s = run.forecast.get("ground_training_s")
+    if ground_s is None or ground_s >= run.summary["mission_time_s"]:
+        return []
+    return [
+        "Downlinking a sample and training on the ground may be sooner. It would take an estimated "
+        f"{format_duration(ground_s)} if every downlink were always full."
+    ]
 
 
 def explain_forecast_error(run: RunData) -> list[str]:
@@ -49,4 +60,7 @@ def explain_forecast_error(run: RunData) -> list[str]:
             f"{format_duration(time_s / round_count)} on average; the forecast had "
             f"{predicted_count:,.0f} of {format_duration(predicted_round_s)}."
         )
+    if predicted_s := forecast.get("time_use"):
+        key = max(TIME_CAUSES, key=lambda key: abs(summary[key] - predicted_s.get(key, 0)))
+        text += f" The part that differs most is {TIME_CAUSES[key]}."
     return [text + " Forecasts assume no faults." * bool(run.faults)]

@@ -1,62 +1,13 @@
-"""Splits the mission time and the energy of an epoch by their causes."""
-
-from typing import NamedTuple
+"""The parts of an epoch's energy, and the updates that its round lacks."""
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, RecordArray
 from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
+from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.runs.log_reader import LoggedEpoch
-
-
-class TimeBreakdown(NamedTuple):
-    """Parts of the mission time. Each instant counts for the first cause that applies."""
-
-    arithmetic_s: float = 0.0
-    """A satellite trains, or takes the server's step."""
-    link_s: float = 0.0
-    """Plans, models or updates are on a link. Tiles count only in an epoch without a round."""
-    energy_wait_s: float = 0.0
-    contact_wait_s: float = 0.0
-    store_and_forward_s: float = 0.0
-    """No epoch is open: a lease, a leader's state or the last checkpoint is on its way."""
-    overhead_s: float = 0.0
-    """The ground's step and commit, and the recovery from faults."""
-
-
-def split_epoch_time(epoch: LoggedEpoch) -> TimeBreakdown:
-    """Return parts that add up to the time from the previous state to the epoch's commit."""
-    schedule, start_s = epoch.plans[0].schedule, epoch.previous.time_s
-    training, hops, end_s = schedule.training, schedule.hops, schedule.deadline_s - schedule.step_s
-    if len(training):
-        hops = hops[hops["kind"] != HopKind.TILES]
-        end_s = min(end_s, float(hops["end_s"].max()))
-    elif schedule.leader is None and schedule.successor is not None:  # the job's first plan
-        end_s = start_s
-    training_s, busy_s = _measure_union([training], end_s), _measure_union([training, hops], end_s)
-    wait_s = max(end_s - start_s - busy_s, 0.0)
-    # In an epoch without a round, the wait is divided by the share of satellites that lack energy.
-    paused_s = 0.0 if len(training) else schedule.paused_satellite_s / len(schedule.eligible)
-    return TimeBreakdown(
-        arithmetic_s=training_s + schedule.step_s,
-        link_s=busy_s - training_s,
-        energy_wait_s=min(paused_s, wait_s),
-        contact_wait_s=max(wait_s - paused_s, 0.0),
-        overhead_s=max(epoch.commit.time_s - end_s - schedule.step_s, 0.0),
-    )
-
-
-def _measure_union(tables: list[RecordArray], limit_s: float) -> float:
-    """Return the time before limit_s that at least one row of tables covers."""
-    starts_s, ends_s = (
-        np.sort(np.concatenate([table[name] for table in tables])).clip(max=limit_s)
-        for name in ("start_s", "end_s")
-    )
-    starts_s[1:] = np.maximum(starts_s[1:], ends_s[:-1])
-    return float((ends_s - starts_s).sum())
 
 
 def compute_hop_energy(world: WorldRecord, hops: RecordArray) -> float:

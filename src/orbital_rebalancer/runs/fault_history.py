@@ -1,4 +1,4 @@
-"""The faults and the unplanned loads in a run's history."""
+"""The faults and the unplanned traffic and loads in a run's history."""
 
 import contextlib
 import mmap
@@ -7,13 +7,17 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
+import numpy as np
 
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.records.arrays import HOP, HopKind
 from orbital_rebalancer.records.history import (
     EVENT_DECODER,
     DiskDamaged,
     FaultInjected,
     HistoryEvent,
     LoadDebited,
+    ParcelSent,
     Recovered,
     Stored,
     UnscheduledFault,
@@ -49,6 +53,17 @@ def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, fl
     events = _find_events(directory, "host-*.jsonl", LoadDebited)
     debits = {(event.satellite, event.key, *load) for event in events for load in event.loads}
     return sorted(debit[2:] for debit in debits)
+
+
+def read_parcel_hops(directory: RunDirectory) -> RecordArray:
+    """Return each transmission of a parcel as a HOP row, ordered by start_s."""
+    rows = set()
+    for parcel in _find_events(directory, "host-*.jsonl", ParcelSent):
+        link = HopKind.MODEL, True, parcel.source, parcel.target, parcel.contact, -1
+        duration_s = max(sum(end_s - start_s for start_s, end_s in parcel.segments), 1e-12)
+        for start_s, end_s in parcel.segments:
+            rows.add((*link, start_s, end_s, parcel.bits * (end_s - start_s) / duration_s))
+    return np.sort(np.array(list(rows), HOP), order="start_s")
 
 
 def count_unscheduled_faults(directory: RunDirectory) -> int:

@@ -83,7 +83,6 @@ class Inputs:
             [self.class_names[index] for index in np.flatnonzero(~is_held)],
         )
         return (
-            *list_unused_key_notices(self.scenario, self.world),
             *self.world.notices,
             *self.dataset.notices,
             *self.trainer.notices,
@@ -92,6 +91,7 @@ class Inputs:
                 self.scenario, self.dataset, self.label_counts, self.profile.calibration
             ),
             *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
+            *list_unused_key_notices(self.scenario, self.world),
         )
 
 

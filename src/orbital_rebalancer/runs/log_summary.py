@@ -10,11 +10,10 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 from orbital_rebalancer.runs.epoch_costs import (
-    TimeBreakdown,
     compute_move_energy,
     count_missed_updates,
-    split_epoch_time,
 )
 from orbital_rebalancer.runs.fault_history import (
     count_unscheduled_faults,
@@ -29,6 +28,7 @@ from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.paths import encode_path, map_paths
 
 BEST_MODEL_STATUSES = ("plateau", "diverged")
+EPOCH_TIME_NAMES = (*TimeUse._fields, "recovery_s")
 TOTAL_NAMES = (
     "round_count",
     "epoch_count",
@@ -43,7 +43,7 @@ TOTAL_NAMES = (
     "amendment_count",
     "silenced_count",
     "missed_update_count",
-    *TimeBreakdown._fields,
+    *EPOCH_TIME_NAMES,
 )
 
 
@@ -104,7 +104,8 @@ class LogSummary:
             self._last_round = epoch
             totals["trained_sample_count"] += int(outcome.contributions["sample_count"].sum())
         increments = {
-            **split_epoch_time(epoch)._asdict(),
+            **split_epoch_time(schedule, schedule.deadline_s)._asdict(),
+            "recovery_s": commit.time_s - schedule.deadline_s,
             "round_count": int(outcome is not None),
             "epoch_count": 1,
             "missed_update_count": count_missed_updates(epoch),
@@ -210,7 +211,7 @@ class LogSummary:
         ]
         starts_s, energies_wh, transfers_wh = np.array(charges).reshape(-1, 3).T
         is_before = starts_s < self.mission_time_s
-        epochs_s = sum(totals[name] for name in TimeBreakdown._fields)
+        epochs_s = sum(totals[name] for name in EPOCH_TIME_NAMES)
         return {
             "energy_wh": totals["energy_wh"] + float(energies_wh[is_before].sum()),
             "transfer_energy_wh": totals["transfer_energy_wh"]
@@ -244,6 +245,7 @@ class LogSummary:
             "mission_time_s": self.mission_time_s,
             "predicted_mission_time_s": forecast["mission_time_s"] if is_predicted else None,
             "predicted_interval_s": forecast["interval_s"] if is_predicted else None,
+            "ground_training_s": forecast.get("ground_training_s"),
             "prediction_reason": forecast.get("stop_reason"),
             "model_version": model_state.model_version,
             "validation_accuracy": model_state.accuracies[-1] if self.rounds else None,

@@ -21,6 +21,7 @@ from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.deferred import DeferredPlanner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
+from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_product_code, hash_value
@@ -276,7 +277,12 @@ def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
         read_profile(directory),
     )
     names = ("mission_time_s", "interval_s", "reaches_target", "round_count", "moved_tile_count")
-    write_json(directory.forecast, {name: getattr(forecast, name) for name in names})
+    values = {name: getattr(forecast, name) for name in names}
+    values["time_use"] = forecast.time_use._asdict()
+    values["ground_training_s"] = estimate_ground_training(
+        inputs.scenario, inputs.world, inputs.label_counts, read_profile(directory)
+    )
+    write_json(directory.forecast, values)
 
 
 def _measure_process_age_s() -> float:

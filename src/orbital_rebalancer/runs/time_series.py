@@ -6,6 +6,8 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.arrays import CONTRIBUTION, LOOPBACK_CONTACT, HopKind
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import read_parcel_hops
 from orbital_rebalancer.runs.log_reader import LoggedEpoch
 
 
@@ -33,7 +35,7 @@ class LinkColumns(NamedTuple):
     """Tiles that crossed the link and were handed off in this epoch."""
     tiles_s: FloatArray
     models_s: FloatArray
-    """Models, updates, plans and reports."""
+    """Models, updates, plans, reports and parcels."""
     tile_bits: FloatArray
     model_bits: FloatArray
 
@@ -58,8 +60,21 @@ def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
     )
 
 
-def compute_link_columns(epoch: LoggedEpoch) -> LinkColumns:
-    hops = np.concatenate([plan.schedule.hops for plan in epoch.plans])
+class LinkSeries:
+    """Computes the link columns of a run's epochs, which must be passed in order."""
+
+    def __init__(self, directory: RunDirectory) -> None:
+        self._parcel_hops = read_parcel_hops(directory)
+
+    def compute_columns(self, epoch: LoggedEpoch) -> LinkColumns:
+        """A parcel counts for the first epoch that ends after it has started."""
+        count = self._parcel_hops["start_s"].searchsorted(epoch.commit.time_s)
+        parcel_hops, self._parcel_hops = np.split(self._parcel_hops, [count])
+        return _compute_link_columns(epoch, parcel_hops)
+
+
+def _compute_link_columns(epoch: LoggedEpoch, parcel_hops: RecordArray) -> LinkColumns:
+    hops = np.concatenate([parcel_hops, *(plan.schedule.hops for plan in epoch.plans)])
     hops = hops[hops["contact"] != LOOPBACK_CONTACT]
     is_tiles, durations_s = hops["kind"] == HopKind.TILES, hops["end_s"] - hops["start_s"]
     by_hop = LinkColumns(
