@@ -67,6 +67,9 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     due_counts = transfers.count_due_fragments(schedule.hops, world.satellite_count)
     handoffs = transfers.list_unsettled()
     handoffs["tile_count"] = due_counts // FRAGMENT_COUNT - transfers.rows["settled_tile_count"]
+    has_trained = np.isin(np.arange(world.satellite_count), schedule.training["satellite"])
+    if snapshot.has_trained is not None:
+        has_trained |= snapshot.has_trained
     snapshot = msgspec.structs.replace(
         apply_transfers(snapshot, handoffs[has_reported[handoffs["target"]]]),
         open_transfers=transfers.settle(due_counts, has_reported, schedule.deadline_s),
@@ -77,6 +80,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
         spent_wh=snapshot.spent_wh + compute_schedule_energy(world, schedule),
         silent=snapshot.silent & ~has_reported,
         planner_state=schedule.planner_state,
+        has_trained=has_trained,
         standbys=schedule.standbys,
     )
     if schedule.successor is None:

@@ -54,6 +54,7 @@ class CommittedState:
     successor: int | None = None
     """Of the last plan, until the leader has changed."""
     retained: IntArray = field(default_factory=lambda: build_retained([]))
+    has_trained: BoolArray | None = None
 
     @staticmethod
     def from_genesis(genesis: Genesis) -> "CommittedState":
@@ -95,8 +96,15 @@ class CommittedState:
             retained = np.concatenate((retained, added))
         ownership = ownership.assign_ranges(commit.handoffs, transfers["target"], False)
         returns = np.array(list(commit.returns), OWNED_RANGE)
+        has_trained = (
+            np.zeros_like(self.silent) if self.has_trained is None else self.has_trained.copy()
+        )
+        if outcome := commit.get_round():
+            has_trained[outcome.contributions["satellite"]] = True
+        has_trained[commit.lost["satellite"]] = False
         committed = replace(
             self,
+            has_trained=has_trained,
             round_count=self.round_count + (commit.get_round() is not None),
             successor=plan.schedule.successor,
             retained=retained,
@@ -154,6 +162,7 @@ class CommittedState:
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
             retained_counts=retained_counts,
+            has_trained=self.has_trained,
             version_rounds=self.version_rounds[:-1] if self.lease else None,
             epoch=self.epoch + 1,
             time_s=self.time_s,

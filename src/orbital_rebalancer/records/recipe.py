@@ -19,6 +19,8 @@ class Recipe(
     algorithm: str = "fedavgm"
     batch_size: int = 32
     broadcast_bits: float = FLOAT_BITS
+    omits_frozen: bool = False
+    """Whether the broadcast leaves out the frozen weights, which every trainer already holds."""
     update_bits: int = EXACT_BITS
     range_headroom: float = 2.0
     """A tensor's range over the largest magnitude of any satellite in the round before."""

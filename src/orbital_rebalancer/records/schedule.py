@@ -53,6 +53,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """The round count of each of accuracies. None means 1, 2, ..."""
     retained_counts: IntArray | None = None
     """Per satellite, the copies that it no longer owns but may not delete yet."""
+    has_trained: BoolArray | None = None
+    """Per satellite, whether it has contributed to a round since it last lost tiles."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):

@@ -24,15 +24,12 @@ from orbital_rebalancer.training.server_state import initialize_state
 
 BASE_MEMORY_BYTES = 130 * 2**20
 SATELLITE_MEMORY_BYTES = 8 * 2**20
-IDLE_SATELLITE_BYTES = 5 * 2**20
 TORCH_LIBRARY_BYTES = 200 * 2**20
 NETWORK_BYTES_PER_PARAMETER = 64
 TENSOR_COPY_COUNT = 3
 """Of the broadcast and of an update, per satellite."""
 SERVER_BYTES_PER_PARAMETER = 40
 SERVER_STATE_COPY_COUNT = 3
-CONCURRENT_PEAK_SHARE = 0.7
-"""Of the satellites that train a PyTorch model at once, those that are at their peak together."""
 TRIAL_SAMPLE_COUNT = 64
 
 BASE_DISK_BYTES = 10 * 2**20
@@ -116,27 +113,19 @@ def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
 
 def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
-    slot_count = count_model_workers(inputs.trainer.model)
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
+    shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
+    shared_bytes += SERVER_BYTES_PER_PARAMETER * parameter_count
+    shared_bytes += SERVER_STATE_COPY_COUNT * _count_state_bytes(inputs, recipe)
     tensor_bytes = _count_tensor_bytes(inputs, recipe)
-    satellite_bytes = SATELLITE_MEMORY_BYTES + TENSOR_COPY_COUNT * tensor_bytes
-    training_bytes: float = NETWORK_BYTES_PER_PARAMETER * parameter_count
-    is_torch_model = not isinstance(inputs.trainer.model, Network)
-    if is_torch_model or slot_count:  # Only a small NumPy model needs no trial.
-        shared_bytes += TORCH_LIBRARY_BYTES * is_torch_model
-        slot_count = slot_count or get_core_count()
-        retained_bytes, peak_bytes = call_in_worker(partial(_measure_training, inputs, recipe))
-        satellite_bytes = max(
-            SATELLITE_MEMORY_BYTES + tensor_bytes, IDLE_SATELLITE_BYTES + retained_bytes
+    if worker_count := count_model_workers(inputs.trainer.model):
+        shared_bytes += worker_count * call_in_worker(partial(_measure_worker, inputs, recipe))
+        training_bytes = tensor_bytes
+    else:
+        training_bytes = (
+            TENSOR_COPY_COUNT * tensor_bytes + NETWORK_BYTES_PER_PARAMETER * parameter_count
         )
-        training_bytes = CONCURRENT_PEAK_SHARE * peak_bytes
-    return int(
-        shared_bytes
-        + SERVER_BYTES_PER_PARAMETER * parameter_count
-        + SERVER_STATE_COPY_COUNT * _count_state_bytes(inputs, recipe)
-        + satellite_count * satellite_bytes
-        + min(slot_count or satellite_count, satellite_count) * training_bytes
-    )
+    return shared_bytes + satellite_count * (SATELLITE_MEMORY_BYTES + training_bytes)
 
 
 def _count_state_bytes(inputs: Inputs, recipe: Recipe) -> int:
@@ -157,11 +146,8 @@ def _count_tensor_bytes(inputs: Inputs, recipe: Recipe) -> int:
     )
 
 
-def _measure_training(inputs: Inputs, recipe: Recipe) -> tuple[int, int]:
-    """Compute one update in a forked process, as a satellite does.
-
-    Return the private memory that it keeps, and what it needs in addition while it trains.
-    """
+def _measure_worker(inputs: Inputs, recipe: Recipe) -> int:
+    """Return the peak memory of one update in a forked process. A model worker keeps that much."""
     model, validation = inputs.trainer.model, inputs.dataset.validation
     rng, process = np.random.default_rng(0), psutil.Process()
     sample_count = max(inputs.scenario.training.batch_size or 0, TRIAL_SAMPLE_COUNT)
@@ -173,9 +159,7 @@ def _measure_training(inputs: Inputs, recipe: Recipe) -> tuple[int, int]:
             model.layout, initialize_state(inputs.trainer.initialize(0)), recipe, counts
         )
     )
-    initial_bytes = process.memory_full_info().uss
+    initial_bytes = process.memory_info().rss
     with contextlib.suppress(DivergenceError):
         compute_update(model, recipe, broadcast, tiles, labels, rng)
-    memory = process.memory_full_info()
-    peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-    return memory.uss - initial_bytes, max(peak_bytes - memory.rss, 0)
+    return max(1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - initial_bytes, 0)

@@ -29,7 +29,7 @@ from orbital_rebalancer.training.broadcast import Broadcast
 from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Model, Tensors
 from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import precompute_keys
-from orbital_rebalancer.training.round import ClientResult, get_components, train_on_broadcast
+from orbital_rebalancer.training.round import ClientResult, decode_broadcast, train_on_broadcast
 from orbital_rebalancer.training.trainer import Trainer
 
 WORKER_BYTES_PER_PARAMETER = 48
@@ -236,8 +236,7 @@ class ModelWorkers:
     def _decode_broadcast(self, recipe: Recipe, data: bytes) -> Broadcast:
         """All satellites of a round send the same bytes, so the last result is cached."""
         if self._decoded is None or self._decoded[:2] != (recipe, data):
-            codec = get_components(self._trainer.model.layout, recipe).broadcast_codec
-            broadcast = codec.decode(np.frombuffer(data, np.uint8))
+            broadcast = decode_broadcast(self._trainer.model, recipe, np.frombuffer(data, np.uint8))
             for vector in (broadcast.parameters, *broadcast.server_vectors.values()):
                 vector.flags.writeable = False
             self._decoded = recipe, data, broadcast

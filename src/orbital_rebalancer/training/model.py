@@ -29,6 +29,8 @@ class Model(Protocol):
     """The flat vector that compute_logits and compute_gradient read. Callers write into it."""
     spec: TileSpec
     layout: ParameterLayout
+    frozen_weights: tuple[Float32Array, ...]
+    """The job's values of layout.frozen. The satellites of a host share this one copy."""
     loss: float
     """The loss of the last compute_gradient."""
     errors: Float32Array

@@ -74,6 +74,7 @@ class Network:
         self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
         self.loss = 0.0
+        self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
         self._allocate_buffers(self._get_capacity(batch_size))
 

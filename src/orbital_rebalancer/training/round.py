@@ -103,7 +103,9 @@ def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
     is_shaped = recipe.broadcast_bits < MIN_GRID_BITS and any(
         matrix.rows_per_tile for matrix in layout.matrices
     )
-    sent_layout = replace(layout, vectors=layout.vectors + layout.frozen)
+    sent_layout = replace(
+        layout, vectors=layout.vectors + (() if recipe.omits_frozen else layout.frozen)
+    )
     model_codec: ModelCodec
     if is_shaped:
         client, model_codec = (
@@ -164,6 +166,15 @@ def read_class_mix(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray
     return get_components(layout, recipe).broadcast_codec.decode_class_mix(broadcast)
 
 
+def decode_broadcast(model: Model, recipe: Recipe, broadcast: ByteArray) -> Broadcast:
+    """Return the broadcast with its frozen weights, also if recipe.omits_frozen."""
+    received = get_components(model.layout, recipe).broadcast_codec.decode(broadcast)
+    if recipe.omits_frozen:
+        for segment, values in zip(model.layout.frozen, model.frozen_weights, strict=True):
+            segment.write(received.parameters, values)
+    return received
+
+
 def compute_update(
     model: Model,
     recipe: Recipe,
@@ -174,7 +185,7 @@ def compute_update(
     client_state: Tensors | None = None,
 ) -> ClientResult:
     """Train on one or more tiles. Raises DivergenceError unless recipe.has_recovery."""
-    received = get_components(model.layout, recipe).broadcast_codec.decode(broadcast)
+    received = decode_broadcast(model, recipe, broadcast)
     result = train_on_broadcast(model, recipe, received, tiles, labels, rng, client_state)
     model.release_buffers()
     return result

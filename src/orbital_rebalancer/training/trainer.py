@@ -37,6 +37,9 @@ class Trainer:
         # before the satellites are forked.
         self._seed = scenario.seed
         self._initial_parameters = self._build_initial_parameters(scenario.seed)
+        model.frozen_weights = tuple(
+            part.read(self._initial_parameters) for part in model.layout.frozen
+        )
         path = self._initial_path
         self.notices = [] if path is None else list_warm_start_notices(Path(path), spec)
 

@@ -51,6 +51,7 @@ class TorchModel:
         self._step_index = 0
         self._accepts_channels_last = False
         self.loss = 0.0
+        self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
         try:
             # A fixed seed makes the constant buffers equal in every process.
