@@ -10,7 +10,7 @@ import numpy as np
 import psutil
 
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.base.parallel import call_in_worker, get_core_count
+from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.inputs import Inputs
