@@ -83,9 +83,13 @@ class Planner:
         label_counts: IntArray,
         class_names: Sequence[str],
         profile: JobProfile,
+        omits_frozen: bool = False,
     ) -> None:
         self._scenario, self._training, self.world = scenario, scenario.training, world
-        self.strategy = Strategy(scenario, world, label_counts, class_names, profile)
+        arguments = scenario, world, label_counts, class_names, profile
+        self.strategy = Strategy(*arguments, omits_frozen)
+        sends_frozen = bool(profile.layout.frozen) and not omits_frozen
+        self._planner_without_frozen = Planner(*arguments, True) if sends_frozen else None
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
         self.predictor = self.strategy.get_option(Action()).predictor
         """All of them share one error model, which is all that progress estimates read."""
@@ -118,9 +122,20 @@ class Planner:
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
-        schedule = self._build_schedule(snapshot)
+        schedule = self._schedule_without_frozen(snapshot) or self._build_schedule(snapshot)
         require_budget(self._training.energy_budget_wh, self.world, snapshot, schedule)
         return schedule
+
+    def _schedule_without_frozen(self, snapshot: PlannerInput) -> Schedule | None:
+        """Return a schedule that sends no frozen weights, if all of its trainers hold them."""
+        if (
+            self._planner_without_frozen is None
+            or snapshot.has_trained is None
+            or not snapshot.has_trained.any()
+        ):
+            return None
+        schedule = self._planner_without_frozen._build_schedule(snapshot)
+        return schedule if snapshot.has_trained[schedule.training["satellite"]].all() else None
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
         require_feasibility(self.world, snapshot)

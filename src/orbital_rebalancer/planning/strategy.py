@@ -47,6 +47,7 @@ class Strategy:
         label_counts: IntArray,
         class_names: Sequence[str],
         profile: JobProfile,
+        omits_frozen: bool = False,
     ) -> None:
         self._scenario, self._world = scenario, world
         self.budget = EnergyBudget(world, scenario.training)
@@ -58,6 +59,7 @@ class Strategy:
         self._baselines = {"full": balanced_counts, "floor:100": np.full_like(label_counts, 100)}
 
         def build_option(recipe: Recipe) -> TrainingOption:
+            recipe = msgspec.structs.replace(recipe, omits_frozen=omits_frozen)
             cost = compute_round_cost(recipe, profile.layout, scenario)
             ground_s = scenario.ground.round_overhead_s + cost.server_s
             demand = RoundDemand(cost, get_min_sample_count(recipe), ground_s)
