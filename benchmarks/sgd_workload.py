@@ -44,7 +44,7 @@ class Workload:
     def draw_samples(self, satellite, sample_count, rng):
         """Return tiles and labels: for each class, a random window of the pool."""
         held_counts = self.label_counts[satellite : satellite + 1]
-        sampler = self.scenario.training.sampler
+        sampler = self.scenario.training.get_sampler()
         counts = compute_sample_counts(held_counts, sample_count, sampler, rng)[0]
         starts = self._pool_counts.cumsum() - self._pool_counts
         starts += rng.integers(self._pool_counts - counts, endpoint=True)

@@ -72,7 +72,7 @@ def list_observations(trial):
     held_counts = remove_absent_classes(design, build_held_counts(design), 0).astype(float)
     recipe = list_recipes(build_scenario(design, "synthetic"), layout)[-1]
     data, training = DataSettings(source=design.source), TrainingSettings(model=design.model)
-    samples = compute_expected_samples(held_counts, design.sample_total, training.sampler)
+    samples = compute_expected_samples(held_counts, design.sample_total, training.get_sampler())
     ceiling = defaults.get_profile(Scenario(data=data, training=training)).ceiling
     for target in (ceiling - gap for gap in TARGET_GAPS):
         training = TrainingSettings(model=design.model, target_accuracy=target)

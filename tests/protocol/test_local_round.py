@@ -49,6 +49,7 @@ def run_round(disk, version, owned=((0, 15_000),), quotas=(2, 2, 2)):
     tile_ids = list_tile_ids(contribution.ranges)
     tally = split_tally(FLEET.layout, RECIPE, contribution.update)[1]
     assert np.array_equal(tally.class_counts, np.bincount(tile_ids // 5000, minlength=3))
+    assert contribution.sample_counts == tally.class_counts.tolist()
     assert len(set(tile_ids)) == sum(quotas)
     return set(tile_ids.tolist()), contribution.checksum
 

@@ -11,7 +11,7 @@ from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.validation import BUILTIN_ALGORITHMS
-from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, sends_one_gradient
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.recipes import compute_uplink_asymmetry, list_recipes
 
@@ -121,4 +121,11 @@ def test_a_baseline_can_have_every_part_that_is_not_the_algorithm(load_recipes):
 
 
 def test_images_with_an_orientation_are_not_augmented(load_recipes):
-    assert not any(recipe.augments for recipe in load_recipes("data.has_orientation=true"))
+    recipes = load_recipes("data.has_orientation=true")
+    assert not any(recipe.augments or recipe.replay_share for recipe in recipes)
+
+
+@pytest.mark.parametrize("algorithm", ALGORITHMS)
+def test_local_steps_balance_each_satellite_by_default(algorithm):
+    training = load_scenario(None, {"training.algorithm": algorithm}).training
+    assert training.get_sampler() == ("pooled" if sends_one_gradient(algorithm) else "quota")

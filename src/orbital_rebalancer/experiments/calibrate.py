@@ -82,7 +82,9 @@ def calibrate(
     def predict_rounds(spec: TrialSpec, correction: Calibration | None) -> float:
         predictor = build_builtin_predictor(scenario, JobProfile(layout, correction), spec.recipe)
         counts = raise_to_floor(held_counts, spec.floor_count)
-        return predict_held_rounds(predictor, counts, spec.sample_total, scenario.training.sampler)
+        return predict_held_rounds(
+            predictor, counts, spec.sample_total, scenario.training.get_sampler()
+        )
 
     rows = [
         {
@@ -119,7 +121,7 @@ def _list_trials(
     specs: list[TrialSpec] = []
     for total, share, _ in itertools.product(sorted(totals), FLOOR_SHARES, range(seed_count)):
         balanced_total = min(
-            total if training.sampler != "uniform" else math.inf, store_sizes.mean()
+            total if training.get_sampler() != "uniform" else math.inf, store_sizes.mean()
         )
         floor_count = math.ceil(share * balanced_total / held_counts.shape[1])
         step_count = math.ceil(min(total, store_sizes.max()) / REFERENCE_BATCH_SIZE)

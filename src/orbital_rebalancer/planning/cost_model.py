@@ -90,7 +90,9 @@ class CostModel:
             if not (
                 last and last[0] is counts and abs(totals - last[1]).sum() <= totals.sum() / 20
             ):
-                samples = compute_expected_samples(counts, totals, self.scenario.training.sampler)
+                samples = compute_expected_samples(
+                    counts, totals, self.scenario.training.get_sampler()
+                )
                 distinct_counts = count_distinct_tiles(counts, self.initial_counts, self.turnover)
                 predictor = bind_held_counts(option.predictor, distinct_counts)
                 last = counts, totals, predictor.predict_rounds(samples) if samples.any() else 1e30

@@ -183,7 +183,7 @@ class Planner:
         )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         sample_counts = compute_sample_counts(
-            snapshot.held_counts, draft.sample_totals, self._training.sampler, rng
+            snapshot.held_counts, draft.sample_totals, self._training.get_sampler(), rng
         )
         if snapshot.leader is not None:
             if start_s - state.busy_until_s > self.world.energy.period_s.max():

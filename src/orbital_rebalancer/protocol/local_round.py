@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import (
     clip_ranges,
@@ -28,15 +28,12 @@ from orbital_rebalancer.records.tensor_files import NamedTensors
 from orbital_rebalancer.records.tiles import CHECKSUM_BYTES
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.model import Model
-from orbital_rebalancer.training.replay import ReplayTable
-from orbital_rebalancer.training.round import ClientResult, read_class_mix
+from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
+from orbital_rebalancer.training.round import ClientResult, read_class_counts
 
 
 class Contribution(NamedTuple):
-    """The update from ranges, which fill sample_counts of each class's quota.
-
-    A replayed tile fills the quota of the tile that it replaces, whose class may differ.
-    """
+    """The update from ranges, which hold sample_counts tiles of each class."""
 
     ranges: Ranges
     sample_counts: list[int]
@@ -46,21 +43,16 @@ class Contribution(NamedTuple):
 
 def sample_tiles(
     usable: Ranges, class_offsets: list[int], quotas: list[int], positions: list[float]
-) -> tuple[Ranges, list[int]]:
+) -> Ranges:
     """Take a cyclic window of each class. Ids are shuffled, so a window is a random sample."""
-    ranges, sample_counts = [], []
+    ranges = []
     for class_index, quota in enumerate(quotas):
         candidates = clip_ranges(usable, *class_offsets[class_index : class_index + 2])
         candidate_count = count_tiles(candidates)
-        sample_counts.append(min(quota, candidate_count))
-        if sample_counts[-1]:
+        if sample_count := min(quota, candidate_count):
             offset = int(positions[class_index] * candidate_count)
-            ranges += select_window(candidates, offset, sample_counts[-1])
-    return ranges, sample_counts
-
-
-def _find_labels(class_offsets: list[int], tile_ids: IntArray) -> IntArray:
-    return np.searchsorted(class_offsets[1:-1], tile_ids, "right")
+            ranges += select_window(candidates, offset, sample_count)
+    return ranges
 
 
 def train_round(
@@ -74,30 +66,30 @@ def train_round(
     end_s: float,
     compute_update: Callable[..., ClientResult],
 ) -> Effects[Contribution | None]:
-    """Train on intact owned tiles, at most quotas[c] for class c. None if there are none.
+    """Train on intact owned tiles, or return None if there are none.
 
+    At most quotas[c] are drawn from class c. Replay may replace a draw with another class.
     Raises DivergenceError if the update cannot be aggregated.
     """
     positions = rng.random(len(quotas)).tolist()
     recipe, table, records = header.round.recipe, ReplayTable(), None
     if recipe.replay_share:
         table = ReplayTable.from_state((yield LoadClientState(header.model_version)))
+    class_counts = read_class_counts(model.layout, recipe, broadcast)
+    replay_round = ReplayRound(recipe.replay_share, class_offsets, class_counts)
     while records is None:  # each failed read removes the corrupt tiles from the store
         lost = subtract_ranges(owned, (yield GetHeldRanges()))
         usable = subtract_ranges(owned, lost) if lost else owned
-        ranges, sample_counts = sample_tiles(usable, class_offsets, quotas, positions)
+        ranges = sample_tiles(usable, class_offsets, quotas, positions)
         if not ranges:
             return None
         tile_ids = list_tile_ids(ranges)
         if recipe.replay_share:
             is_usable = contains_tiles(usable, table.tile_ids)
-            # The loss of a class that the round does not plan for is not defined.
-            class_mix = read_class_mix(model.layout, recipe, broadcast)
-            is_usable &= class_mix[_find_labels(class_offsets, table.tile_ids)] > 0
-            tile_ids = table.substitute_tiles(tile_ids, is_usable, recipe.replay_share, rng)
+            tile_ids = table.substitute_tiles(tile_ids, is_usable, replay_round, rng)
             ranges = merge_ranges((tile_id, tile_id + 1) for tile_id in tile_ids.tolist())
         records = yield ReadTiles(ranges, end_s)
-    tiles, labels = records[:, :-CHECKSUM_BYTES], _find_labels(class_offsets, tile_ids)
+    tiles, labels = records[:, :-CHECKSUM_BYTES], replay_round.find_labels(tile_ids)
 
     def compute_result(client_state: NamedTensors) -> ClientResult:
         result = compute_update(model, recipe, broadcast, tiles, labels, rng, client_state)
@@ -108,4 +100,5 @@ def train_round(
     result: ClientResult | None = yield Train(compute_result, header.model_version)
     if result is None:
         raise DivergenceError
+    sample_counts = np.bincount(labels, minlength=len(quotas)).tolist()
     return Contribution(ranges, sample_counts, result.update, result.checksum)

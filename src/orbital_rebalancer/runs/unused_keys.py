@@ -10,7 +10,7 @@ from orbital_rebalancer.constellation.topology import load_topology
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import get_keys, get_values
-from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.schema import ONE_GRADIENT_ALGORITHMS, Scenario
 
 _WALKER_KEYS = [
     f"constellation.{name}"
@@ -87,7 +87,7 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield ["data.class_depth"], 'data.source is "synthetic"'
     if training.algorithm != "fedprox" and not is_import_path(training.algorithm):
         yield ["training.proximal_weight"], 'training.algorithm is not "fedprox"'
-    if training.algorithm in ("kfac", "shampoo", "soap"):
+    if training.algorithm in ONE_GRADIENT_ALGORITHMS:
         keys = ["training.learning_rate", "training.gradient_clip"]
         yield keys, f"{training.algorithm} takes no local steps"
     if training.samples_per_round != "auto":

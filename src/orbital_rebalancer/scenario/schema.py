@@ -9,6 +9,8 @@ from typing import Annotated, Any, Literal, TypeAlias
 from msgspec import Meta, Struct, field
 
 MAX_SATELLITE_COUNT = 100_000
+ONE_GRADIENT_ALGORITHMS = ("kfac", "shampoo", "soap")
+"""The built-in algorithms that take no local steps."""
 AUTO_CONTRIBUTOR_SHARE = 0.25
 """With min_participation = "auto", a round commits with this share of the chosen participants."""
 
@@ -258,12 +260,13 @@ class TrainingSettings(Section, frozen=True):
     ] = "auto"
     max_samples_per_round: Annotated[Count, describe_key('Upper bound for "auto".')] = 4096
     sampler: Annotated[
-        Literal["pooled", "quota", "uniform"],
+        Literal["auto", "pooled", "quota", "uniform"],
         describe_key(
             "`pooled` balances the classes over the whole round, and `quota` on each satellite. "
-            "`uniform` ignores the classes."
+            "`uniform` ignores the classes. `auto` is `quota` for a named algorithm with local "
+            "steps, and otherwise `pooled`."
         ),
-    ] = "pooled"
+    ] = "auto"
     replay_share: Annotated[
         Annotated[float, Meta(ge=0, le=0.9)] | None,
         describe_recipe_key("Share of the samples that repeat a tile with a high error."),
@@ -329,6 +332,13 @@ class TrainingSettings(Section, frozen=True):
     energy_budget_wh: Annotated[
         Positive | None, describe_key("The most that the job may spend, over all satellites.")
     ] = None
+
+    def get_sampler(self) -> str:
+        """Resolve "auto". Local steps need every class on each satellite (journal/replay.md)."""
+        if self.sampler != "auto":
+            return self.sampler
+        is_pooled = self.get_named_algorithm() in (None, *ONE_GRADIENT_ALGORITHMS)
+        return "pooled" if is_pooled else "quota"
 
     def get_named_algorithm(self) -> str | None:
         """Return the algorithm that the scenario prescribes, or None if the planner chooses."""

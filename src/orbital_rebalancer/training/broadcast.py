@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.model_codec import MatrixFactors, ModelCodec
@@ -24,11 +24,15 @@ class Broadcast(NamedTuple):
     """The factor on Recipe.learning_rate."""
     needs_moments: bool
     """Whether the server still collects the moments of training.whitening."""
-    class_mix: Float32Array
-    """Each class's share of the round's planned samples."""
+    class_counts: IntArray
+    """The round's planned samples of each class."""
     grid: UpdateGrid
     parameters: Float32Array
     server_vectors: Tensors
+
+    @property
+    def class_mix(self) -> Float32Array:
+        return np.asarray(self.class_counts / max(self.class_counts.sum(), 1), np.float32)
 
 
 class BroadcastCodec:
@@ -55,7 +59,7 @@ class BroadcastCodec:
             broadcast.needs_moments,
         ]
         header = np.concatenate(
-            [scalars, broadcast.class_mix, broadcast.grid.ranges], dtype=np.float32
+            [scalars, broadcast.class_counts, broadcast.grid.ranges], dtype=np.float32
         )
         vectors = [broadcast.server_vectors[name] for name in self._vector_names]
         parts = [
@@ -64,8 +68,9 @@ class BroadcastCodec:
         source_hash = np.array([broadcast.source_hash], "<u8")
         return np.concatenate([source_hash.view(np.uint8), header.view(np.uint8), *parts])
 
-    def decode_class_mix(self, payload: ByteArray) -> Float32Array:
-        return payload[HASH_BYTES + 4 * SCALAR_COUNT :][: 4 * self._class_count].view(np.float32)
+    def decode_class_counts(self, payload: ByteArray) -> IntArray:
+        data = payload[HASH_BYTES + 4 * SCALAR_COUNT :][: 4 * self._class_count]
+        return data.view(np.float32).astype(np.int64)
 
     def decode(self, payload: ByteArray) -> Broadcast:
         if len(payload) != self.byte_count:
@@ -79,7 +84,7 @@ class BroadcastCodec:
             int(payload[:HASH_BYTES].view("<u8")[0]),
             float(header[0]),
             bool(header[3]),
-            self.decode_class_mix(payload),
+            self.decode_class_counts(payload),
             UpdateGrid(
                 float(header[1]), header[SCALAR_COUNT + self._class_count :], int(header[2])
             ),

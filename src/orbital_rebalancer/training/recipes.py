@@ -90,10 +90,9 @@ def list_recipes(
         candidates = list_deep_settings(scenario, layout, is_narrow)
     else:
         candidates = {name: tuned.get(name, {}) for name in AUTO_ALGORITHMS}
-    common: dict[str, Any] = {
-        "has_recovery": not named_algorithm,
-        "augments": not scenario.data.has_orientation,
-    }
+    common: dict[str, Any] = {"has_recovery": not named_algorithm}
+    # Without flips and rotations, a model memorizes the tiles that it replays.
+    common |= {"replay_share": 0.0} if scenario.data.has_orientation else {"augments": True}
     recipes = []
     for name, values in candidates.items():
         # A narrow broadcast needs factors from the satellites, which is what Shampoo saves.

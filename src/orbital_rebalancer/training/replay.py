@@ -4,6 +4,7 @@ The table is client state: it may be lost or stale. A tile is repeated only whil
 train on it, and at most once in a round (P3). journal/replay.md has the measurements.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,25 @@ RAMP_ROUNDS = 16
 """The replayed share is full once the table holds this many rounds of samples."""
 MIN_CAPACITY = 256
 CAPACITY_ROUNDS = 32
+MIN_PLENTIFUL_SAMPLE_COUNT = 10
+
+
+class ReplayRound(NamedTuple):
+    share: float
+    class_offsets: Sequence[int]
+    """The first tile id of each class, and then the end of the last."""
+    class_counts: IntArray
+    """The samples that all satellites' quotas add up to."""
+
+    def find_labels(self, tile_ids: IntArray) -> IntArray:
+        return np.searchsorted(self.class_offsets, tile_ids, "right") - 1
+
+    def list_replaceable_draws(self, sorted_ids: IntArray) -> IntArray:
+        """A satellite keeps one draw of each scarce class, so that the round covers that class."""
+        labels = self.find_labels(sorted_ids)
+        is_replaceable = self.class_counts[labels] >= MIN_PLENTIFUL_SAMPLE_COUNT
+        is_replaceable[1:] |= labels[1:] == labels[:-1]
+        return np.flatnonzero(is_replaceable)
 
 
 class ReplayTable(NamedTuple):
@@ -40,19 +60,28 @@ class ReplayTable(NamedTuple):
         return add_prefix(self._asdict(), "replay")
 
     def substitute_tiles(
-        self, drawn_ids: IntArray, is_usable: BoolArray, share: float, rng: np.random.Generator
+        self,
+        drawn_ids: IntArray,
+        is_usable: BoolArray,
+        replay_round: ReplayRound,
+        rng: np.random.Generator,
     ) -> IntArray:
-        """Replace about share of the distinct drawn_ids with usable entries. Return sorted ids."""
-        candidates = np.flatnonzero(is_usable & ~self._find_entries(np.sort(drawn_ids)))
-        expected_count = share * min(len(drawn_ids), len(candidates) / RAMP_ROUNDS)
-        count = int(expected_count + rng.random())
+        """Replace some of the distinct drawn_ids with usable entries. Return sorted ids."""
+        drawn_ids = np.sort(drawn_ids)
+        # The loss of a class that the round does not plan for is not defined.
+        is_planned = replay_round.class_counts[replay_round.find_labels(self.tile_ids)] > 0
+        candidates = np.flatnonzero(is_usable & is_planned & ~self._find_entries(drawn_ids))
+        replaceable = replay_round.list_replaceable_draws(drawn_ids)
+        expected_count = replay_round.share * min(len(drawn_ids), len(candidates) / RAMP_ROUNDS)
+        count = min(int(expected_count + rng.random()), len(replaceable))
         if not count:
-            return np.sort(drawn_ids)
+            return drawn_ids
         priorities = self._compute_priorities() * np.minimum(self.ages / COOLDOWN_ROUNDS, 1)
         # The largest of these keys are a sample without replacement, in proportion to priority.
         keys = priorities[candidates] / rng.exponential(size=len(candidates))
         repeated_ids = self.tile_ids[candidates[keys.argsort(kind="stable")[-count:]]]
-        return np.sort(np.concatenate([repeated_ids, rng.permutation(drawn_ids)[count:]]))
+        drawn_ids[rng.permutation(replaceable)[:count]] = repeated_ids
+        return np.sort(drawn_ids)
 
     def add_round(self, tile_ids: IntArray, errors: Float32Array) -> "ReplayTable":
         """Return the table after a round on the sorted tile_ids."""

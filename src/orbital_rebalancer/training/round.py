@@ -145,7 +145,7 @@ def build_broadcast(
         source_hash=xxh3_64_intdigest(state["parameters"].data),
         rate_factor=get_backoff(state) * rate_factor,
         needs_moments=needs_moments(select_prefix(state, "whitening")),
-        class_mix=class_mix,
+        class_counts=sample_counts.sum(axis=0),
         grid=UpdateGrid(
             compute_weight_unit(sample_counts, compute_class_weights(recipe, class_mix)),
             _get_ranges(components.update_codec, state, recipe),
@@ -161,9 +161,9 @@ def build_broadcast(
     return components.broadcast_codec.encode(broadcast, factors)
 
 
-def read_class_mix(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray) -> Float32Array:
-    """Return Broadcast.class_mix, without decoding the model."""
-    return get_components(layout, recipe).broadcast_codec.decode_class_mix(broadcast)
+def read_class_counts(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray) -> IntArray:
+    """Return the round's planned samples of each class, without decoding the model."""
+    return get_components(layout, recipe).broadcast_codec.decode_class_counts(broadcast)
 
 
 def decode_broadcast(model: Model, recipe: Recipe, broadcast: ByteArray) -> Broadcast:

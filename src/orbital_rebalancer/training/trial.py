@@ -21,7 +21,7 @@ from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.packing import add_updates
-from orbital_rebalancer.training.replay import ReplayTable
+from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
 from orbital_rebalancer.training.round import (
     apply_update,
     build_broadcast,
@@ -82,11 +82,14 @@ class Trial:
         """Train on totals[N] of each satellite's held_counts[N, C] tiles. 0 leaves one out."""
         scenario, model = self._scenario, self._trainer.model
         rng = np.random.default_rng([scenario.seed, self.round_count, *b"trial"])
-        sample_counts = compute_sample_counts(held_counts, totals, scenario.training.sampler, rng)
+        sample_counts = compute_sample_counts(
+            held_counts, totals, scenario.training.get_sampler(), rng
+        )
         broadcast = build_broadcast(model.layout, self.state, recipe, sample_counts)
         first_ids = held_counts.cumsum(axis=0) - held_counts
         first_ids += CLASS_ID_COUNT * np.arange(held_counts.shape[1])
-        is_planned = sample_counts.sum(axis=0) > 0
+        class_offsets = [CLASS_ID_COUNT * index for index in range(held_counts.shape[1] + 1)]
+        replay_round = ReplayRound(recipe.replay_share, class_offsets, sample_counts.sum(axis=0))
         updates: list[PackedUpdate] = []
         for satellite in np.flatnonzero(sample_counts.any(axis=1)).tolist():
             held = _HeldTiles(first_ids[satellite], held_counts[satellite])
@@ -95,8 +98,7 @@ class Trial:
             table = ReplayTable.from_state(client_state)
             if recipe.replay_share:
                 is_held = held.contains_tiles(table.tile_ids)
-                is_held &= is_planned[table.tile_ids // CLASS_ID_COUNT]
-                tile_ids = table.substitute_tiles(tile_ids, is_held, recipe.replay_share, rng)
+                tile_ids = table.substitute_tiles(tile_ids, is_held, replay_round, rng)
             labels, indices = np.divmod(tile_ids, CLASS_ID_COUNT)
             tiles = self._pool[labels, indices % self._pool.shape[1]]
             update, _, client_state, errors = compute_update(

@@ -285,7 +285,9 @@ def _select_participants(
     scenario: Scenario, predictor: Predictor, snapshot: PlannerInput, shape: RoundShape
 ) -> RoundShape:
     totals = shape.candidate.sample_totals
-    samples = compute_expected_samples(snapshot.held_counts, totals, scenario.training.sampler)
+    samples = compute_expected_samples(
+        snapshot.held_counts, totals, scenario.training.get_sampler()
+    )
     rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
     is_chosen, predicted_rounds = choose_participants(predictor, samples, rng)
     candidate = shape.candidate._replace(sample_totals=totals * is_chosen, eligible=is_chosen)

@@ -112,7 +112,7 @@ class DeadlineSearch:
         if not candidate.has_min_participation:
             return RoundShape(duration_s, candidate, np.inf)
         samples = compute_expected_samples(
-            self._snapshot.held_counts, candidate.sample_totals, self._training.sampler
+            self._snapshot.held_counts, candidate.sample_totals, self._training.get_sampler()
         )
         training_s = self._builder.compute_training_times(candidate.sample_totals)
         duration_s -= candidate.forest.compute_slack(training_s)

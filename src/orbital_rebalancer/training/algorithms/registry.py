@@ -66,7 +66,7 @@ ALGORITHMS = {
             "freezes_statistics": True,
             "replay_share": 0.6,
             "logit_adjustment": 0.0,
-            "max_class_weight": 10.0,
+            "max_class_weight": 4.0,
             "server_learning_rate": 0.44,
             "critical_sample_count": 670.0,
             "server_momentum": 0.6,
