@@ -176,7 +176,7 @@ class Courier:
         """Release or reroute parcel. Return its bundle's fragments if this node is to open it."""
         mailbox, contact, data = self.mailbox, parcel.route[0], self.data.pop(parcel.key)
         mailbox.outbox = [
-            _yield_link(other, parcel, call.segments or [(self.time_s, self.time_s)])
+            _yield_link(other, parcel, call.segments, self.time_s)
             if other.route[0] == contact
             else other
             for other in mailbox.outbox
@@ -225,8 +225,13 @@ class Courier:
         )
 
 
-def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments) -> Parcel:
-    """Return waiting after sent has used their contact during segments."""
+def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float) -> Parcel:
+    """Return waiting after sent has used their contact during segments.
+
+    Without segments, a failure has left it unknown how the contact was used before time_s.
+    """
+    if not segments:
+        return replace(waiting, ready_s=max(waiting.ready_s, time_s))
     if sent.is_urgent and not waiting.is_urgent:
         return replace(waiting, pauses=(*waiting.pauses, *segments))
     return replace(waiting, ready_s=max(waiting.ready_s, segments[-1][1]))
