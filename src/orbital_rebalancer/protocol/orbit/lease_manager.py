@@ -50,8 +50,8 @@ class LeaseState(msgspec.Struct):
     leader: int = 0
     due_s: float = math.inf
     """When the next heartbeat, or the answer to a probe, is overdue."""
-    probe: tuple[str, float] | None = None
-    """The parcel of the last probe, and how long its answer may take once it has left."""
+    probes: dict[str, float] = {}
+    """By parcel, how long the answer to each unanswered probe may take once it has left."""
     is_probed: bool = False
     is_stopping: bool = False
     is_returned: bool = False
@@ -111,8 +111,8 @@ class LeaseManager:
         if isinstance(call, Transmit) and parcel is not None:
             yield from courier.transmit_parcel(parcel, call)
         elif isinstance(call, Acknowledge) and parcel is not None:
-            if call.is_accepted and state.probe and state.probe[0] == parcel.key:
-                state.is_probed, state.due_s = True, time_s + state.probe[1]
+            if call.is_accepted and parcel.key in state.probes:
+                state.is_probed, state.due_s = True, time_s + state.probes[parcel.key]
             yield from courier.acknowledge_parcel(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
@@ -135,9 +135,9 @@ class LeaseManager:
             if isinstance(bundle, Heartbeat):
                 due_s = bundle.next_arrival_s + HEARTBEAT_SLACK_S
                 state.leader = (
-                    bundle.leader if due_s >= state.due_s or state.probe else state.leader
+                    bundle.leader if due_s >= state.due_s or state.probes else state.leader
                 )
-                state.due_s, state.probe, state.is_probed = max(state.due_s, due_s), None, False
+                state.due_s, state.probes, state.is_probed = max(state.due_s, due_s), {}, False
             else:
                 needs_notice = bool(state.waiting)
                 self._reports[name] = encode(bundle)
@@ -220,7 +220,7 @@ class LeaseManager:
         if self.is_leased and state.number != self._log.committed.lease:
             yield from self._send_grant()
         elif self.is_leased and self._must_stop():
-            state.is_stopping, state.probe = True, None
+            state.is_stopping, state.probes = True, {}
             if not state.is_returned:
                 state.unanswered = sorted({*state.unanswered, state.leader})
                 state.due_s = time_s + self._training.contact_wait_s
@@ -301,7 +301,7 @@ class LeaseManager:
         if timeout_s == math.inf:
             state.is_probed = True
             return
-        state.probe, state.due_s = (state.mailbox.outbox[-1].key, timeout_s), time_s + timeout_s
+        state.probes[state.mailbox.outbox[-1].key], state.due_s = timeout_s, time_s + timeout_s
 
     def _send_grant(self) -> Effects[None]:
         committed, courier, previous = self._log.committed, self._courier, self._state
