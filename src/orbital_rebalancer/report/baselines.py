@@ -10,6 +10,7 @@ from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.prediction.calibration import read_profile
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.scenario.loader import apply_overrides
@@ -52,14 +53,12 @@ def _are_close(first: RecordArray, second: RecordArray) -> bool:
 
 def predict_baseline(directory: RunDirectory, world: World, policy: str) -> TimeToTarget:
     """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
-    from orbital_rebalancer.planning.forecast import forecast_run  # only its workers need SciPy
-
     scenario, genesis = read_relocated_scenario(directory), read_genesis(directory)
     if scenario.planner.predictor != "builtin":
         raise InputError("planner.predictor is an import path, and a report imports no user code.")
     if scenario.planner.policy == "free":
         raise InputError("a run of the policy free does not record the skewed label counts.")
-    forecast = forecast_run(
+    forecast = load_forecast(
         apply_overrides(scenario, {"planner.policy": policy}),
         world,
         genesis.initial_counts,

@@ -13,6 +13,7 @@ from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runtime.model_workers import count_model_workers
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
@@ -66,9 +67,7 @@ def forecast_workload(inputs: Inputs) -> Workload:
     profile = inputs.profile
 
     def compute_workload() -> Workload:  # in a worker, since the launcher must not load solvers
-        from orbital_rebalancer.planning.forecast import forecast_run
-
-        forecast = forecast_run(
+        forecast = load_forecast(
             inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
         )
         round_count = ROUND_COUNT_MARGIN * forecast.round_count
@@ -76,8 +75,9 @@ def forecast_workload(inputs: Inputs) -> Workload:
             round_count = min(round_count, bound_workload(inputs).round_count)
         if profile.unreachable_reason:
             round_count = max(round_count, PLATEAU_ROUND_COUNT)
-        algorithms = tuple(phase.algorithm for phase in forecast.phases)
-        return Workload(round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count, algorithms)
+        return Workload(
+            round_count, MOVED_TILE_MARGIN * forecast.moved_tile_count, forecast.algorithms
+        )
 
     return call_in_worker(compute_workload)
 

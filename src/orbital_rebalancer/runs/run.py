@@ -25,6 +25,7 @@ from orbital_rebalancer.prediction.ground_training import estimate_ground_traini
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_product_code, hash_value
+from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.identity import (
     STOPPING_KEYS,
     HostOptions,
@@ -267,18 +268,14 @@ def _lock_directory(directory: RunDirectory) -> Iterator[None]:
 
 def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
     """Predict the run from the initial state alone, beside the start of the cluster."""
-    from orbital_rebalancer.planning.forecast import forecast_run
-
-    forecast = forecast_run(
+    forecast = load_forecast(
         inputs.scenario,
         inputs.world,
         inputs.label_counts,
         inputs.class_names,
         read_profile(directory),
     )
-    names = ("mission_time_s", "interval_s", "reaches_target", "round_count", "moved_tile_count")
-    values = {name: getattr(forecast, name) for name in names}
-    values["time_use"] = forecast.time_use._asdict()
+    values = msgspec.structs.asdict(forecast)
     values["ground_training_s"] = estimate_ground_training(
         inputs.scenario, inputs.world, inputs.label_counts, read_profile(directory)
     )

@@ -1,0 +1,76 @@
+"""Caches the outline of a forecast, so that `validate`, `run` and `report` compute it once."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_128_hexdigest
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.datasets.cache import lock_entry
+from orbital_rebalancer.prediction.calibration import JobProfile
+from orbital_rebalancer.runs.fingerprint import describe_settings, hash_file, hash_product_code
+from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.scenario.validation import get_input_paths
+
+
+class ForecastSummary(msgspec.Struct, frozen=True):
+    """The fields of planning.forecast.Forecast that are needed outside `plan`."""
+
+    mission_time_s: float
+    interval_s: tuple[float, float]
+    reaches_target: bool
+    stop_reason: str | None
+    round_count: int
+    moved_tile_count: int
+    algorithms: tuple[str, ...]
+    time_use: dict[str, float]
+
+
+def load_forecast(
+    scenario: Scenario,
+    world: World,
+    label_counts: IntArray,
+    class_names: Sequence[str],
+    profile: JobProfile,
+) -> ForecastSummary:
+    """Return the cached forecast, or compute it, which imports the solvers."""
+
+    def compute_summary() -> ForecastSummary:
+        from orbital_rebalancer.planning.forecast import forecast_run
+
+        forecast = forecast_run(scenario, world, label_counts, class_names, profile)
+        return ForecastSummary(
+            forecast.mission_time_s,
+            forecast.interval_s,
+            forecast.reaches_target,
+            None if forecast.reaches_target else forecast.stop_reason,
+            forecast.round_count,
+            forecast.moved_tile_count,
+            tuple(phase.algorithm for phase in forecast.phases),
+            forecast.time_use._asdict(),
+        )
+
+    planner = scenario.planner
+    if any(map(is_import_path, (planner.policy, planner.predictor, scenario.training.algorithm))):
+        return compute_summary()  # The user's code may read anything.
+    table_hashes = {
+        key: hash_file(Path(path))
+        for key, path in get_input_paths(scenario).items()
+        if key.startswith(("constellation.", "planner.policy"))
+    }
+    settings = describe_settings(scenario) | {"planner.pilot": None}  # profile has its result
+    inputs = settings, table_hashes, label_counts.tolist(), list(map(ascii, class_names)), profile
+    key = xxh3_128_hexdigest(msgspec.json.encode(("forecast", inputs, hash_product_code())))
+    with lock_entry(key) as entry:
+        path = entry / "forecast.json"
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.json.decode(path.read_bytes(), type=ForecastSummary)
+    summary = compute_summary()  # Without the lock, a stopped process blocks no other.
+    with lock_entry(key):
+        publish_file(path, [msgspec.json.encode(summary)])
+    return summary
