@@ -15,6 +15,7 @@ import pytest
 from cli_runner import COMMAND, TIMEOUT_S, is_alive, wait_until
 
 from orbital_rebalancer.records.history import read_events
+from orbital_rebalancer.records.log import decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_reader import LogReader
 
@@ -25,6 +26,15 @@ PORTS_PER_HOST = SATELLITE_COUNT + 3
 GATE_EPOCH = 6
 MIDDLE_EPOCH = 3
 """An epoch that is committed before the gate of gated_policy.py."""
+ORBIT_SETTINGS = {
+    "constellation.planes": 4,
+    "constellation.satellites_per_plane": 6,
+    "ground.archive": "false",
+    "data.tiles_per_satellite": 200,
+    "training.aggregator": "orbit",
+    "training.samples_per_round": 48,
+}
+"""A fleet that is large enough for standbys."""
 
 
 class Launcher:
@@ -139,6 +149,15 @@ def list_events(summary, type_name):
     paths = sorted(Path(summary["directory"]).glob("history/*.jsonl"))
     events = (event for path in paths for event in read_events(path))
     return [event for event in events if type(event).__name__ == type_name]
+
+
+def read_records(directory, record_type):
+    """Return the entries of every fork that have record_type. The job may be running."""
+    uri = f"{(directory / 'commit-log.sqlite').as_uri()}?mode=ro"
+    with contextlib.closing(sqlite3.connect(uri, uri=True)) as log:
+        rows = log.execute("SELECT payload FROM entries ORDER BY entry_index").fetchall()
+    records = (decode_log_record(payload) for (payload,) in rows)
+    return [record for record in records if isinstance(record, record_type)]
 
 
 def read_epochs(directory):

@@ -2,7 +2,14 @@ import contextlib
 import json
 
 import pytest
-from cluster_support import HOST_COUNT, SCENARIO, Launcher, build_options, find_free_hosts
+from cluster_support import (
+    HOST_COUNT,
+    ORBIT_SETTINGS,
+    SCENARIO,
+    Launcher,
+    build_options,
+    find_free_hosts,
+)
 from etcd_support import SECRET, require_etcd
 
 from orbital_rebalancer.base.file_lock import lock_file
@@ -52,15 +59,26 @@ def start_host(start_launcher, etcd_settings, host_addresses, tmp_path):
     return start_host
 
 
-@pytest.fixture(scope="session")
-def reference(tmp_path_factory, worker_id):
-    """The summary of a run without faults, shared by all pytest-xdist workers."""
+def run_reference(tmp_path_factory, worker_id, name, settings):
+    """Return the summary of a run without faults, shared by all pytest-xdist workers."""
     root = tmp_path_factory.getbasetemp()
-    directory = (root if worker_id == "master" else root.parent) / "cluster-reference"
+    directory = (root if worker_id == "master" else root.parent) / name
     path = directory.with_suffix(".json")
     with lock_file(directory.with_suffix(".lock")):
         if not path.exists():
-            launcher = Launcher(directory, "run", SCENARIO, "--output", directory)
+            launcher = Launcher(
+                directory, "run", SCENARIO, "--output", directory, *build_options(settings)
+            )
             with contextlib.closing(launcher):
                 path.write_text(json.dumps(launcher.wait()))
     return json.loads(path.read_text())
+
+
+@pytest.fixture(scope="session")
+def reference(tmp_path_factory, worker_id):
+    return run_reference(tmp_path_factory, worker_id, "cluster-reference", {})
+
+
+@pytest.fixture(scope="session")
+def orbit_reference(tmp_path_factory, worker_id):
+    return run_reference(tmp_path_factory, worker_id, "orbit-reference", ORBIT_SETTINGS)
