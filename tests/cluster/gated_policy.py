@@ -5,15 +5,25 @@ import os
 import time
 from pathlib import Path
 
+import msgspec
+
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.effects import AppendEntry
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
-GatedPolicy = ShuttlePolicy
+ROUND_S = 34
 GatedDeliveryPolicy = DeliveryPolicy
 _schedule_epoch = Planner.schedule_epoch
 _execute_effect = LeaderExecutor.execute_effect
+
+
+class GatedPolicy(ShuttlePolicy):
+    """Its demand follows the round count, so a fault that only costs time changes no move."""
+
+    def compute_demand(self, context):
+        time_s = ROUND_S * context.round_count
+        return super().compute_demand(msgspec.structs.replace(context, time_s=time_s))
 
 
 def schedule_gated_epoch(self, snapshot):
