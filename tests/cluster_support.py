@@ -32,7 +32,7 @@ ORBIT_SETTINGS = {
     "ground.archive": "false",
     "data.tiles_per_satellite": 200,
     "training.aggregator": "orbit",
-    "training.samples_per_round": 48,
+    "training.target_accuracy": 0.5,
 }
 """A fleet that is large enough for standbys."""
 
