@@ -6,6 +6,7 @@ Only the job's scheduled faults occur, so the log equals that of a run on real p
 from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import pairwise
 from random import Random
 from typing import Any
 
@@ -45,6 +46,12 @@ from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
 from orbital_rebalancer.simulation.memory_tensors import MemoryTensors
 from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.tile_store import TileStore
+
+
+def split_history(events: list[HistoryEvent]) -> list[list[HistoryEvent]]:
+    """Return the events of each start of the host."""
+    starts = [index for index, event in enumerate(events) if isinstance(event, HostStarted)]
+    return [events[first:stop] for first, stop in pairwise([*starts, len(events)])]
 
 
 class _Satellite(MemoryGauge):
@@ -112,22 +119,43 @@ class InProcessCluster:
         assert term is not None
         self.leader = Leader(self.leader_config, term)
         self._executor = LeaderExecutor(self, self.log, term, len(self._nodes), self.job.has_faults)
+        self._effect: effects.Effect | None = None
         self._effect_result: Any = None
         self._leader_fault: Fault | None = None
         self._handler = self.leader.run(entry.payload for entry in self.log.read_entries())
 
     def run_until_epoch(self, epoch: int) -> None:
         """Run until epoch is committed or the job has finished."""
-        while self.leader.committed.epoch < epoch:
+        while (self._effect or self.leader.committed.epoch < epoch) and self.run_step():
+            pass
+
+    def run_step(self) -> bool:
+        """Execute one effect of the coordinator, or one delivery. False once the job has ended."""
+        if self._effect is None:
             try:
-                effect = self._handler.send(self._effect_result)
+                self._effect = self._handler.send(self._effect_result)
             except StopIteration:
-                return
-            self._effect_result = result = self._execute_leader_effect(effect)
-            is_repeat = isinstance(result, effects.AttemptConditions) and result.may_have_started
-            is_due = is_repeat or isinstance(result, effects.DeadlinePassed)
-            if is_due and self._leader_fault is not None and self._leader_fault.kind == "crash":
-                self.start_leader()
+                return False
+        self._effect_result = result = self._execute_leader_effect(self._effect)
+        if result is None and isinstance(self._effect, effects.ReceiveEvent):
+            self._deliver_next()
+            return True
+        self._effect = None
+        is_repeat = isinstance(result, effects.AttemptConditions) and result.may_have_started
+        is_due = is_repeat or isinstance(result, effects.DeadlinePassed)
+        if is_due and self._leader_fault is not None and self._leader_fault.kind == "crash":
+            self.start_leader()
+        return True
+
+    def restart_job(self) -> None:
+        """Kill every node, and start them as `resume` does."""
+        satellites = range(len(self._nodes))
+        self.events += [HostStopped(), HostStarted(FORMAT_VERSION, 0, 0, len(satellites), None)]
+        self._deliveries.clear()
+        self._begun_plans.clear()
+        self._schedule = FaultSchedule(self.job.faults, satellites, self._schedule.checkpoint)
+        self.satellites = list(map(self.start_satellite, satellites))
+        self.start_leader()
 
     def read_records(self) -> list[LogRecord]:
         """Return the decoded log."""
@@ -140,7 +168,7 @@ class InProcessCluster:
             job.scenario,
             list(log.read_entries()),
             log.read_terms(),
-            [[*self.events, HostStopped()]],
+            split_history([*self.events, HostStopped()]),
             job.build_world_record(),
             job.world.contacts.rows,
             {satellite: disk.copy_files() for satellite, disk in enumerate(self.disks)},
@@ -156,9 +184,7 @@ class InProcessCluster:
             case effects.BeginAttempt() | effects.AdvanceClock():
                 return self._begin_attempt(effect)
             case effects.ReceiveEvent():
-                while (event := self._executor.poll_event()) is None:
-                    self._deliver_next()
-                return event
+                return self._executor.poll_event()
             case effects.RunInBackground() | effects.JoinBackground():
                 pass
             case _:

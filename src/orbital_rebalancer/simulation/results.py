@@ -4,15 +4,15 @@ import hashlib
 import traceback
 from collections import Counter
 from dataclasses import dataclass
-from itertools import pairwise
 
 import numpy as np
 
 from orbital_rebalancer.checker.check import CheckResult, check_history
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import HostStarted, Rewound
+from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.transfers import get_spans
+from orbital_rebalancer.simulation.driver import split_history
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
 from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
 from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
@@ -56,8 +56,7 @@ def run_seed(seed: int) -> SeedResult:
     stores = {node.endpoint: node.disk.copy_files() for node in simulation.satellites}
     world, contacts = job.build_world_record(), job.world.contacts.rows
     tensors = simulation.tensors.archive
-    starts = [index for index, event in enumerate(events) if isinstance(event, HostStarted)]
-    files = [events[first:stop] for first, stop in pairwise([*starts, len(events)])]
+    files = split_history(events)
     check = check_history(
         job.scenario, entries, log.read_terms(), files, world, contacts, stores, tensors
     )
