@@ -154,13 +154,13 @@ def apply_gauge(
 ) -> Account:
     """Return account with the debits that a disk fault has undone. No leader knows all of them.
 
-    Without an account or a gauge, the satellite assumes that it has nothing to spare at time_s.
+    Without a gauge, account may be stale, so the satellite assumes that it has no spare energy.
     """
-    if account and (
-        not gauge or (gauge.time_s, -gauge.level_wh) <= (account.time_s, -account.level_wh)
-    ):
+    if gauge is None:
+        time_s = max(time_s, account.time_s if account else 0.0)
+        gauge = Gauge(time_s, energy.get_floors(time_s).item(), 0.0, time_s, time_s)
+    elif account and (gauge.time_s, -gauge.level_wh) <= (account.time_s, -account.level_wh):
         return account
-    gauge = gauge or Gauge(time_s, energy.get_floors(time_s).item(), 0.0, time_s)
     return msgspec.structs.replace(account or EMPTY_ACCOUNT, **gauge._asdict())
 
 
