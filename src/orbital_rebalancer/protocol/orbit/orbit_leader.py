@@ -140,10 +140,10 @@ class OrbitLeader:
 
     def _begin_tenure(self) -> Effects[None]:
         """Bring the chain to the present, if another satellite led or this one was down."""
-        if self._replica.has_open_plan:
+        if was_interrupted := self._replica.has_open_plan:
             yield from self._close_open_plan()
         state, cause, self._tenure.cause = self._replica.state, self._tenure.cause, None
-        if cause or state.time_s < self._time_s:
+        if cause or was_interrupted or state.time_s < self._time_s:
             succession = Succession(
                 previous_hash=self._replica.head_hash,
                 leader=self._satellite,
