@@ -62,8 +62,8 @@ class BundleCheck:
         self.parcels: list[ParcelSent] = []
         self.received_parcels: list[ParcelSent] = []
         """A satellite receives a parcel only if it debits a load that starts with it."""
-        self._load_starts = {
-            (debit.satellite, load[0])
+        self._first_loads = {
+            (debit.satellite, *load[:2])
             for debit in history.list_events(LoadDebited)
             for load in debit.loads[:1]
         }
@@ -134,7 +134,7 @@ class BundleCheck:
         if bundle.get_arrival_s(source, parcel.index) > start_s:
             message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
             self.report_absent("causality", message, bundle.departure_s, start_s)
-        is_received = target == ground or (target, start_s) in self._load_starts
+        is_received = target == ground or (target, *parcel.segments[0]) in self._first_loads
         if is_received and not self._is_cut(parcel, arrival_s):
             self.received_parcels.append(parcel)
             arrival_s = min(arrival_s, bundle.get_arrival_s(target, parcel.index))
