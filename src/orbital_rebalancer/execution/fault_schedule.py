@@ -54,6 +54,7 @@ class FaultSchedule:
     ) -> None:
         self.checkpoint = checkpoint or FaultCheckpoint()
         self._epoch, self._epoch_start_s = 0, 0.0
+        self._has_begun = False
         self._rows, self._satellites = faults, satellites
         self._future_indices = sorted(
             (index for index, fault in enumerate(faults) if not fault.roles),
@@ -84,9 +85,10 @@ class FaultSchedule:
         while indices and _get_activation_s(fault := self._rows[indices[-1]]) <= deadline_s:
             new[f"row-{indices.pop()}"] = fault
         self._known_ids.update(new)
-        if self._epoch == 0:
+        if not self._has_begun:
+            self._has_begun = True
             self._skip_earlier_faults(new, start_s)
-        if epoch != self._epoch:
+        if epoch not in (0, self._epoch):  # a new time service starts with epoch 0
             self._epoch, self._epoch_start_s = epoch, start_s
         self.checkpoint = FaultCheckpoint(
             start_s,
