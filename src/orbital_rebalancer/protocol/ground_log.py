@@ -43,6 +43,7 @@ class GroundLog:
         self.server = VersionStore(config.model, config.evaluate)
         self.journal = ServiceJournal()
         self.entry_count = 0
+        self.head: LogRecord | None = None
         self.head_hash = self._base_hash = b""
         self.base_hashes = {0: b""}
         """Per epoch that the ground led, the hash prefix of the entry that its plan builds on."""
@@ -73,7 +74,7 @@ class GroundLog:
             self.server.add_version(checkpoint.model, None)
 
     def _apply_link(self, record: LogRecord, digest: bytes) -> None:
-        self.head_hash, prefix = digest, digest[:HASH_PREFIX_BYTES]
+        self.head, self.head_hash, prefix = record, digest, digest[:HASH_PREFIX_BYTES]
         self.digests.add(digest)
         if isinstance(record, Plan):
             self.open_plans.append((upgrade_plan(record, self._config.scenario.training), prefix))

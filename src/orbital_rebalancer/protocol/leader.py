@@ -133,7 +133,7 @@ class Leader:
         yield JoinBackground()
         yield from service.run_events()
         log.committed = replace(log.committed, epoch=log.journal.epoch)
-        stop, service.manager.stop = service.manager.stop, None
+        stop = service.manager.find_stop()
         if stop is None or self._stopping.has_result:
             return None
         return self._stopping.find_deadline_stop(math.inf) if stop[0] == "horizon" else stop

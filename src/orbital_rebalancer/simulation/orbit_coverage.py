@@ -3,12 +3,12 @@
 from collections.abc import Iterable
 from itertools import pairwise
 
+from orbital_rebalancer.protocol.orbit.lease_manager import RETURN_REASON, SILENCE_REASON
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.history import Debited, Deleted, HistoryEvent, ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
 
-LEASE_ENDS = {"revocation": "no heartbeat", "lease_return": "gave it back"}
-"""By feature, a part of Lease.reason."""
+LEASE_ENDS = {SILENCE_REASON: "revocation", RETURN_REASON: "lease_return"}
 
 
 def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -> set[str]:
@@ -19,8 +19,8 @@ def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -
         record = entry.record
         if isinstance(record, Succession):
             features.add(record.cause)
-        elif isinstance(record, Lease) and record.holder is None:
-            features.update(name for name, text in LEASE_ENDS.items() if text in record.reason)
+        elif isinstance(record, Lease) and record.reason in LEASE_ENDS:
+            features.add(LEASE_ENDS[record.reason])
         elif isinstance(record, Finish):
             features.add(f"finish_{record.status}")
         elif isinstance(record, Commit):

@@ -38,6 +38,8 @@ LEASE_ORBIT_COUNT = 4
 HEARTBEAT_SLACK_S = 2.0
 PROBE_LATENCY_FACTOR = 1.5
 MAX_WAITING_COUNT = 16
+SILENCE_REASON = "no heartbeat arrived, and a probe was not answered"
+RETURN_REASON = "the leader gave it back"
 KEEPER_ATTEMPT_COUNT = 2
 
 
@@ -78,12 +80,22 @@ class LeaseManager:
         )
         self._courier = Courier(config, self._ground, self._state.mailbox, parts)
         self._reports = {bundle: parts[bundle] for bundle, _ in self._state.waiting}
-        self.stop: Stop | None = None
-        """Set when a lease has ended in a way that ends the job."""
 
     @property
     def is_leased(self) -> bool:
         return self._log.committed.lease_holder is not None
+
+    def find_stop(self) -> Stop | None:
+        """Return why the job ends, if the chain ends with a revocation that implies that."""
+        lease = self._log.head
+        reason = lease.reason if isinstance(lease, Lease) else None
+        if reason == SILENCE_REASON and self._training.energy_budget_wh:
+            return (
+                "infeasible",
+                "the leading satellite is unreachable, and may have spent the rest of "
+                "training.energy_budget_wh",
+            )
+        return self._state.stop if reason == RETURN_REASON else None
 
     def build_status(self) -> Status:
         state, committed = self._state, self._log.committed
@@ -204,6 +216,8 @@ class LeaseManager:
             for name in sorted(saved.keys() | parts.keys())
             if parts.get(name) != saved.get(name)
         }
+        if not changes and extension is None:  # a new coordinator has repeated the call
+            return
         yield from log.append_record(
             Delivery(
                 previous_hash=head_hash,
@@ -234,17 +248,11 @@ class LeaseManager:
         return (yield from self._save_state())
 
     def _end_lease(self) -> Effects[None]:
-        state, reason = self._state, "no heartbeat arrived, and a probe was not answered"
+        state, reason = self._state, SILENCE_REASON
         if state.is_stopping:
             reason = "training has stopped"
         elif state.is_returned:
-            reason, self.stop = "the leader gave it back", state.stop
-        elif self._training.energy_budget_wh:
-            self.stop = (
-                "infeasible",
-                "the leading satellite is unreachable, and may have spent the rest of "
-                "training.energy_budget_wh",
-            )
+            reason = RETURN_REASON
         yield from self._append_lease(None, self._courier.time_s, reason)
 
     def _append_lease(self, holder: int | None, time_s: float, reason: str) -> Effects[None]:
