@@ -90,7 +90,7 @@ class CommittedState:
         retained = release_copies(
             self.retained, ownership, commit.reported, plan.get_delivered_epoch()
         )
-        if commit.leader is not None:
+        if commit.leader is not None or not self.has_archive:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
             added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))
             retained = np.concatenate((retained, added))

@@ -156,6 +156,7 @@ def _is_equal(assumed: CommittedState, committed: CommittedState) -> bool:
         and (assumed.epoch, assumed.spent_wh) == (committed.epoch, committed.spent_wh)
         and np.array_equal(assumed.levels_wh, committed.levels_wh)
         and assumed.ledger.transfers == committed.ledger.transfers
+        and np.array_equal(assumed.retained, committed.retained)
         and np.array_equal(assumed.silent, committed.silent)
         and np.array_equal(assumed.suspects, committed.suspects)
         and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)

@@ -1,7 +1,7 @@
-"""The copies that former owners keep after a provisional handoff (P1).
+"""The copies that former owners keep after a handoff in orbit, or without a ground archive (P1).
 
-A fork can be abandoned, so a copy is released only once the ground has committed the tile's last
-handoff, and its owner has since reported it intact.
+A fork can be abandoned and a disk can fail, so a copy is released only once the ground has
+committed the tile's last handoff, and its owner has since reported it intact.
 """
 
 import numpy as np

@@ -391,7 +391,7 @@ class SatelliteMachine:
         unsettled = [receipt[2:] for receipt in buffer.received]
         base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
         if base_epoch >= account.delivered_epoch:
-            retained = select_ranges(part.owned, RETAINED) if lease else []
+            retained = select_ranges(part.owned, RETAINED)
             kept = chain(owned, unsettled, retained, *account.pins.values())
             yield ReconcileStore(merge_ranges(kept), base_epoch)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
@@ -415,7 +415,7 @@ class SatelliteMachine:
             model_relay=model_relay,
             sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
             shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
-            reclaimable=select_ranges(part.owned, RECLAIMABLE) if lease else [],
+            reclaimable=select_ranges(part.owned, RECLAIMABLE),
         )
 
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:

@@ -1,0 +1,83 @@
+# A satellite leads
+
+## The problem
+On `orbit.toml`, commit 7402c9d takes 8,900 s to over a week, because every round waits for a 250 kbit/s uplink.
+The inter-satellite links need 0.15 s for the same model. A leader in orbit has no quorum and may be out of ground
+reach for half an hour, so its log must be provisional, and a partition can fork it.
+
+The model-checked lease rules were the starting point. This file records where the implementation differs from
+them, and why. `lease-simulation.md` maps each counterexample to a test.
+
+## Decisions
+
+### Epoch numbers are unique over all forks
+| Option | Cost |
+|---|---|
+| Each fork counts its own epochs, and everything is matched by plan hash | Every message, debit, history event, transfer id and checker table needs the hash. Satellites must accept lower epochs, which removes the guard against a rolled-back log. |
+| The time service numbers the plans in the order of their starts (chosen) | A chain has gaps. The number is a compressed timestamp, which a satellite with a clock could derive. |
+
+With the second, the tags, the fencing and the transfer ids did not change, and the golden results stayed the same.
+The number seeds the planner's sampling, but no decision reads a gap.
+
+### No amendments under a lease
+An amendment of epoch 10 could follow another fork's epoch 11, and the tags would no longer increase. Amendments
+exist to save an expensive uplink. In orbit a round takes 2 to 12 s, so the round is repeated instead. An epoch is
+then one call of the time service with one save at its end, which is what makes `resume` simple.
+
+### Bundles are outside the plans
+| Option | Why not, or why |
+|---|---|
+| The planner reserves hops for checkpoints, as it does for tiles | Every relay must be in that epoch's forest. In `pairwise` almost none is, and the ground's own messages would need a second mechanism. Not built. |
+| A parcel reserves its link when it starts | A plan that starts 0.1 s later may need the same link, and the planner does not know other nodes' parcels. Not built. |
+| A parcel has the lowest priority, and its hop runs when it **ends** (chosen) | By then every plan that overlaps it is known, so it fills the gaps. Its effect on the receiver happens at the present time. |
+
+The price is that a hop is debited after it began. `admit_loads` takes it from the margin that earlier debits left,
+less the income since. Under `--policy full` on 80 satellites, tile traffic raises a checkpoint's median latency
+from 11.5 s to 23 s.
+
+**A wrong guess:** one FIFO queue per contact. It worked without faults. With a 60 s partition, three forks sent
+checkpoints into the same downlinks, and heartbeats waited behind them for 41 s at the median, not 0.3 s. The ground
+revoked two healthy leases, ran out of keepers, and uplinked the model for 300 s: 838 s against 378 s without the
+fault. Three changes followed: parcels without tensors interrupt the others, the last three relays keep a checkpoint
+and each is tried twice, and relays drop the tensors of a revoked lease. They were not measured separately.
+
+### Checkpoints are not striped
+Four stripes would land a checkpoint in 2.5 s, not 10 s, but then no relay holds the whole model for the next lease,
+and there are four times as many hops to execute. Successive checkpoints use different downlinks instead. Only a
+bundle that needs over 30 s of one link is cut.
+
+### Reports are incremental
+A report that repeats every unconfirmed entry needs no reordering on the ground. But in `pairwise` a notice may never
+catch the leader: 1,000 epochs of 10 kB in each of 1,000 reports. Each entry is therefore sent once. The ground holds
+up to 16 reports that overtook another, and the leader sends everything again when a notice shows a loss.
+
+### The gauge replaces energy allowances
+Per-satellite allowances (rules 9 to 11) protect the reserve after a wiped disk, and the job's budget across forks.
+For the reserve, a satellite now serves one plan at a time and reads its battery gauge after a restart. If its host
+has lost the gauge too, it assumes that it has nothing to spare. For the budget, equal shares would starve a moving
+cohort, in which 20 of 600 satellites do the work. A job with a budget therefore allows no second fork. That is
+weaker: losing its leader for good ends the job.
+
+### Pins replace per-tile stamps
+A stamp per tile needs a new journal record and index. A satellite instead pins the ranges of each receipt in its
+account, until a plan shows that the ground has decided that epoch. It deletes nothing on a plan that knows less than
+it does.
+
+### A lost tile returns to its former owner
+Copying it again needs a route and a new kind of transfer. Handing the ownership back needs only a receipt.
+
+### The planner runs in the time service's process
+The design has the leading satellite plan. Its request is the snapshot that it built, and the planner is a pure
+function, so the information and the charges are the same. Running it in the satellite's process costs each new leader
+0.33 s of imports and 0.65 s to generate the contacts up to 6,000 s, before the planner's own caches. `pairwise` changes
+leader hundreds of times. In the coordinator's process, the next epoch is also planned while the present one runs. For
+that, reported shortfalls and accuracies enter the snapshot one epoch late.
+
+### The queue is not journaled
+Each satellite stores its own wake-up and parcels. A new coordinator polls them all, which rebuilds the queue. A
+journal would add a replicated write to each of the thousands of hops.
+
+## A bug that the first real run hid
+Adding fields gave `Account` more than 15 keys, so MessagePack used another map header, and the journal's scanner no
+longer recognized its frames. Every restart lost the account. One existing test failed, and the summary showed 600
+unscheduled faults.
