@@ -87,9 +87,9 @@ class CommittedState:
         ownership = self.ownership.assign_ranges(commit.lost, commit.lost["satellite"], True)
         sizes = commit.handoffs["stop"] - commit.handoffs["first"]
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
-        retained = release_copies(
-            self.retained, ownership, commit.reported, plan.get_delivered_epoch()
-        )
+        is_verified = commit.reported.copy()
+        is_verified[list(commit.truncated_reports)] = False
+        retained = release_copies(self.retained, ownership, is_verified, plan.get_delivered_epoch())
         if commit.leader is not None or not self.has_archive:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
             added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))

@@ -193,6 +193,9 @@ class EpochOutcome:
             previous_hash=previous_hash,
             epoch=self.plans[0].epoch,
             returns=self._list_returns(),
+            truncated_reports=tuple(
+                sorted(key for key, item in self.total.reports.items() if item.has_more_losses)
+            ),
             time_s=time_s,
             outage_s=self.outage_s,
             model=model,

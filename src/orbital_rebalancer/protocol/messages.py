@@ -148,6 +148,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     lacks_replica: bool = False
     reclaimed: Ranges = []
     """Its intact copies of tiles that their owners have lost."""
+    has_more_losses: bool = False
+    """Whether lost was truncated."""
 
 
 class ReportMessage(LinkMessage, frozen=True):

@@ -33,12 +33,19 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
 
     Tiles without a receipt are not handed off, and a later report names the other lost tiles.
     """
-    limit = max((max(len(report.lost), len(report.receipts)) for report in reports), default=0)
+    limit = max(
+        (len(rows) for item in reports for rows in (item.lost, item.receipts, item.reclaimed)),
+        default=0,
+    )
     while limit > 1 and len(encode(reports)) > byte_count:
         limit //= 2
         reports = [
             msgspec.structs.replace(
-                report, lost=report.lost[:limit], receipts=report.receipts[:limit]
+                report,
+                lost=report.lost[:limit],
+                receipts=report.receipts[:limit],
+                reclaimed=report.reclaimed[:limit],
+                has_more_losses=report.has_more_losses or len(report.lost) > limit,
             )
             for report in reports
         ]

@@ -174,6 +174,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """What the leader planned for bundles since the last commit. It counts against the budget."""
     returns: tuple[tuple[int, int, int], ...] = ()
     """(satellite, first, stop) of missing tiles that pass back to a former owner with a copy."""
+    truncated_reports: tuple[int, ...] = ()
+    """The satellites that have lost more tiles than their reports had room for."""
 
     def get_round(self) -> RoundOutcome | ModelVersion | None:
         """Return the round that this epoch completed, wherever it was led."""
