@@ -221,7 +221,11 @@ class SatelliteMachine:
 
     def read_account(self, time_s: float) -> Effects[Account]:
         """Return the account, corrected by the battery's gauge."""
-        return apply_gauge(self._config.energy, self._account, (yield ReadGauge()), time_s)
+        gauge = yield ReadGauge()
+        account = apply_gauge(self._config.energy, self._account, gauge, time_s)
+        if gauge is None:  # income accrues from now on
+            yield from self._save_account(account, time_s)
+        return account
 
     def read_level_wh(self, time_s: float) -> Effects[float]:
         account = yield from self.read_account(time_s)
@@ -366,6 +370,10 @@ class SatelliteMachine:
             config.energy, previous_account, satellite, tag, plan.header, bound_wh, hops, training
         )
         if debit is None:
+            if lease and previous_account and lease.number > previous_account.lease:
+                # Otherwise the revoked fork would occupy it again before each plan of this one.
+                account = replace(previous_account, lease=lease.number)
+                yield from self._save_account(account, plan.time_s)
             return None
         account, level_wh, admission, loads = debit
         is_reserved = (part.hops["kind"] == HopKind.TILES) & (admission == Admission.ALL)
