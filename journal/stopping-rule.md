@@ -61,3 +61,19 @@ Filling a 400 MB file system under a running job showed that a nearly full disk 
 one. In 2 of 8 tries the model changed, and one of those exited 0 and then failed its check. Satellites
 refused tiles as they do under a scheduled fault, and a short write could drop history events in silence.
 Both now stop the run. In 8 of 8 further tries, `resume` then gave the same model.
+
+## No plateau before the data has had its turn
+
+Without inter-satellite links, one satellite with 100 tiles ran 200 rounds during its first ground pass. The run
+"plateaued" after 6% of an orbit. The rule asked whether the data was intact, but not whether it had been in reach.
+
+A plateau now needs 80% of every class on satellites that have been eligible, and that share must not have grown by
+5% during the second half of the versions. Eligibility counts, not training, because the planner may leave
+satellites out for good. The 80% is waived after a day, when every orbit has passed every station that it can.
+Waiting one orbit was the alternative, but a plane can stay out of a station's reach for many orbits. The cost is
+that a hopeless job on a partly unreachable fleet runs for a mission day. The case above now reaches its target, in
+948 s and 1,218 rounds.
+
+A version may span many rounds, so the test needs 200 rounds and 20 versions. A round that lacks a class used to
+restart the window, which would never end a job of small cohorts. Now each class must have been sampled in the
+second half.
