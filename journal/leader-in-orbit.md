@@ -41,6 +41,12 @@ revoked two healthy leases, ran out of keepers, and uplinked the model for 300 s
 fault. Three changes followed: parcels without tensors interrupt the others, the last three relays keep a checkpoint
 and each is tried twice, and relays drop the tensors of a revoked lease. They were not measured separately.
 
+**A second wrong guess:** that bundles are too cheap to plan for. A downlink takes 0.17 Wh, and plans used all of
+a drained relay's income. On 24 satellites under `full`, one checkpoint arrived between 330 s and 1,000 s. Satellites
+that see a station within 900 s now keep the energy for two checkpoints, and the router avoids relays that the leader
+believes drained. A job of that kind then ended at 278 s, with no checkpoint slower than 26 s. The reserve alone gives
+7 versions instead of 2 in a 600 s job of six nearly drained satellites.
+
 ### Checkpoints are not striped
 Four stripes would land a checkpoint in 2.5 s, not 10 s, but then no relay holds the whole model for the next lease,
 and there are four times as many hops to execute. Successive checkpoints use different downlinks instead. Only a

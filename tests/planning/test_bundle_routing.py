@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.constellation.contacts import ContactPlan
 from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.planning.scheduling import budget
 from orbital_rebalancer.protocol.orbit.calls import Parcel
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.arrays import CONTACT, HOP
 from orbital_rebalancer.records.routes import RouteRequest
-from orbital_rebalancer.simulation.jobs import build_small_job
+from orbital_rebalancer.simulation.driver import InProcessCluster
+from orbital_rebalancer.simulation.jobs import build_custom_job, build_small_job
 
 GROUND = 6
 
@@ -75,3 +77,31 @@ def test_parcel_uses_the_time_that_plans_and_urgent_parcels_leave(
     parcel = Parcel("bundle", "Report", 0, 1, GROUND, 1000.0, 100, (0,), 0.0, 1, pauses=pauses)
     hop = occupancy.find_transmission(parcel, build_world((0, 1, 0, end_s)).contacts.rows)
     assert (hop.segments, hop.is_complete) == (expected_segments, is_complete)
+
+
+def test_bundle_avoids_a_relay_that_cannot_afford_the_downlink():
+    world = build_world((0, 1, 0, 100), (1, GROUND, 0, 100), (0, GROUND, 50, 150))
+    request = RouteRequest(0, GROUND, 0.0, 1000.0)
+    assert list_paths(world, route_bundle(world, request)) == [[1, GROUND]]
+    request = replace(request, spare_wh=np.array([1.0, 0.1, 1, 1, 1, 1]))
+    assert list_paths(world, route_bundle(world, request)) == [[GROUND]]
+
+
+def count_versions_at_the_reserve():
+    settings = {
+        "training.aggregator": "orbit",
+        "training.horizon_s": 600,
+        "ground.rate_bps": 20e6,
+        "energy.initial_wh": 48.5,
+        "energy.allowance_wh_per_orbit": 70,
+        "energy.eclipse_factor": 1,
+    }
+    cluster = InProcessCluster(build_custom_job(settings))
+    cluster.run_until_epoch(1000)
+    return cluster.leader.committed.model_version
+
+
+def test_training_leaves_energy_for_the_downlinks(monkeypatch):
+    version_count = count_versions_at_the_reserve()
+    monkeypatch.setattr(budget, "RESERVED_CHECKPOINT_COUNT", 0)
+    assert version_count >= max(2 * count_versions_at_the_reserve(), 3)

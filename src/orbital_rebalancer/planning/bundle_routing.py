@@ -6,6 +6,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.energy import sum_energy_wh
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.arrays import HOP, TRAINING
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -13,6 +14,8 @@ from orbital_rebalancer.records.routes import RouteRequest, Routing
 MAX_FRAGMENT_S = 30.0
 """A bundle that occupies a link for longer is cut, so that it can use several links and passes."""
 MAX_FRAGMENT_COUNT = 256
+RECHARGE_S = 300.0
+"""A hop that one of its ends cannot afford now is assumed to be affordable after this time."""
 FIRST_WINDOW_S = 60.0
 MAX_WINDOW_S = 2 * 86400.0
 
@@ -81,6 +84,12 @@ def _search_contacts(
     starts_s, durations_s = rows["start_s"].copy(), bits / rows["rate_bps"]
     for position in np.flatnonzero(np.isin(indices, list(free_s))).tolist():
         starts_s[position] = max(starts_s[position], free_s[int(indices[position])])
+    if request.spare_wh is not None:
+        energy = world.energy
+        for nodes, powers_w in (sources, energy.transmit_w), (targets, energy.receive_w):
+            costs_wh = durations_s * powers_w.take(nodes, mode="clip") / HOUR_S
+            is_drained = (nodes < ground) & (request.spare_wh.take(nodes, mode="clip") < costs_wh)
+            starts_s[is_drained] = np.maximum(starts_s[is_drained], request.ready_s + RECHARGE_S)
     is_usable = ~np.isin(targets, request.avoided_nodes)
     is_usable &= ~np.isin(indices, request.avoided_contacts)
     is_usable &= (targets != ground) | (request.destination == ground)

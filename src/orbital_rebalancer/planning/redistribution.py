@@ -177,6 +177,7 @@ class Redistributor:
             return PackedTransfers(plan)
         budget, deadline_s = self._budget, draft.forest.deadline_s
         _, reserves_wh = budget.get_relay_reserves(deadline_s)
+        reserves_wh = reserves_wh + budget.compute_downlink_reserves(snapshot)
         # A satellite stays eligible only if it starts the next round with a batch's energy.
         batch_size = self._strategy.get_option(state.decision.action).demand.min_sample_count
         batch_wh = 2 * budget.leaf_wh + batch_size * budget.sample_wh

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from orbital_rebalancer.base.arrays import FloatArray
+
 
 class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     """A bundle that waits at source from ready_s. The node satellite_count is the ground."""
@@ -15,6 +17,8 @@ class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     avoided_nodes: tuple[int, ...] = ()
     avoided_contacts: tuple[int, ...] = ()
     is_divisible: bool = True
+    spare_wh: FloatArray | None = None
+    """What the sender believes that each satellite can spend now."""
 
 
 class Routing(msgspec.Struct, frozen=True, tag=True):

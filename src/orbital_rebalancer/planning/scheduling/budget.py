@@ -9,8 +9,10 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.forest import Forest, Roles
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
+from orbital_rebalancer.records.recipe import FLOAT_BITS
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.checkpoint import CHECKPOINT_BITS
 from orbital_rebalancer.training.cost import RoundCost
 
 SLACK_WH = 1e-6
@@ -27,6 +29,12 @@ TYPICAL_LINK_WINDOW_S = 300.0
 
 MAX_RELAY_CAPACITY_SHARE = 0.25
 """Bound on the relay reserve, as a share of the battery's capacity above the floor."""
+
+RESERVED_CHECKPOINT_COUNT = 2
+DOWNLINK_WINDOW_S = 900.0
+DOWNLINK_SLOT_S = 60.0
+MAX_DOWNLINK_CAPACITY_SHARE = 0.05
+"""A satellite with a downlink in the window keeps the energy for that many checkpoints."""
 
 
 def count_samples(cost: RoundCost, work: FloatArray) -> FloatArray:
@@ -112,6 +120,7 @@ class EnergyBudget:
             RELAY_INCOME_SHARE * self.mean_income_w, 2 * self.leaf_wh * HOUR_S / 10
         )
         self._relaying_energy = replace(energy, idle_w=energy.idle_w + relay_w)
+        self._downlink_reserves = -1, np.zeros(world.satellite_count)
 
     def get_relay_reserves(self, time_s: float | FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the floors at time_s and the relay reserves above them."""
@@ -122,12 +131,34 @@ class EnergyBudget:
         limits_wh = MAX_RELAY_CAPACITY_SHARE * np.maximum(energy.battery_wh - floors_wh, 0)
         return floors_wh, np.minimum(reserves_wh, limits_wh)
 
+    def compute_downlink_reserves(self, snapshot: PlannerInput) -> FloatArray | float:
+        """Return what a leader in orbit leaves to the satellites that will soon see a station."""
+        if snapshot.leader is None:
+            return 0.0
+        slot = int(snapshot.time_s // DOWNLINK_SLOT_S)
+        if self._downlink_reserves[0] != slot:
+            world, start_s = self._world, slot * DOWNLINK_SLOT_S
+            indices = world.contacts.get_overlapping(start_s, start_s + DOWNLINK_WINDOW_S)
+            rows = world.contacts.rows[indices]
+            rows = rows[
+                (rows["source"] < world.satellite_count) & (rows["target"] >= world.satellite_count)
+            ]
+            bits = RESERVED_CHECKPOINT_COUNT * self._model_bits * CHECKPOINT_BITS / FLOAT_BITS
+            durations_s = np.zeros(world.satellite_count)
+            np.maximum.at(durations_s, rows["source"], bits / rows["rate_bps"])
+            capacities_wh = world.energy.battery_wh - world.energy.reserve_wh
+            reserves_wh = durations_s * world.energy.transmit_w / HOUR_S
+            limits_wh = MAX_DOWNLINK_CAPACITY_SHARE * capacities_wh
+            self._downlink_reserves = slot, np.minimum(reserves_wh, limits_wh)
+        return self._downlink_reserves[1]
+
     def compute_spare_energy(
         self, snapshot: PlannerInput, time_s: float | FloatArray, spent_wh: float | FloatArray = 0.0
     ) -> FloatArray:
         """Return what each satellite can spend by time_s besides spent_wh and its relay reserve."""
         energy = self._world.energy
         floors_wh, reserves_wh = self.get_relay_reserves(time_s)
+        reserves_wh = reserves_wh + self.compute_downlink_reserves(snapshot)
         levels_wh = (
             snapshot.levels_wh + energy.get_net_income_wh(snapshot.time_s, time_s) - spent_wh
         )

@@ -201,8 +201,8 @@ class Courier:
         nodes, contacts = parcel.avoided_nodes, parcel.avoided_contacts
         if call.is_sent and len(parcel.route) > 1:
             nodes += (call.target,)
-        elif call.is_sent:
-            contacts += parcel.route
+        elif call.is_sent or (call.segments and call.target == self._ground):
+            contacts += parcel.route  # a relay that cannot afford a downlink may afford a detour
         # Otherwise this node was down or lacked the energy, or the contact closed.
         delay_s = 0.0 if call.is_sent else RETRY_DELAY_S * (4**parcel.failure_count - 1)
         ready_s = self.time_s + delay_s

@@ -72,6 +72,7 @@ class LeaderOutbox:
     ) -> None:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
+        self._energy = config.energy
         budget_wh = config.scenario.training.energy_budget_wh or math.inf
         self._allowance_wh = (1 - NOTICE_BUDGET_SHARE) * budget_wh
 
@@ -156,7 +157,8 @@ class LeaderOutbox:
             is_expired=courier.time_s >= replica.notice.expiry_s,
             stop=stop,
         )
-        request = courier.build_request(self._ground, report)
+        spare_wh = replica.state.levels_wh - self._energy.get_floors(courier.time_s)
+        request = replace(courier.build_request(self._ground, report), spare_wh=spare_wh)
         routing: Routing = yield AskService(request)
         if downlink.in_flight and has_checkpoint:
             unloaded: Routing = yield AskService(replace(request, free_s={}))
