@@ -8,9 +8,19 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.files import publish_file, sync_path
-from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEvent
+from orbital_rebalancer.records.history import (
+    BundleReceived,
+    Deleted,
+    DiskDamaged,
+    HistoryEvent,
+    LoadDebited,
+    Stepped,
+    StepRepeated,
+)
 
 _ENCODER = msgspec.json.Encoder()
+_UNBUFFERED_EVENTS = (Deleted, DiskDamaged, LoadDebited, BundleReceived, StepRepeated, Stepped)
+"""These precede a change of the disk, which outlives the process without any message."""
 
 SYNC_INTERVAL_S = 0.25
 
@@ -50,9 +60,9 @@ class HistoryWriter:
         self._events: list[HistoryEvent] = []
 
     def record(self, event: HistoryEvent) -> None:
-        """Queue event. Deletions and damage are written at once: they precede no message."""
+        """Queue event until the next message leaves."""
         self._events.append(event)
-        if isinstance(event, Deleted | DiskDamaged):
+        if isinstance(event, _UNBUFFERED_EVENTS):
             self.flush()
 
     def write(self, event: HistoryEvent) -> None:

@@ -29,6 +29,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Wake,
 )
 from orbital_rebalancer.protocol.orbit.courier import Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
@@ -183,7 +184,7 @@ class LeaseManager:
             name, keepers = extension
             report, round_count, loss = self._get_report(name), log.committed.round_count, None
             for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
-                record, head_hash = yield from log.journal_entry(zlib.decompress(entry))
+                record, head_hash = yield from log.journal_entry(decompress_entry(entry))
                 digests.add(head_hash)
                 if isinstance(record, Commit) and record.round is not None:
                     round_count, loss = round_count + 1, record.round.loss

@@ -1,16 +1,13 @@
 """How entries and notices change the fork that a leader or a standby holds."""
 
-import zlib
-
 from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica
+from orbital_rebalancer.protocol.orbit.entry_codec import compress_entry, decompress_entry
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, decode_log_record
 
-COMPRESSION_LEVEL = 1
-
 
 def get_open_plan(replica: Replica) -> Plan:
-    plan = decode_log_record(zlib.decompress(replica.tail[-1][1]))
+    plan = decode_log_record(decompress_entry(replica.tail[-1][1]))
     assert isinstance(plan, Plan), "the caller checks has_open_plan"
     return plan
 
@@ -25,7 +22,7 @@ def append_entry(replica: Replica, payload: bytes) -> LogRecord:
     elif isinstance(record, Succession):
         replica.state = replica.state.apply_change_of_leader(record)
     replica.has_open_plan = isinstance(record, Plan)
-    replica.tail.append((digest, zlib.compress(payload, COMPRESSION_LEVEL)))
+    replica.tail.append((digest, compress_entry(payload)))
     return record
 
 

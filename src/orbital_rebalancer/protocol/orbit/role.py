@@ -29,6 +29,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Wake,
 )
 from orbital_rebalancer.protocol.orbit.courier import KEEPER_COUNT, Courier, Mailbox, join_fragments
+from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
 from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
 from orbital_rebalancer.protocol.orbit.tenure import Tenure
@@ -242,7 +243,7 @@ class OrbitRole:
         """Append the entries and repeat their step. Return whether the replica is still usable."""
         for _, entry in bundle.entries:
             plan = get_open_plan(replica) if replica.has_open_plan else None
-            record = append_entry(replica, zlib.decompress(entry))
+            record = append_entry(replica, decompress_entry(entry))
             if plan is not None and isinstance(record, Commit) and record.round is not None:
                 if not (yield from self._debit_step(plan)):
                     return False
