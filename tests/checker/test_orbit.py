@@ -166,6 +166,13 @@ def broadcast_initial_model_in_every_round(run):
     run.edit_events(ModelEncoded, lambda event: {"source_hash": step.before.parameter_hash})
 
 
+@expect_code("wrong-base-model")
+def omit_frozen_weights_from_first_round(run):
+    plan = run.find_record(Plan, lambda plan: plan.round)
+    recipe = replace(plan.schedule.recipe, omits_frozen=True)
+    run.edit_record(plan, schedule=replace(plan.schedule, recipe=recipe))
+
+
 @expect_code("wrong-server-step")
 def step_from_initial_state_in_every_round(run):
     _, step = run.find_event(Stepped)

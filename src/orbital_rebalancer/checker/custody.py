@@ -60,7 +60,7 @@ class Custody:
         """Copies from a damaged disk, whose recorded arrival epoch may be an old one."""
         self._is_damaged = False
         """A fault struck after the last recovery, which reads every tile."""
-        self._follows_gap = False
+        self._follows_gap = self._has_frozen_weights = False
         self._journal_byte_count = 0
 
     def replay_events(self) -> list[Debited | LoadDebited]:
@@ -130,6 +130,7 @@ class Custody:
             absent = unowned if self._held == owned else self._held.find_absent(ranges)
             require_empty(absent, "trained-absent-tile", epoch, "trained without holding")
             require_empty(find_repeated(ranges), "tile-trained-twice", epoch, "trained twice on")
+            self._check_frozen_weights(epoch)
         elif type(event) is Stored:
             repeated = self._held.find_present(event.ranges) + find_repeated(event.ranges)
             require_empty(repeated, "stored-twice", event.epoch, "stored a second copy of")
@@ -153,6 +154,16 @@ class Custody:
             self._apply_recovery(event)
         elif type(event) is DiskDamaged:
             self._is_damaged = True
+            self._has_frozen_weights &= event.kind != "wipe_disk"
+
+    def _check_frozen_weights(self, epoch: int) -> None:
+        """A broadcast may omit the frozen weights only for a trainer that has received them."""
+        if not self._log.epochs[epoch - 1].plans[0].schedule.get_recipe().omits_frozen:
+            self._has_frozen_weights = True
+        elif not self._has_frozen_weights:
+            message = f"epoch {epoch}: satellite {self._satellite} lacks the frozen weights"
+            is_in_gap = self._history.has_gap_between(0, epoch)
+            self._findings.add_missing_evidence("wrong-base-model", message, is_in_gap)
 
     def _collect_required(self) -> TileSet:
         """Return the tiles owned on the ground's chain, or receipted for a commit that joins it."""
@@ -207,6 +218,7 @@ class Custody:
             if epoch >= stop_epoch or self._log.epochs[epoch - 1].base.lease is None:
                 continue
             epochs = range(self._log.durabilities[epoch].last_epoch + 1, stop_epoch)
+            pending.remove(change.returned)  # it had no copy to retain
             for sent, target in zip(change.sent, change.targets, strict=True):
                 if deleted := pending.find_present([sent]):
                     pending.remove(deleted)

@@ -1,0 +1,54 @@
+"""The summary of a run on real processes whose leading satellite was cut off."""
+
+import json
+import shutil
+
+import pytest
+from checker.conftest import SETTINGS, record_run
+from checker.recording import get_codes
+from checker.test_orbit import SETTINGS as ORBIT_SETTINGS
+
+from orbital_rebalancer.checker.check import check_run
+
+
+@pytest.fixture(scope="module")
+def forked_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("forked")
+    faults_path = directory / "faults.csv"
+    faults_path.write_text("time_s,kind,target,duration_s\n20,partition,leader,20\n")
+    settings = ORBIT_SETTINGS | {
+        "constellation.planes": 3,
+        "constellation.altitude_km": 8000,
+        "links.max_range_km": 26000,
+        "training.model": "mlp",
+        "training.tiles_per_s": 8,
+        "training.min_participation": 0.5,
+        "planner.policy": "none",
+    }
+    return record_run(directory / "run", SETTINGS | settings | {"faults.schedule": faults_path})
+
+
+def test_forked_run_passes(forked_directory):
+    result = check_run(forked_directory)
+    assert (result.violations, result.verdict) == ([], "passed")
+    summary = json.loads((forked_directory / "summary.json").read_text())
+    assert summary["abandoned_round_count"] > 0
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "mission_time_s",
+        "round_count",
+        "model_version",
+        "abandoned_round_count",
+        "surplus_round_count",
+        "leader_change_count",
+        "energy_wh",
+    ],
+)
+def test_understated_figure_fails(forked_directory, tmp_path, key):
+    path = shutil.copytree(forked_directory, tmp_path / "run") / "summary.json"
+    summary = json.loads(path.read_text())
+    path.write_text(json.dumps(summary | {key: summary[key] - 1}))
+    assert get_codes(check_run(path.parent)) == {"summary-mismatch"}
