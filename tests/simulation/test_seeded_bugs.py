@@ -7,6 +7,7 @@ from unittest import mock
 import msgspec
 import numpy as np
 import pytest
+from orbit_support import wrap_function
 
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.execution.job import Job
@@ -26,12 +27,6 @@ from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.storage.tile_store import TileStore
 
 MAX_SEED_COUNT = 300
-
-
-def wrap_function(patch, owner, name):
-    """Replace owner.name by the decorated function, which receives the original first."""
-    original = getattr(owner, name)
-    return lambda wrapper: patch.setattr(owner, name, lambda *args: wrapper(original, *args))
 
 
 def issue_receipt_before_sync(patch):

@@ -1,0 +1,161 @@
+"""Directed versions of the failures that simulator seeds found."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from orbit_support import (
+    ScriptedPlanner,
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    list_version_times_s,
+    run_job,
+    wrap_function,
+)
+
+from orbital_rebalancer.execution.fault_schedule import FaultSchedule
+from orbital_rebalancer.protocol import sum_relay
+from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
+from orbital_rebalancer.protocol.orbit.bundles import Replication
+from orbital_rebalancer.protocol.orbit.role import OrbitRole
+from orbital_rebalancer.records.history import ParcelSent
+from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory):
+    return build_mesh_job(tmp_path_factory.mktemp("mesh"), **{"ground.archive": False})
+
+
+@pytest.fixture(scope="module")
+def delivery_job(tmp_path_factory):
+    """Three tiles move from sat1 to sat3."""
+    policy = "orbital_rebalancer.simulation.jobs:DeliveryPolicy"
+    settings = {"ground.archive": False, "planner.policy": policy}
+    return build_mesh_job(tmp_path_factory.mktemp("delivery"), **settings)
+
+
+def run_until(cluster, is_done=lambda: False):
+    while not is_done() and cluster.run_step():
+        pass
+
+
+def test_owner_with_other_losses_releases_copies_unless_its_report_is_truncated(
+    delivery_job, monkeypatch
+):
+    def count_retained_rows():
+        cluster = run_job(delivery_job, [build_fault("wipe_disk", (3,), 0.5, 0.5)])
+        assert cluster.leader.committed.moved_tile_count > 0
+        return len(cluster.leader.committed.retained)
+
+    assert count_retained_rows() == 0
+
+    @wrap_function(monkeypatch, sum_relay, "truncate_reports")
+    def leave_no_room(original, reports, byte_count):
+        return original(reports, 0)
+
+    assert count_retained_rows() > 0
+
+
+def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch):
+    @wrap_function(monkeypatch, OrbitRole, "_open_bundle")
+    def delay_until_dismissal(original, self, bundle):
+        if isinstance(bundle, Replication) and bundle.takeover_s < math.inf:
+            delayed.append(bundle)
+            return
+        yield from original(self, bundle)
+        while self._member.satellite == 1 and delayed:
+            yield from original(self, delayed.pop(0))
+
+    delayed = []
+    planner = ScriptedPlanner(job.planner, standbys=(1,))
+
+    @wrap_function(monkeypatch, planner, "schedule_epoch")
+    def end_after_one_round(original, snapshot):
+        schedule = original(snapshot)
+        return replace(schedule, deadline_s=math.inf) if snapshot.epoch > 2 else schedule
+
+    cluster = build_cluster(job, planner=planner)
+    run_until(cluster)
+    assert not delayed
+    assert not cluster.satellites[1].machine.has_replica
+
+
+def test_revoked_fork_does_not_keep_its_satellites_occupied(job):
+    cluster = run_job(job, [build_fault("partition", (0, 1), 15, 80)])
+    commit = list_records(cluster, Commit)[-1]
+    assert commit.leader != 0
+    assert commit.reported.all()
+
+
+def test_relays_without_a_gauge_or_account_recharge(job):
+    cluster = build_cluster(job)
+    for node in cluster._nodes[2:]:
+        node.gauge = None
+    run_until(cluster)
+    assert list_version_times_s(cluster)
+
+
+def test_account_without_a_gauge_is_not_trusted(job):
+    energy = job.get_energy_model(0)
+    account = apply_gauge(energy, replace(EMPTY_ACCOUNT, level_wh=66.0), None, 50.0)
+    assert (account.time_s, account.level_wh) == (50.0, energy.get_floors(50.0).item())
+
+
+def test_parcels_of_a_stale_disk_are_not_sent_in_the_past(job):
+    cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, standbys=(1,)))
+    run_until(
+        cluster, lambda: isinstance(event := cluster.events[-1], ParcelSent) and event.source == 0
+    )
+    old_files = cluster.disks[0].copy_files()
+    cluster.run_until_epoch(3)
+    cluster.disks[0].replace_files(old_files)
+    event_count, time_s = len(cluster.events), cluster.leader.committed.time_s
+    cluster.restart_job()
+    run_until(cluster)
+    parcels = [event for event in cluster.events[event_count:] if isinstance(event, ParcelSent)]
+    assert min(parcel.segments[0][0] for parcel in parcels) >= time_s
+
+
+def test_leader_that_loses_its_commit_closes_the_open_transfers(job):
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: len(list_records(cluster, Commit)) == 3)
+    assert len(list_records(cluster, Commit)[-1].handoffs)
+    cluster.start_leader()
+    run_until(cluster)
+    assert list_records(cluster, Succession)[1].cause == "restart"
+    assert get_violation_codes(cluster) == set()
+
+
+def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
+    job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2})
+    cluster = build_cluster(job, [build_fault("partition", (0, 1), 15, 400)])
+    run_until(cluster, lambda: cluster.leader.committed.lease == 2)
+    cluster.restart_job()
+    run_until(cluster)
+    assert len(list_records(cluster, Lease)) == 2
+    assert "may have spent" in list_records(cluster, Finish)[0].reason
+
+
+def test_lease_can_return_to_the_ground_after_every_round(job):
+    cluster = run_job(job, successors=dict.fromkeys(range(2, 40, 2), 4))
+    assert np.count_nonzero([lease.holder is None for lease in list_records(cluster, Lease)]) > 5
+    assert get_violation_codes(cluster) == set()
+
+
+def test_new_time_service_fires_no_fault_again():
+    schedule = FaultSchedule([build_fault("wipe_disk", (0,), 5, 50)], range(1))
+    schedule.begin_attempt(1, 0, 10, {})
+    assert schedule.begin_attempt(2, 10, 20, {}).fired
+    assert not any(schedule.begin_attempt(0, time_s, time_s, {}).fired for time_s in (11, 12))
+
+
+def test_fault_is_armed_again_if_a_new_time_service_goes_back():
+    schedule = FaultSchedule([build_fault("pause", (0,), 5, 50)], range(1))
+    schedule.begin_attempt(1, 0, 10, {})
+    assert schedule.begin_attempt(1, 60, 60, {}).paused == set()
+    assert schedule.begin_attempt(0, 10, 10, {}).paused == {0}

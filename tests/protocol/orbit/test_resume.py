@@ -1,0 +1,58 @@
+"""Stopping and resuming the whole job changes neither the log nor the model."""
+
+import os
+
+import pytest
+from orbit_support import (
+    ScriptedPlanner,
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+)
+
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import Succession
+
+STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
+"""With 1, the job is stopped after every step that changes anything that survives a restart."""
+
+
+@pytest.mark.parametrize(
+    ("cause", "horizon_s", "standbys", "successors", "faults"),
+    [
+        ("handover", 35, (1,), {3: 2}, []),
+        ("takeover", 45, (1,), {}, [build_fault("partition", (0, 2, 4), 8, 25)]),
+        ("lease", 70, (), {}, [build_fault("wipe_disk", (0,), 15, 40)]),
+    ],
+)
+def test_restart_after_any_step_gives_the_same_run(
+    tmp_path, cause, horizon_s, standbys, successors, faults
+):
+    job = build_mesh_job(tmp_path, **{"training.horizon_s": horizon_s})
+    planner = ScriptedPlanner(job.planner, standbys, successors)
+    expected, step_count, stop_steps = build_cluster(job, faults, planner), 0, {}
+    while expected.run_step():
+        step_count += 1
+        stop_steps[hash_durable_state(expected)] = step_count
+    assert list_records(expected, Succession)[1].cause == cause
+    for stop_step in list(stop_steps.values())[::STEP_STRIDE]:
+        cluster = build_cluster(job, faults, planner)
+        for _ in range(stop_step):
+            cluster.run_step()
+        cluster.restart_job()
+        while cluster.run_step():
+            pass
+        assert list_payloads(cluster) == list_payloads(expected), f"{stop_step=}"
+        assert cluster.tensors.files == expected.tensors.files
+        assert get_violation_codes(cluster) == set(), f"{stop_step=}"
+
+
+def hash_durable_state(cluster):
+    disks, tensor_names = [disk.copy_files() for disk in cluster.disks], list(cluster.tensors.files)
+    return hash(encode([len(cluster.events), len(list_payloads(cluster)), tensor_names, disks]))
+
+
+def list_payloads(cluster):
+    return [entry.payload for entry in cluster.log.read_entries()]
