@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import bind_held_counts
+from orbital_rebalancer.prediction.progress import limit_progress
 from orbital_rebalancer.records.recipe import FLOAT_BITS
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
@@ -64,6 +65,7 @@ class CostModel:
     options: Sequence[TrainingOption]
     remaining_progress: Sequence[float]
     """Per option: the remaining rounds, as a share of those predicted for a whole job."""
+    missed_progress: Sequence[float]
     fixed_targets: Mapping[str, IntArray]
     planning_s: float
 
@@ -79,7 +81,7 @@ class CostModel:
         radio_wh = self._bit_wh * (cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits)
         remaining, spent_wh = self.remaining_progress[action.option_index], np.zeros(len(counts))
         has_move = action.floor_count or action.target_name in self.fixed_targets
-        missed_progress = np.zeros(counts.shape[1])
+        missed_progress = np.array(self.missed_progress)
         tile_count = transfer_wh = delivery_s = 0.0
         sums = [np.zeros(5)]  # progress, active time, rounds, energy and samples, after each period
         last: tuple[FloatArray, FloatArray, float] | None = None
@@ -125,13 +127,10 @@ class CostModel:
                 )
                 if share
             )
-            # A model goes only so far without classes that its target needs.
             is_absent = (self._period_members[period] & is_trainer) @ counts < 1
-            missed_progress *= is_absent
-            if is_absent.mean() >= 1 - self.scenario.training.target_accuracy:
-                limit = max(TUNING.max_missed_progress - missed_progress.max(), progress / 100)
-                progress = min(progress, limit)
-            missed_progress += progress * is_absent
+            progress, missed_progress = limit_progress(
+                progress, missed_progress, is_absent, self.scenario.training.target_accuracy
+            )
             work = round_count, duty @ energy_wh, round_count * (duty @ totals)
             sums.append(sums[-1] + (progress, duration_s, *work))
             if sums[-1][0] >= remaining:

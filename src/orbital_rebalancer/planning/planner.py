@@ -50,6 +50,7 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
 from orbital_rebalancer.prediction.predictor import bind_held_counts
+from orbital_rebalancer.prediction.progress import limit_progress
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import RoundCost
@@ -152,6 +153,10 @@ class Planner:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
         state.record_draft(draft, snapshot.time_s)
+        if len(draft.training):
+            state.predicted_rounds, state.missed_progress = self._assess_round(
+                snapshot, state, draft
+            )
         state.silent_count = int(snapshot.silent.sum())
 
         probe_hops = build_probe_hops(self.world, snapshot, draft.forest, draft.margins_wh)
@@ -293,10 +298,19 @@ class Planner:
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
 
+    def _assess_round(
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
+    ) -> tuple[float, tuple[float, ...]]:
+        """Return the draft's rounds to target after the earlier rounds, and missed_progress."""
+        is_absent = draft.sample_totals @ snapshot.held_counts == 0
+        missed, target = np.array(state.missed_progress), self._training.target_accuracy
+        progress, missed = limit_progress(1 / draft.predicted_rounds, missed, is_absent, target)
+        return 1 / progress, tuple(missed.tolist())
+
     def _should_skip(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
         """Return whether to wait for better rounds. All such waits together last under one job."""
         outcome, share = state.decision.outcome, state.decision.remaining_progress
-        round_count = share * draft.predicted_rounds / TUNING.max_round_ratio
+        round_count = share * self._assess_round(snapshot, state, draft)[0] / TUNING.max_round_ratio
         return (
             round_count > outcome.round_count
             and round_count * (draft.forest.deadline_s - snapshot.time_s) > outcome.time_s

@@ -47,6 +47,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
 
     progress: ProgressState = msgspec.field(default_factory=ProgressState)
     remaining_progress: float = 1.0
+    missed_progress: tuple[float, ...] = (0.0,)
+    """Per class: the progress since a trainer last held it."""
     accuracy_count: int = 0
     """Accuracies recorded in progress."""
     predicted_rounds: float = 1e6

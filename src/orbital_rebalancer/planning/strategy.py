@@ -135,6 +135,7 @@ class Strategy:
             Cohorts(timeline, state.path if is_in_orbit else None),
             self._options[is_in_orbit],
             [state.get_remaining_progress(index) for index in range(len(self._options[0]))],
+            state.missed_progress,
             self._baselines,
             self.charge_planning(is_in_orbit),
         )

@@ -42,10 +42,10 @@ class Profile(NamedTuple):
 
 PROFILES = {
     # (is synthetic, model). Profiles that are not synthetic were measured on EuroSAT RGB.
-    (False, "patch_cnn"): Profile(0.91, ErrorModel(0.28, 15.5)),
+    (False, "patch_cnn"): Profile(0.91, ErrorModel(0.42, 15.5)),
     (False, "mlp"): Profile(0.78, ErrorModel(0.65, 17.5)),
     (False, "conv_net"): Profile(0.95, ErrorModel(0.5, 15.5)),
-    (True, "patch_cnn"): Profile(0.96, ErrorModel(0.32, 11.5)),
+    (True, "patch_cnn"): Profile(0.96, ErrorModel(0.45, 11.5)),
     (True, "mlp"): Profile(0.94, ErrorModel(0.60, 12.5)),
 }
 GENERIC_ERROR_MODEL = ErrorModel(1.1, 15.5)

@@ -11,13 +11,17 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.prediction.builtin import BuiltinPredictor
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL, ErrorModel
 from orbital_rebalancer.prediction.predictor import Predictor
 
 STREAK_LENGTH = 3
 """Consecutive model versions that must reach the target."""
+
+MAX_MISSED_PROGRESS = 0.25
+MAX_RECALL = 0.9
+"""The mean recall that is assumed for the classes that do train."""
 
 SMOOTHING_SHARE = 0.1
 """The accuracy is averaged over about this share of the rounds so far."""
@@ -65,6 +69,19 @@ def record_progress(state: ProgressState, predicted_rounds: float) -> ProgressSt
     return msgspec.structs.replace(
         state, progress=state.progress + step, round_count=state.round_count + 1, last_step=step
     )
+
+
+def limit_progress(
+    progress: float, missed: FloatArray, is_absent: BoolArray, target_accuracy: float
+) -> tuple[float, FloatArray]:
+    """Return the part of progress that counts, and the progress since each class last trained.
+
+    A model goes only so far without classes that its target needs.
+    """
+    missed = missed * is_absent
+    if is_absent.any() and (1 - is_absent.mean()) * MAX_RECALL < target_accuracy:
+        progress = min(progress, max(MAX_MISSED_PROGRESS - missed.max(), progress / 100))
+    return progress, missed + progress * is_absent
 
 
 def scale_progress(state: ProgressState, factor: float) -> ProgressState:

@@ -31,7 +31,7 @@ MAX_EXTRAPOLATION_RATIO = 4.0
 MIN_PLATEAU_ROUND_COUNT = 40
 """A shorter curve says nothing about the accuracy that it approaches."""
 
-MIN_LOG_HALF_WIDTH = 0.35
+MIN_LOG_HALF_WIDTH = 0.5
 """Trials have fewer satellites than the run, and another seed."""
 _NORMAL_QUANTILE = 1.645
 
