@@ -4,10 +4,19 @@ import json
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import psutil
 
-COMMAND = [sys.executable, "-m", "orbital_rebalancer"]
+TEST_SCENARIO_PATH = Path(__file__).with_name("connected.toml")
+MAIN_SOURCE = f"""
+import pathlib, runpy
+from orbital_rebalancer.scenario import loader
+loader.BUILTIN_SCENARIO_PATH = pathlib.Path({str(TEST_SCENARIO_PATH)!r})
+runpy.run_module("orbital_rebalancer", run_name="__main__")
+"""
+COMMAND = [sys.executable, "-c", MAIN_SOURCE]
+"""The command, with the tests' own scenario in place of the built-in one."""
 QUICK_OPTIONS = ["--set", "training.target_accuracy=0.3", "--set", "data.tiles_per_satellite=500"]
 QUICK_OPTIONS += ["--set", "data.tile_bytes=1e4"]
 TIMEOUT_S = 600

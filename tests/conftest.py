@@ -3,7 +3,12 @@ from pathlib import Path
 
 import numpy as np  # noqa: F401  (threadpool_limits sees only loaded libraries)
 import pytest
+from cli_runner import TEST_SCENARIO_PATH
 from threadpoolctl import threadpool_limits
+
+from orbital_rebalancer.scenario import loader
+
+loader.BUILTIN_SCENARIO_PATH = TEST_SCENARIO_PATH
 
 DATA_DIRECTORY = Path(
     os.environ.get("ORBITAL_REBALANCER_TEST_DATA", Path(__file__).parents[2] / "shared" / "data")

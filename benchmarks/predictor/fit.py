@@ -40,7 +40,7 @@ SHARED_PRIORS = {
     "reuse": {"1": (-1, 1)} | JOB_TERMS,
     "serial": {"1": (-2, 1)},
     "step_gain": {"1": (-0.2, 0.3)},
-    "skew": {"1": (0, 1), "target": (0, 0.3), "batch_norm": (0.5, 0)} | JOB_TERMS,
+    "skew": {"1": (0, 1), "target": (0, 0.3), "batch_norm": (0.5, 0)},
     "skew_power": {"1": (0.2, 0.1)},
     "concentration": {"1": (1, 1)},
 }
@@ -51,7 +51,7 @@ ALGORITHM_PRIORS = {
     "batch": {"1": (0, 1)},
 }
 ONE_GRADIENT_PRIORS = {"batch_power": {"1": (0, 0.3)}, "reuse": {"1": (0, 0.5)}}
-LOCAL_STEP_PRIORS = {"serial": {"1": (0, 1.5)}, "skew": {"1": (0, 1)}}
+LOCAL_STEP_PRIORS = {"reuse": {"1": (0.3, 0.3)}, "serial": {"1": (0, 1.5)}, "skew": {"1": (0, 1)}}
 SGD_TERMS = {
     "level": {"momentum": -0.8, "rate": -0.44, "batch": -0.33},
     "skew": {"unadjusted": 0.2},
@@ -72,7 +72,9 @@ def list_observations(trial):
     held_counts = remove_absent_classes(design, build_held_counts(design), 0).astype(float)
     recipe = list_recipes(build_scenario(design, "synthetic"), layout)[-1]
     data, training = DataSettings(source=design.source), TrainingSettings(model=design.model)
-    samples = compute_expected_samples(held_counts, design.sample_total, training.get_sampler())
+    samples = compute_expected_samples(
+        held_counts, design.sample_total, training.get_sampler(recipe.algorithm)
+    )
     ceiling = defaults.get_profile(Scenario(data=data, training=training)).ceiling
     for target in (ceiling - gap for gap in TARGET_GAPS):
         training = TrainingSettings(model=design.model, target_accuracy=target)

@@ -1,8 +1,8 @@
 import subprocess
-import sys
 
 import pytest
 from checker.recording import Recording
+from cli_runner import COMMAND
 
 SETTINGS = {
     "data.tiles_per_satellite": 400,
@@ -31,7 +31,7 @@ FAULTS = """time_s,kind,target,duration_s
 def record_run(directory, settings):
     """Run the built-in scenario on real processes until its horizon."""
     options = [f"--set={key}={value}" for key, value in settings.items()]
-    command = [sys.executable, "-m", "orbital_rebalancer", "run", "--output", directory, *options]
+    command = [*COMMAND, "run", "--output", directory, *options]
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert result.returncode == 3, result.stderr
     return directory

@@ -1,10 +1,9 @@
 """Users' modules that exit or raise, and their changes to a run's results."""
 
 import subprocess
-import sys
 
 import pytest
-from cli_runner import QUICK_OPTIONS
+from cli_runner import COMMAND, QUICK_OPTIONS
 
 from orbital_rebalancer.runs.output_files import write_result
 
@@ -29,7 +28,7 @@ def test_faulty_module_exits_2_without_a_traceback(key, source, expected, tmp_pa
     if key == "training.model":
         pytest.importorskip("torch")
     (tmp_path / "user_module.py").write_text(source)
-    command = [sys.executable, "-m", "orbital_rebalancer", "plan", *QUICK_OPTIONS]
+    command = [*COMMAND, "plan", *QUICK_OPTIONS]
     command += ["--set", f"{key}=user_module:build"]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 2

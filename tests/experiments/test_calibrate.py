@@ -1,8 +1,8 @@
 import json
 import subprocess
-import sys
 
 import pytest
+from cli_runner import COMMAND
 from planning.scheduling_worlds import build_sgd_predictor
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
@@ -20,7 +20,7 @@ OVERRIDES = {
     "data.tile_size": 8,
     "training.model": "mlp",
     "training.algorithm": "fedavgm",
-    "training.learning_rate": 0.005,
+    "training.learning_rate": 0.002,
     "training.samples_per_round": 128,
     "training.target_accuracy": 0.45,
 }
@@ -50,7 +50,7 @@ def test_calibration_corrects_the_prediction_of_a_new_seed(tmp_path):
 
 
 def test_the_command_writes_the_same_file_for_any_job_count(tmp_path):
-    command = [sys.executable, "-m", "orbital_rebalancer", "calibrate", "--json", "--repeats", "1"]
+    command = [*COMMAND, "calibrate", "--json", "--repeats", "1"]
     command += [f"--set={key}={value}" for key, value in OVERRIDES.items()]
     for job_count in "13":
         arguments = ["--satellites", "4", "--jobs", job_count, "--output", tmp_path / job_count]

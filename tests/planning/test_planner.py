@@ -28,7 +28,7 @@ def test_planned_moves_a_small_share_while_training_and_never_back():
     schedules, snapshots = run_epochs(*build_walker_case(PLANNED), 20)
     initial_counts, final_counts = snapshots[0].held_counts, snapshots[-1].held_counts
     assert all(len(schedule.training) for schedule in schedules)
-    assert (final_counts.min(1) > 0).mean() > 0.5
+    assert (final_counts.min(1) > 0).mean() >= 0.95
     assert count_moved_tiles(schedules) < 0.15 * initial_counts.sum()
     assert count_moved_tiles(schedules) <= 1.05 * np.maximum(final_counts - initial_counts, 0).sum()
     assert max(schedule.plan_age_s for schedule in schedules) < 240
@@ -44,7 +44,7 @@ def test_planned_moves_nothing_on_balanced_data():
 def test_new_planner_in_a_new_world_repeats_each_schedule(planning_s):
     overrides = PLANNED | {"planner.planning_s": planning_s}
     schedules, snapshots = run_epochs(*build_walker_case(overrides), 7)
-    assert count_moved_tiles(schedules) > 0
+    assert count_moved_tiles(schedules[1:]) > 0
     for schedule, snapshot in zip(schedules, snapshots, strict=False):
         planner = build_planner(*build_walker_case(overrides))
         assert encode(planner.schedule_epoch(snapshot)) == encode(schedule)
@@ -84,7 +84,7 @@ def test_full_leaves_the_energy_that_training_needs():
     overrides = {"planner.policy": "full", "energy.initial_wh": 58}
     schedules, _ = run_epochs(*build_walker_case(overrides), 24)
     assert count_moved_tiles(schedules) > 30000
-    assert min(len(schedule.training) for schedule in schedules) >= 54
+    assert min(len(schedule.training) for schedule in schedules) >= 57
 
 
 def test_relay_reserve_keeps_the_mesh_connected_through_eclipses():
@@ -105,7 +105,7 @@ def test_profitable_moves_take_energy_from_training():
     scenario, world, label_counts = build_walker_case(PLANNED | LOW_ENERGY)
     schedules, _ = run_epochs(scenario, world, label_counts, 4)
     hops = np.concatenate([schedule.hops for schedule in schedules])
-    assert compute_radio_energy(world, hops[hops["kind"] == HopKind.TILES]).mean() > 0.5
+    assert compute_radio_energy(world, hops[hops["kind"] == HopKind.TILES]).mean() > 1
 
 
 def test_restoration_proceeds_in_a_fleet_without_surplus_energy():

@@ -146,7 +146,7 @@ def test_planned_moves_nothing_that_would_arrive_after_the_target():
 def test_planned_never_sends_a_class_back(sampler):
     counts, transfers = run_policy("planned", overrides={"training.sampler": sampler})
     moves = set(transfers[["source", "target", "class_index"]].tolist())
-    assert (counts.min(1) > 0).sum() >= 10
+    assert (counts.min(1) > 0).sum() >= 19
     assert not moves & {(target, source, class_index) for source, target, class_index in moves}
     assert transfers["tile_count"].sum() < 1.1 * np.maximum(counts - SHARDS, 0).sum()
 

@@ -3,13 +3,15 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from planning.scheduling_worlds import build_sgd_predictor
+from planning.scheduling_worlds import build_profile, build_sgd_predictor
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL
 from orbital_rebalancer.prediction.placements import predict_held_rounds
+from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
+from orbital_rebalancer.training.recipes import build_recipe
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "custom_predictor.py"
 
@@ -27,14 +29,33 @@ def build_shards(satellite_count=60, class_count=10):
     return counts
 
 
-@pytest.mark.parametrize(
-    ("floor", "samples", "measured_rounds"),
-    [(2000, 512, 74), (2000, 2048, 26), (2000, 8192, 12), (100, 2048, 31), (25, 512, 95)],
-)
-def test_defaults_agree_with_an_independent_prototype(floor, samples, measured_rounds):
-    held = np.maximum(build_shards(30), floor)
-    rounds = predict_held_rounds(build_image_predictor(), held, samples, "quota")
+def predict_shampoo_rounds(held_counts, sample_total=1, **settings):
+    training = TrainingSettings(algorithm="shampoo", **{"target_accuracy": 0.88} | settings)
+    scenario = Scenario(data=DataSettings(source="images"), training=training)
+    recipe = build_recipe("shampoo", training)
+    predictor = build_predictor(scenario, build_profile(scenario), recipe)
+    return predict_held_rounds(predictor, held_counts, sample_total, "pooled")
+
+
+@pytest.mark.parametrize(("batch_size", "measured_rounds"), [(100, 300), (600, 80), (4800, 45)])
+def test_defaults_agree_with_trials_outside_the_fit(batch_size, measured_rounds):
+    rounds = predict_shampoo_rounds(build_shards(100), batch_size / 100)
     assert rounds == pytest.approx(measured_rounds, rel=0.2)
+
+
+def test_a_class_recall_target_counts_only_if_it_is_the_harder_one():
+    rounds = [
+        predict_shampoo_rounds(build_shards(), target_accuracy=0.75, target_class_recall=recall)
+        for recall in (None, 0.3, 0.7)
+    ]
+    assert rounds[0] == rounds[1] < rounds[2] / 2
+
+
+def test_absent_classes_and_satellites_with_one_class_cost_rounds():
+    held = np.full((600, 10), 2000)
+    water_only = held * ((np.arange(600) < 180)[:, None] | (np.arange(10) == 9))
+    for counts in water_only, held * (np.arange(10) < 6):
+        assert 1.4 < predict_shampoo_rounds(counts) / predict_shampoo_rounds(held) < 10
 
 
 @pytest.mark.parametrize("model", ["patch_cnn", "mlp"])
@@ -115,7 +136,7 @@ def test_sampling_the_same_few_tiles_costs_rounds():
 
 
 def test_unmeasured_jobs_get_the_wide_interval():
-    assert build_image_predictor().error_model.log_half_width < 0.35
+    assert build_image_predictor().error_model.log_half_width < GENERIC_ERROR_MODEL.log_half_width
     assert build_image_predictor(class_count=7).error_model == GENERIC_ERROR_MODEL
     assert (
         build_image_predictor(model="mlp").error_model == GENERIC_ERROR_MODEL

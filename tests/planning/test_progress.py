@@ -41,7 +41,7 @@ def build_curve(round_count):
 def test_the_first_estimate_is_the_prediction_with_an_interval():
     estimate = estimate_remaining_rounds(PREDICTOR, ProgressState(), SAMPLES)
     assert estimate.median == pytest.approx(ROUNDS)
-    assert 0.7 * ROUNDS < estimate.low < ROUNDS < estimate.high < 1.4 * ROUNDS
+    assert 0.45 * ROUNDS < estimate.low < ROUNDS < estimate.high < 2.1 * ROUNDS
 
 
 def test_a_forecast_adds_the_reciprocal_rounds_and_ends_at_zero():

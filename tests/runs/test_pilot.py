@@ -15,7 +15,7 @@ OVERRIDES = {
     "data.tile_size": 8,
     "training.model": "mlp",
     "training.algorithm": "fedavgm",
-    "training.learning_rate": 0.005,
+    "training.learning_rate": 0.002,
     "training.samples_per_round": 128,
     "training.target_accuracy": 0.45,
 }
@@ -54,7 +54,7 @@ def test_every_policy_reads_the_same_cached_pilot(monkeypatch):
 
 def test_a_pilot_finds_that_a_target_is_not_reachable():
     job = load_job({"training.target_accuracy": 0.99, "training.learning_rate": 0.25})
-    assert "is not reachable: trials on this job level off" in job.notices[0]
+    assert "is not reachable: trials on this job level off" in job.profile.unreachable_reason
 
 
 def test_a_job_inside_the_fit_needs_no_pilot():

@@ -83,7 +83,10 @@ def calibrate(
         predictor = build_builtin_predictor(scenario, JobProfile(layout, correction), spec.recipe)
         counts = raise_to_floor(held_counts, spec.floor_count)
         return predict_held_rounds(
-            predictor, counts, spec.sample_total, scenario.training.get_sampler()
+            predictor,
+            counts,
+            spec.sample_total,
+            scenario.training.get_sampler(spec.recipe.algorithm),
         )
 
     rows = [

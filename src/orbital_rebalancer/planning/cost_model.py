@@ -26,6 +26,9 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_BITS
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
+MIN_TRAINER_COUNT = 8
+"""The predictor was not fitted to fewer."""
+
 IDEAL = "ideal"
 """As Action.target_name: every satellite holds max_floor_counts, at once and at no cost."""
 
@@ -37,7 +40,7 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
     evenness = np.sqrt(np.minimum(held_counts, held_counts.mean(0) / 16)).sum(1)
     # The golden ratio spreads equal satellites evenly over the orbits.
     order = np.lexsort((np.arange(len(evenness)) * 0.618034 % 1, -evenness))
-    return np.asarray(order.argsort() < share * len(order))
+    return np.asarray(order.argsort() < max(share * len(order), MIN_TRAINER_COUNT))
 
 
 def count_final_bits(scenario: Scenario) -> float:
@@ -93,7 +96,7 @@ class CostModel:
                 last and last[0] is counts and abs(totals - last[1]).sum() <= totals.sum() / 20
             ):
                 samples = compute_expected_samples(
-                    counts, totals, self.scenario.training.get_sampler()
+                    counts, totals, self.scenario.training.get_sampler(option.recipe.algorithm)
                 )
                 distinct_counts = count_distinct_tiles(counts, self.initial_counts, self.turnover)
                 predictor = bind_held_counts(option.predictor, distinct_counts)

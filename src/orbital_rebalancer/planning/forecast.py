@@ -26,7 +26,7 @@ from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 from orbital_rebalancer.scenario.schema import Scenario
 
-MAX_EPOCH_COUNT = 400
+MAX_EPOCH_COUNT = 160
 MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
 MAX_IDLE_EPOCH_COUNT = 2000
@@ -105,6 +105,10 @@ def forecast_run(
             return math.inf, Outcome(0.0)
         state = msgspec.structs.replace(states[-1], remaining_progress=progress - progresses[-1])
         outcome = planner.strategy.decide(final, state).outcome
+        if state.path.stock_count and final.leader is not None:
+            # Only the path search follows the tiles that travel with the leader.
+            job_s = state.path.finish_s - schedules[0].deadline_s
+            outcome = outcome._replace(time_s=max(progress * job_s - final.time_s, 0))
         return final.time_s + outcome.time_s, outcome
 
     time_s, rest = predict_end(1.0)
@@ -120,7 +124,8 @@ def forecast_run(
     elif energy_wh > (training.energy_budget_wh or math.inf):
         stop_reason = f"{missed} within training.energy_budget_wh = {training.energy_budget_wh:g}"
     stop_reason = profile.unreachable_reason or stop_reason
-    _, low, high = estimate_remaining_progress(planner.predictor, ProgressState())
+    predictor = planner.strategy.get_option(states[-1].decision.action).predictor
+    _, low, high = estimate_remaining_progress(predictor, ProgressState())
     low_s, high_s = (end_s if stop_reason else predict_end(bound)[0] for bound in (low, high))
     rounds = [schedule for schedule in schedules if schedule.recipe]
     trainer_count = sum(len(schedule.training) for schedule in rounds)

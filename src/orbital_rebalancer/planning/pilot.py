@@ -31,6 +31,7 @@ MAX_TIME_RATIO = 1.5
 ROUND_RATIO = 3.0
 """A trial ends at this multiple of its predicted rounds, or of the run's predicted samples."""
 MIN_ROUND_LIMIT, MAX_ROUND_LIMIT = 6, 300
+MAX_SAMPLE_COUNT = 300_000
 
 
 def train_pilot(
@@ -86,6 +87,7 @@ def _list_trials(scenario: Scenario, planner: Planner) -> list[TrialSpec]:
                     MIN_ROUND_LIMIT,
                 ),
                 MAX_ROUND_LIMIT,
+                max(MAX_SAMPLE_COUNT / sample_total / len(held_counts), MIN_PLATEAU_ROUND_COUNT),
                 scenario.training.horizon_s / outcome.round_s,
             )
             # The run's own seed is left out, so that the pilot does not preview its outcome.

@@ -93,11 +93,11 @@ class Planner:
         self._planner_without_frozen = Planner(*arguments, True) if sends_frozen else None
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
         self.predictor = self.strategy.get_option(Action()).predictor
-        """All of them share one error model, which is all that progress estimates read."""
         self.redistributor = Redistributor(scenario, world, self.strategy)
 
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
-        return restore_state(snapshot, self.predictor, get_effective_target(self._training))
+        predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
+        return restore_state(snapshot, predictor, get_effective_target(self._training))
 
     def build_initial_snapshot(self) -> PlannerInput:
         """Return the state before the first epoch."""
@@ -188,7 +188,10 @@ class Planner:
         )
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         sample_counts = compute_sample_counts(
-            snapshot.held_counts, draft.sample_totals, self._training.get_sampler(), rng
+            snapshot.held_counts,
+            draft.sample_totals,
+            self._training.get_sampler(option.recipe.algorithm),
+            rng,
         )
         if snapshot.leader is not None:
             if start_s - state.busy_until_s > self.world.energy.period_s.max():
@@ -346,6 +349,11 @@ class Planner:
         """Schedule the decided action on the exact contacts, or else with any trainers."""
         action, training, replace = state.decision.action, self._training, msgspec.structs.replace
         option = self.strategy.get_option(action)
+        training = replace(training, sampler=training.get_sampler(option.recipe.algorithm))
+        # The scheduler starts from this duration, so one long round must not set the next ones.
+        round_s = (
+            min(state.round_s, 2 * state.decision.outcome.round_s) or state.decision.outcome.round_s
+        )
         if training.energy_budget_wh:
             total = min(round(action.sample_total), training.max_samples_per_round)
             training = replace(training, max_samples_per_round=total)
@@ -365,7 +373,7 @@ class Planner:
                 self.strategy.leaders.limit_round(
                     snapshot, state.path, option.demand, state.class_recency
                 ),
-                state.round_s,
+                round_s if training.min_participation == "auto" else state.round_s,
                 reservation,
             ):
                 break

@@ -47,6 +47,7 @@ class Search:
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
             + TUNING.orbit_tolerance * action.is_in_orbit
+            + TUNING.local_step_tolerance * self._has_local_steps(action)
             + OVERSPENDING_EXPONENT * excess
         )
 
@@ -130,9 +131,11 @@ class Search:
 
     def _may_select_trainers(self, action: Action) -> bool:
         """A summed gradient never gains from fewer trainers, except in energy."""
-        algorithm = self._options[action.option_index].recipe.algorithm
-        is_useful = not sends_one_gradient(algorithm) or self._remaining_wh < math.inf
+        is_useful = self._has_local_steps(action) or self._remaining_wh < math.inf
         return is_useful and self._training.min_participation == "auto"
+
+    def _has_local_steps(self, action: Action) -> bool:
+        return not sends_one_gradient(self._options[action.option_index].recipe.algorithm)
 
     def _explain_move(self, action: Action, unmoved: Action) -> MoveReason:
         model, outcome = self._models[action.is_in_orbit], self.predict_outcome(action)

@@ -14,6 +14,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Moves are searched only if ideal data would save this share of the time."""
     orbit_tolerance: float = 0.05
     """Share of the time that a leader in orbit must save, since its rounds can be lost."""
+    local_step_tolerance: float = 0.2
+    """The same for local steps, which can stall below a target that they are predicted to reach."""
     switch_share: float = 0.5
     """Share of the progress, and of the log of the prediction error, that carries over to another
     algorithm."""

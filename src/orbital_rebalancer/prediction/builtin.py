@@ -15,6 +15,9 @@ from orbital_rebalancer.prediction.defaults import (
 )
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
+
+MIN_LOCAL_STEP_HALF_WIDTH = 0.7
 
 
 class BuiltinPredictor(msgspec.Struct, frozen=True):
@@ -53,4 +56,7 @@ def build_builtin_predictor(
         error_model = calibration.error_model
     elif profile.has_fitted_images:
         error_model = compute_default_error_model(scenario, layout.class_count)
+    if not calibration and not sends_one_gradient(recipe.algorithm):
+        half_width = max(error_model.log_half_width, MIN_LOCAL_STEP_HALF_WIDTH)
+        error_model = ErrorModel(half_width, error_model.curve_slope)
     return BuiltinPredictor(constants, get_step_sample_count(recipe), error_model)

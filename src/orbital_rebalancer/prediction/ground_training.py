@@ -9,9 +9,11 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import MIN_GAP, get_effective_target, get_profile
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.deep_recipes import is_deep
 
-REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 560, 0.55
+REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 140, 1.1
 """A target that far below the ceiling needs that many tiles a class (journal/predictor-form.md)."""
+DEEP_TILE_RATIO = 3.3
 EPOCH_COUNT = 20
 WINDOW_S = 1000.0
 MAX_SATELLITE_SECONDS = 1e7
@@ -28,6 +30,7 @@ def estimate_ground_training(
     training, count = scenario.training, world.satellite_count
     gap = max(get_profile(scenario).ceiling - get_effective_target(training), MIN_GAP)
     class_tile_count = REFERENCE_TILE_COUNT * math.pow(REFERENCE_GAP / gap, GAP_EXPONENT)
+    class_tile_count *= DEEP_TILE_RATIO if is_deep(profile.layout) else 1
     tile_count = float(np.minimum(label_counts.sum(0), class_tile_count).sum())
     bits = 8 * scenario.data.tile_bytes * tile_count
     limit_s = min(training.horizon_s, world.contacts.end_s)

@@ -147,7 +147,9 @@ def _observe_trial(scenario: Scenario, layout: ParameterLayout, result: TrialRes
     spec, training = result.spec, scenario.training
     held_counts = raise_to_floor(spec.held_counts, spec.floor_count).astype(np.float64)
     predictor = build_builtin_predictor(scenario, JobProfile(layout), spec.recipe)
-    samples = compute_expected_samples(held_counts, spec.sample_total, training.get_sampler())
+    samples = compute_expected_samples(
+        held_counts, spec.sample_total, training.get_sampler(spec.recipe.algorithm)
+    )
     summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
     constants = {name: float(value) for name, value in predictor.constants.items()}
     max_round_count = MAX_EXTRAPOLATION_RATIO * len(result.accuracies)

@@ -333,11 +333,11 @@ class TrainingSettings(Section, frozen=True):
         Positive | None, describe_key("The most that the job may spend, over all satellites.")
     ] = None
 
-    def get_sampler(self) -> str:
+    def get_sampler(self, algorithm: str | None = None) -> str:
         """Resolve "auto". Local steps need every class on each satellite (journal/replay.md)."""
         if self.sampler != "auto":
             return self.sampler
-        is_pooled = self.get_named_algorithm() in (None, *ONE_GRADIENT_ALGORITHMS)
+        is_pooled = (algorithm or self.get_named_algorithm()) in (None, *ONE_GRADIENT_ALGORITHMS)
         return "pooled" if is_pooled else "quota"
 
     def get_named_algorithm(self) -> str | None:

@@ -83,7 +83,7 @@ class Trial:
         scenario, model = self._scenario, self._trainer.model
         rng = np.random.default_rng([scenario.seed, self.round_count, *b"trial"])
         sample_counts = compute_sample_counts(
-            held_counts, totals, scenario.training.get_sampler(), rng
+            held_counts, totals, scenario.training.get_sampler(recipe.algorithm), rng
         )
         broadcast = build_broadcast(model.layout, self.state, recipe, sample_counts)
         first_ids = held_counts.cumsum(axis=0) - held_counts
