@@ -5,7 +5,6 @@ import signal
 import pytest
 from cli_runner import wait_until
 from cluster_support import (
-    GATE_EPOCH,
     HOST_COUNT,
     ORBIT_SETTINGS,
     get_outcome,
@@ -16,61 +15,63 @@ from cluster_support import (
 
 from orbital_rebalancer.records.log import Commit, Lease, Plan, Succession
 
+BLOCKED_EPOCH = 3
+SETTINGS = ORBIT_SETTINGS | {"cluster.failure_timeout_s": 60}
+"""The long timeout keeps the watchdog from ending block_epoch."""
 
-def wait_for_gate(launcher):
-    """Return the schedule of the last epoch before the gate, once that has its commit."""
-    launcher.wait_for_middle_epoch()
-    wait_until(lambda: read_records(launcher.directory, Commit)[-1].epoch == GATE_EPOCH - 1)
+
+def block_epoch(launcher):
+    """Stop a trainer, so that BLOCKED_EPOCH cannot end. Return the last schedule and it."""
+    launcher.advance_to_epoch(BLOCKED_EPOCH - 2)
+    wait_until(lambda: read_records(launcher.directory, Commit)[-1].epoch == BLOCKED_EPOCH - 1)
     schedule = read_records(launcher.directory, Plan)[-1].schedule
     assert schedule.leader is not None and schedule.standbys
-    return schedule
-
-
-def block_next_epoch(launcher):
-    """Stop a trainer, so that the epoch after the gate begins and cannot end."""
-    schedule = wait_for_gate(launcher)
     trainers = set(schedule.training["satellite"].tolist()) - {schedule.leader}
     process = launcher.find_satellite(max(trainers))
     process.suspend()
     launcher.release()
     run = {"directory": launcher.directory}
-    wait_until(lambda: any(event.epoch == GATE_EPOCH for event in list_events(run, "Trained")))
+    wait_until(lambda: any(event.epoch == BLOCKED_EPOCH for event in list_events(run, "Trained")))
     return schedule, process
 
 
 @pytest.fixture
 def gated_run(start_run):
-    """The long timeout keeps the watchdog from ending block_next_epoch."""
-    return start_run(ORBIT_SETTINGS | {"cluster.failure_timeout_s": 60}, is_gated=True)
+    return start_run(SETTINGS, is_gated=True)
 
 
 def test_three_hosts_give_the_result_of_one(start_host, orbit_reference):
-    settings = ORBIT_SETTINGS | {"cluster.failure_timeout_s": 60}
-    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    launchers = [start_host(index, SETTINGS) for index in range(HOST_COUNT)]
     summaries = [launcher.wait() for launcher in launchers]
     assert get_outcome(summaries[0]) == get_outcome(orbit_reference)
 
 
 def test_resume_in_mid_epoch_gives_the_same_result(gated_run, start_launcher, orbit_reference):
-    block_next_epoch(gated_run)
+    block_epoch(gated_run)
     gated_run.stop(signal.SIGKILL)
     summary = start_launcher(gated_run.directory, "resume", gated_run.directory).wait()
-    assert [event.epoch for event in list_events(summary, "Rewound")] == [GATE_EPOCH]
+    assert [event.epoch for event in list_events(summary, "Rewound")] == [BLOCKED_EPOCH]
     assert get_outcome(summary) == get_outcome(orbit_reference)
 
 
-def test_leader_that_restarts_in_mid_epoch_keeps_its_standbys(gated_run):
-    schedule, trainer = block_next_epoch(gated_run)
-    gated_run.find_satellite(schedule.leader).kill()
+def test_leader_that_restarts_in_mid_epoch_keeps_its_standbys(start_run):
+    """The round is shorter than the standbys' takeover delay."""
+    gated_run = start_run(SETTINGS | {"training.tiles_per_s": 100}, is_gated=True)
+    schedule, trainer = block_epoch(gated_run)
+    coordinator, leader = gated_run.find_coordinator(), gated_run.find_satellite(schedule.leader)
+    coordinator.suspend()  # no mission time passes during the restart
+    leader.kill()
+    wait_until(lambda: gated_run.find_satellite(schedule.leader) not in (None, leader))
     trainer.resume()
+    coordinator.resume()
     summary = gated_run.wait()
     assert summary["unscheduled_fault_count"] == 1
     steps = {(event.satellite, event.epoch) for event in list_events(summary, "StepRepeated")}
-    assert steps >= {(standby, GATE_EPOCH - 1) for standby in schedule.standbys}
+    assert steps >= {(standby, BLOCKED_EPOCH - 1) for standby in schedule.standbys}
 
 
 def test_lease_survives_a_kill_of_the_time_service(gated_run):
-    _, trainer = block_next_epoch(gated_run)
+    _, trainer = block_epoch(gated_run)
     gated_run.find_coordinator().kill()
     trainer.resume()
     summary = gated_run.wait()
