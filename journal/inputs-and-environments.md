@@ -62,4 +62,5 @@ wrong: with `--target .`, the user's own modules lie beside it.
 
 The trial named typer, msgspec and grpcio. Installing every dependency at its lower bound, with
 `uv pip install --resolution lowest-direct`, and running the tests found a fourth: cryptography 43 and 44 lack
-`group_order`, which only runs on several hosts use.
+`group_order`, which only runs on several hosts use. Later, a run led from orbit found a fifth: with SciPy 1.14 it
+failed on 64-bit indices. Repeat that installation after any new use of a library.

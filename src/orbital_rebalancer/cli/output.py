@@ -5,6 +5,7 @@ import sys
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TextIO
 
+from orbital_rebalancer.base.durations import format_hours
 from orbital_rebalancer.cli.heartbeat import HEARTBEAT
 
 EXIT_FAILURE = 1
@@ -19,7 +20,7 @@ MAIN_SUMMARY_KEYS = (
     "model_sha256",
 )  # fmt: skip
 NONZERO_SUMMARY_KEYS = (
-    "leader_change_count", "abandoned_round_count", "energy_after_target_wh",
+    "leader_change_count", "abandoned_round_count", "energy_after_target_wh", "ground_training_s",
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
     "unscheduled_fault_count", "restored_tile_count", "restoration_s", "restoration_energy_wh",
     "silent_satellites", "missing_tile_counts",
@@ -72,7 +73,8 @@ def print_fields(fields: Mapping[str, Any]) -> None:
     """Print one name and value a line."""
     width = max(map(len, fields), default=0)
     for name, value in fields.items():
-        print(f"{name:<{width}}  {format_cell(value)}")
+        hours = format_hours(value) if name.endswith("time_s") and value else ""
+        print(f"{name:<{width}}  {format_cell(value)}{hours}")
 
 
 def select_summary_fields(summary: Mapping[str, Any]) -> dict[str, Any]:
