@@ -20,9 +20,6 @@ STOCK_RATIO = 5.0
 TILE_LINK_SHARE = 0.6
 """Share of one link's rate at which a leader is expected to collect or hand on tiles."""
 
-CARRIED_SHARE = 0.9
-"""Share of a stock that reaches a successor at most. The rest is out on loan to other members."""
-
 STOCK_VALUE = 2.0
 """The progress that a complete stock is worth when labels are compared."""
 
@@ -31,7 +28,7 @@ HANDOVER_COST_RATIO = 3.0
 
 MILESTONE_COUNT = 9
 
-HISTORY_SLOT_COUNT = 16
+HISTORY_SLOT_COUNT = 32
 """A successor receives the leader's tiles in those of the last slots that they were connected."""
 
 
@@ -257,9 +254,7 @@ def _hand_over(
     bits = (
         TILE_LINK_SHARE * slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
     )
-    carried = _receive_tiles(
-        model, model.own_stocks[targets], CARRIED_SHARE * stocks[sources], bits
-    )
+    carried = _receive_tiles(model, model.own_stocks[targets], stocks[sources], bits)
     mean_rate = model.remaining_progress / (timeline.bounds_s[-1] - timeline.bounds_s[0])
     inherited = (
         progress[sources]
