@@ -361,12 +361,18 @@ class Planner:
             held_counts = (
                 snapshot.held_counts * select_trainers(snapshot.held_counts, share)[:, None]
             )
+            distinct_counts = count_distinct_tiles(
+                held_counts, self.initial_counts, state.decision.turnover
+            )
+            if snapshot.leader is not None and state.path.stock_count:
+                # A member's few tiles are a changing part of the leader's stock.
+                distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
             if draft := draft_round(
                 replace(self._scenario, training=training),
                 self.world,
                 bind_held_counts(
                     option.predictor,
-                    count_distinct_tiles(held_counts, self.initial_counts, state.decision.turnover),
+                    distinct_counts,
                 ),
                 self.budget,
                 replace(snapshot, held_counts=held_counts),

@@ -312,8 +312,9 @@ class TrainingSettings(Section, frozen=True):
     max_contact_wait_s: Annotated[
         Positive | None,
         describe_key(
-            "Longest model delivery, each way, for a satellite to be eligible. If unset: 300, or "
-            'one orbit if the ground leads and `min_participation` is "auto".'
+            "Longest model delivery, each way, for a satellite to be eligible. If unset: 300. A "
+            'ground leader with `min_participation = "auto"` extends that to the time of '
+            "`model_bytes` on one uplink."
         ),
     ] = None
     target_accuracy: Annotated[

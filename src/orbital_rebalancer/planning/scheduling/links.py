@@ -1,5 +1,6 @@
 """Contacts as graph edges, and the earliest-arrival search over them."""
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -88,6 +89,16 @@ def get_links(
     first, second = np.array(failed_links).T
     failed_keys = np.concatenate([first * node_count + second, second * node_count + first])
     return links.select(~np.isin(links.source * node_count + links.target, failed_keys))
+
+
+@lru_cache(maxsize=1)
+def get_uplink_rate(world: World) -> float:
+    """Return the median rate_bps of the first uplinks, or infinity if there is none."""
+    for end_s in 10.0, 1e3, 1e4:
+        links = get_links(world, 0.0, end_s)
+        if len(rates_bps := links.rate_bps[links.source >= world.satellite_count]):
+            return float(np.median(rates_bps))
+    return np.inf
 
 
 def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> Links:

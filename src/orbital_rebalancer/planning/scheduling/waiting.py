@@ -4,7 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import get_links, get_uplink_rate
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 
@@ -44,7 +44,7 @@ def get_max_wait(training: TrainingSettings, world: World, leader: int | None) -
     """Return training.max_contact_wait_s, or its default for the rounds of leader."""
     if training.max_contact_wait_s or training.min_participation != "auto" or leader is not None:
         return training.contact_wait_s
-    return float(world.energy.period_s.max())
+    return max(training.contact_wait_s, 8 * training.model_bytes / get_uplink_rate(world))
 
 
 def require_model_capacity(scenario: Scenario, world: World, model_bits: float) -> None:
