@@ -41,7 +41,7 @@ def test_default_round_waits_for_later_passes_if_the_uplink_is_slow():
     contacts = [
         row
         for satellite in range(4)
-        for row in connect_pairs([(4, satellite)], 150 * satellite, 5000, 1e6)
+        for row in connect_pairs([(4, satellite)], 110 * satellite, 9000, 1e6)
     ]
     overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
     schedule = schedule_first_round(4, contacts, overrides, 1000 * np.eye(4, dtype=int))

@@ -159,10 +159,10 @@ class LeaderPlanner:
         demand: RoundDemand,
         class_recency: tuple[float, ...],
     ) -> RoundDemand:
-        """Return demand with the latest deadline and the classes that path requires."""
-        if snapshot.leader is None:
-            return demand
-        end_s = path.get_latest_deadline(snapshot.leader, snapshot.time_s)
+        """Return demand with the latest deadline of path, and the starved classes."""
+        end_s = np.inf
+        if snapshot.leader is not None:
+            end_s = path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         target = self._scenario.training.target_accuracy
         classes = find_required_classes(class_recency, snapshot, target)
         return demand._replace(end_s=end_s, required_classes=classes)

@@ -193,12 +193,9 @@ class Planner:
             self._training.get_sampler(option.recipe.algorithm),
             rng,
         )
-        if snapshot.leader is not None:
-            if start_s - state.busy_until_s > self.world.energy.period_s.max():
-                state.class_recency = (1.0,)  # The starved classes may never come into reach.
-            state.class_recency = record_classes(
-                state.class_recency, sample_counts, option.predictor
-            )
+        if start_s - state.busy_until_s > self.world.energy.period_s.max():
+            state.class_recency = (1.0,)  # The starved classes may never come into reach.
+        state.class_recency = record_classes(state.class_recency, sample_counts, option.predictor)
         successor = strategy.leaders.choose_successor(
             snapshot, state.path, draft.forest.deadline_s, state.round_s
         )

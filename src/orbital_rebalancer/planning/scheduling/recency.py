@@ -10,6 +10,9 @@ from orbital_rebalancer.records.schedule import PlannerInput
 MAX_MEAN_RECALL = 0.9
 """What the sampled classes are assumed to reach at best."""
 
+MAX_ROUND_PROGRESS = 0.03
+"""A class starves only after several rounds, however short the job is."""
+
 INITIAL_RECENCY = 0.3
 MIN_RECENCY = 0.25
 """A class with a lower recency is starved."""
@@ -23,10 +26,9 @@ def record_classes(
     if not sample_counts.any():
         return tuple(previous.tolist())
     balanced = sample_counts.mean(1, keepdims=True).repeat(len(previous), 1)
+    progress = min(1 / predictor.predict_rounds(balanced), MAX_ROUND_PROGRESS)
     presence = sample_counts.any(0).astype(np.float64)
-    return tuple(
-        update_recency(previous, presence, 1 / predictor.predict_rounds(balanced)).tolist()
-    )
+    return tuple(update_recency(previous, presence, progress).tolist())
 
 
 def find_required_classes(
