@@ -44,5 +44,6 @@ def test_default_round_waits_for_later_passes_if_the_uplink_is_slow():
         for row in connect_pairs([(4, satellite)], 110 * satellite, 9000, 1e6)
     ]
     overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    overrides["energy.initial_wh"] = 120
     schedule = schedule_first_round(4, contacts, overrides, 1000 * np.eye(4, dtype=int))
     assert len(schedule.training) == 4
