@@ -27,8 +27,8 @@ FIXED_SAMPLES = {
 """At 8 bits a value, the model and an update each take HOP_S at 1 Gbit/s."""
 HOP_S = 0.8
 OVERHEAD_S = 0.3
-MODEL_RATIO = 1.015
-"""The broadcast with its quantization scales, over its values alone."""
+MODEL_RATIO, UPDATE_RATIO = 1.072, 1.096
+"""Their encoded sizes, over 8 bits a value."""
 TRAINING_S = 10.0
 
 
@@ -54,7 +54,7 @@ def connect_star(count, satellites, start_s=0.0):
 
 def test_chain_round_lasts_one_hop_each_way_and_the_training():
     schedule = schedule_first_epoch(3, connect_pairs([(3, 0), (0, 1), (1, 2)]))
-    link_s = HOP_S * (MODEL_RATIO + 10 / 8)  # a sum of three updates has 10 bits a value
+    link_s = HOP_S * (MODEL_RATIO + UPDATE_RATIO + 2 / 8)  # a sum of three has 2 carry bits
     assert schedule.deadline_s == pytest.approx(link_s + TRAINING_S + OVERHEAD_S, rel=0.002)
     assert schedule.sample_counts.sum(1).tolist() == [500, 500, 500]
 
@@ -270,7 +270,9 @@ def test_amendment_collects_over_another_relay_or_is_none():
     amendment = planner.schedule_amendment(snapshot, targets)
     validate_schedule(scenario, world, snapshot, amendment, [2])
     assert get_parents(amendment, HopKind.REDUCE) == {1: 3, 2: 1}
-    assert amendment.deadline_s == pytest.approx(HOP_S * 9 / 8 + OVERHEAD_S, rel=0.02)
+    assert amendment.deadline_s == pytest.approx(
+        HOP_S * (UPDATE_RATIO + 1 / 8) + OVERHEAD_S, rel=0.02
+    )
     isolated = msgspec.structs.replace(snapshot, silent=~targets)
     assert planner.schedule_amendment(isolated, targets) is None
 

@@ -129,12 +129,11 @@ def draft_round(
             roles = roles.restrict_roles(is_depleted & roles.may_relay)
         search = ForestSearch(world, snapshot, roles, sizes, wait_s)
         is_reached = np.isfinite(search.arrivals_s)
-        is_last = wait_s == waits_s[-1] or (not is_auto and _reaches_all(search))
-        is_last |= snapshot.time_s + wait_s >= demand.end_s
+        is_last = wait_s == waits_s[-1] or snapshot.time_s + wait_s >= demand.end_s
         is_last |= wait_s >= training.contact_wait_s and bool(is_reached[roles.may_join].all())
         if not demand.has_required_class(snapshot.held_counts, is_reached):
             return None
-        if not is_last and not (is_auto and is_reached.sum() > reached_count):
+        if not (is_last or (is_reached.sum() > reached_count if is_auto else _reaches_all(search))):
             continue
         draft = _draft_from_search(
             scenario, predictor, budget, search, demand, previous_s, reservation
@@ -152,7 +151,7 @@ def draft_round(
         reached_count, counts = int(is_reached.sum()), snapshot.held_counts
         is_covered = np.array_equal(counts[draft.sample_totals > 0].any(0), counts.any(0))
         is_complete = reached_count >= CONNECTED_SHARE * roles.may_join.sum()
-        if is_last or (is_covered and (is_complete or duration_s < wait_s / 2)):
+        if is_last or not is_auto or (is_covered and (is_complete or duration_s < wait_s / 2)):
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.

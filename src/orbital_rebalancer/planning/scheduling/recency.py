@@ -5,10 +5,8 @@ import numpy as np
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.leader_path import update_recency
 from orbital_rebalancer.prediction.predictor import Predictor
+from orbital_rebalancer.prediction.progress import MAX_RECALL
 from orbital_rebalancer.records.schedule import PlannerInput
-
-MAX_MEAN_RECALL = 0.9
-"""What the sampled classes are assumed to reach at best."""
 
 MAX_ROUND_PROGRESS = 0.03
 """A class starves only after several rounds, however short the job is."""
@@ -36,5 +34,5 @@ def find_required_classes(
 ) -> tuple[int, ...]:
     """Return the starved classes, if the others cannot reach target_accuracy without them."""
     is_starved = (np.array(recency or 1.0) < MIN_RECENCY) & snapshot.held_counts.any(0)
-    is_required = is_starved & (MAX_MEAN_RECALL * (1 - is_starved.mean()) < target_accuracy)
+    is_required = is_starved & (MAX_RECALL * (1 - is_starved.mean()) < target_accuracy)
     return tuple(np.flatnonzero(is_required).tolist())
