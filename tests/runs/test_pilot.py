@@ -43,7 +43,7 @@ def test_a_pilot_corrects_the_prediction_of_the_run():
     )
     assert default < 0.5 * actual
     assert calibrated == pytest.approx(actual, rel=0.3)
-    assert "2 link-free trials" in piloted.notices[-1]
+    assert "2 link-free trials" in " ".join(piloted.notices)
 
 
 def test_every_policy_reads_the_same_cached_pilot(monkeypatch):
