@@ -52,7 +52,7 @@ def main():
         recipe = msgspec.structs.replace(recipe, has_recovery=True, has_tally=True)  # as in "auto"
         trial = Trial(scenario, dataset, pool, trainer)
         final = FINAL_ACCURACIES[design.source][{"patch_cnn": 0, "mlp": 1}.get(design.model, 2)]
-        row = {"design": design._asdict(), "rounds": [], "accuracies": [], "min_recalls": []}
+        row = {"design": design._asdict(), "rounds": [], "accuracies": []}
         deadline_s = time.process_time() + arguments.max_cpu_s
         while time.process_time() < deadline_s and min(row["accuracies"][-3:], default=0) < final:
             for _ in range(max(int(EVALUATION_SHARE * trial.round_count), 1)):
@@ -60,7 +60,7 @@ def main():
                 result = trial.run_round(recipe, counts, design.sample_total)
             row["rounds"].append(trial.round_count)
             row["accuracies"].append(round(float(result.recalls.mean()), 3))
-            row["min_recalls"].append(round(float(result.recalls.min()), 2))
+        row["min_recall"] = round(float(result.recalls.min()), 2)
         with arguments.output.open("a") as file:
             file.write(json.dumps(row, separators=(",", ":")) + "\n")
 

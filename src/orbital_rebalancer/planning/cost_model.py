@@ -82,6 +82,7 @@ class CostModel:
         is_trainer = select_trainers(self.snapshot.held_counts, action.trainer_share)
         cost = option.demand.cost
         radio_wh = self._bit_wh * (cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits)
+        radio_wh = radio_wh / np.sqrt(is_trainer.mean())  # Sparse trainers need relays.
         remaining, spent_wh = self.remaining_progress[action.option_index], np.zeros(len(counts))
         has_move = action.floor_count or action.target_name in self.fixed_targets
         missed_progress = np.array(self.missed_progress)
