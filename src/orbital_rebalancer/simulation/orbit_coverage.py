@@ -13,7 +13,7 @@ LEASE_ENDS = {SILENCE_REASON: "revocation", RETURN_REASON: "lease_return"}
 
 def list_orbit_features(payloads: Iterable[bytes], events: list[HistoryEvent]) -> set[str]:
     entries, resolver = list(map(decode_entry, payloads)), ChainResolver()
-    features = set()
+    features = set[str]()
     for entry in entries:
         resolver.add_entry(entry)
         record = entry.record

@@ -1,7 +1,7 @@
 """The simulator's jobs that a satellite leads."""
 
 from dataclasses import replace as replace_fields
-from functools import cache
+from functools import cache, lru_cache
 from random import Random
 from typing import Any
 
@@ -12,6 +12,7 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.simulation.jobs import ShuttlePolicy, build_custom_job, build_planner
 
@@ -24,7 +25,7 @@ _COMMON: dict[str, Any] = {
     "training.tiles_per_s": 2,
     "training.stop_on_plateau": False,
     "training.max_contact_wait_s": 30,
-    "training.horizon_s": 4000,
+    "training.horizon_s": 1200,
     "faults.random_max_duration_s": 45,
     "data.tiles_per_satellite": 40,
     "planner.policy": f"{__name__}:FiniteShuttlePolicy",
@@ -37,6 +38,7 @@ _SHORT_CONTACTS = {
     "ground.stations": [[46.0, -119.0]],
     "links.max_contact_s": 50,
     "links.setup_s": 20,
+    "training.horizon_s": 20000,
     "training.max_contact_wait_s": 5,
 }
 _SLOW_GROUND = {"ground.rate_bps": 2e7, "ground.uplink_rate_bps": 2e7, "data.tile_bytes": 1e5}
@@ -69,7 +71,7 @@ class FiniteShuttlePolicy(ShuttlePolicy):
 @cache
 def build_orbit_job(index: int) -> Job:
     overrides = _COMMON | {"seed": index} | ORBIT_OVERRIDES[index]
-    is_pretrained = overrides.pop("is_pretrained", False)
+    is_pretrained = bool(overrides.pop("is_pretrained", False))
     job = build_custom_job(overrides)
     job.trainer.model.layout = replace_fields(job.trainer.model.layout, is_pretrained=is_pretrained)
     return job
@@ -82,6 +84,17 @@ def _build_variant_planner(index: int, is_in_orbit: bool) -> EpochPlanner:
     if not is_in_orbit:
         scenario = replace(scenario, training=replace(scenario.training, aggregator="ground"))
     return build_planner(scenario, job.world, job.dataset, job.initial_counts, job.trainer)
+
+
+_SNAPSHOT_DECODER = build_decoder(PlannerInput)
+
+
+@lru_cache(maxsize=4096)
+def _schedule_epoch(index: int, is_in_orbit: bool, snapshot: bytes) -> Schedule:
+    """Many seeds share their first epochs, which are the slowest to plan."""
+    return _build_variant_planner(index, is_in_orbit).schedule_epoch(
+        _SNAPSHOT_DECODER.decode(snapshot)
+    )
 
 
 class RotatingPlanner:
@@ -97,8 +110,7 @@ class RotatingPlanner:
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         rng = Random(self._seed + snapshot.epoch)
         is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
-        planner = _build_variant_planner(self._job_index, is_in_orbit)
-        schedule = planner.schedule_epoch(snapshot)
+        schedule = _schedule_epoch(self._job_index, is_in_orbit, encode(snapshot))
         if schedule.successor is not None or not is_in_orbit:
             return schedule
         if snapshot.leader is None:

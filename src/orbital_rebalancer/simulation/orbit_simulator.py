@@ -25,7 +25,7 @@ from orbital_rebalancer.simulation.simulator import EXTENDED_FAULT_RATES, Simula
 
 FAULT_EPOCH_COUNT = 10
 FAULT_STEP_COUNT = 6000
-FAULT_PHASE_S = 500.0
+FAULT_PHASE_S = 300.0
 """No fault begins after the first of these three limits."""
 REPAIR_STEP_COUNT = 200
 """Partitions and full disks end this often, since the time service may pass no boundary."""

@@ -277,7 +277,8 @@ class Simulation:
         if not self._rates or self.rng.random() < 0.4:
             self._cut_links.clear()
         for node in self.satellites:
-            node.old_copies.append(node.disk.copy_files())
+            if isinstance(effect, BeginAttempt) or self.rng.random() < 0.1:
+                node.old_copies.append(node.disk.copy_files())
             node.is_disk_full = self.draw_fault("full_disk")
             if node.endpoint in stopped_satellites:
                 continue
