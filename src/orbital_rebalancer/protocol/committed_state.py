@@ -7,7 +7,12 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.ownership import Ownership
-from orbital_rebalancer.protocol.retention import build_retained, list_kept_ranges, release_copies
+from orbital_rebalancer.protocol.retention import (
+    build_retained,
+    list_former_owners,
+    list_kept_ranges,
+    release_copies,
+)
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
 from orbital_rebalancer.records.log import (
@@ -93,7 +98,11 @@ class CommittedState:
         if commit.leader is not None or not self.has_archive:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
             added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))
-            retained = np.concatenate((retained, added))
+            # An old disk or another fork may have given an owner its lost tile back.
+            returned = list_former_owners(
+                ownership, [row[1:] for row in commit.returns], commit.epoch
+            )
+            retained = np.concatenate((retained, added, returned))
         ownership = ownership.assign_ranges(commit.handoffs, transfers["target"], False)
         returns = np.array(list(commit.returns), OWNED_RANGE)
         has_trained = (

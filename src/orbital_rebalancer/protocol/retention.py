@@ -24,6 +24,16 @@ def list_intervals(ownership: Ownership, is_selected: BoolArray) -> Ranges:
     return merge_ranges(zip(firsts.tolist(), stops.tolist(), strict=True))
 
 
+def list_former_owners(ownership: Ownership, ranges: Ranges, epoch: int) -> IntArray:
+    """Return the retained rows for ranges, which leave their owners in epoch."""
+    rows, bounds = [], ownership.bounds
+    for first, stop in ranges:
+        for index in range(bounds.searchsorted(first, "right") - 1, bounds.searchsorted(stop)):
+            interval = max(first, int(bounds[index])), min(stop, int(bounds[index + 1]))
+            rows.append((*interval, int(ownership.owners[index]), epoch))
+    return build_retained(rows)
+
+
 def release_copies(
     retained: IntArray, ownership: Ownership, is_verified: BoolArray, delivered_epoch: int
 ) -> IntArray:
