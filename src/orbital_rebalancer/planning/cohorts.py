@@ -31,8 +31,6 @@ class Cohorts:
     def __init__(self, timeline: Timeline, path: LeaderPath | None) -> None:
         self.timeline, times_s = timeline, timeline.bounds_s
         self._slot_s = max(float(times_s[1] - times_s[0]), 1e-9)
-        self.has_stock = bool(path and path.stock_count)
-        """Whether tiles travel with the leader. They complete a cohort, not each satellite."""
         is_root = timeline.uplink_bps > 0
         if path is not None:
             leaders = path.get_leaders(times_s[:-1] + self._slot_s / 2)

@@ -66,8 +66,8 @@ class CostModel:
     initial_counts: IntArray
     cohorts: Cohorts
     options: Sequence[TrainingOption]
-    remaining_progress: Sequence[float]
-    """Per option: the remaining rounds, as a share of those predicted for a whole job."""
+    remaining_progress: Mapping[int, float]
+    """Per candidate option: the remaining rounds, as a share of those predicted for a whole job."""
     missed_progress: Sequence[float]
     fixed_targets: Mapping[str, IntArray]
     planning_s: float

@@ -32,10 +32,7 @@ class Search:
         branches = (
             self._optimize_training(Action(is_in_orbit, index, target_name=IDEAL))
             for is_in_orbit, model in models.items()
-            for index in range(len(model.options))
-            if not (
-                index and model.cohorts.has_stock and self._has_local_steps(Action(True, index))
-            )
+            for index in model.remaining_progress
         )
         self.ideal_actions = sorted(branches, key=self.compute_cost)
 

@@ -28,6 +28,7 @@ from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
 
@@ -126,6 +127,16 @@ class Strategy:
         span_s = max(min(span_s, world.energy.end_s - snapshot.time_s), 1e-3)
         slot_count = min(MAX_SATELLITE_SLOT_COUNT / world.satellite_count, span_s / 10)
         timeline = build_timeline(world, snapshot, span_s, max(int(slot_count), 4))
+        # Local steps need every class on each trainer. Tiles that travel with the leader do not
+        # provide that, and whatever slows one gradient a round slows local steps more.
+        is_open = not (snapshot.round_count or (is_in_orbit and state.path.stock_count))
+        indices = [
+            index
+            for index, (recipe, _, _) in enumerate(self._options[is_in_orbit])
+            if is_open
+            or index == state.decision.action.option_index
+            or sends_one_gradient(recipe.algorithm)
+        ]
         return CostModel(
             self._scenario,
             world,
@@ -134,7 +145,7 @@ class Strategy:
             self.initial_counts,
             Cohorts(timeline, state.path if is_in_orbit else None),
             self._options[is_in_orbit],
-            [state.get_remaining_progress(index) for index in range(len(self._options[0]))],
+            {index: state.get_remaining_progress(index) for index in indices},
             state.missed_progress,
             self._baselines,
             self.charge_planning(is_in_orbit),

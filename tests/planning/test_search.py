@@ -1,0 +1,137 @@
+"""Each choice and rule of the search, on the smallest job that needs it."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+from planning.scheduling_worlds import (
+    build_planner,
+    build_profile,
+    build_table_world,
+    build_walker_case,
+    connect_pairs,
+    run_epochs,
+)
+
+from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.planner_state import decode_state
+from orbital_rebalancer.planning.snapshots import advance_snapshot
+
+AUTO = {
+    "planner.policy": "planned",
+    "training.algorithm": "auto",
+    "training.aggregator": "auto",
+    "training.min_participation": "auto",
+}
+GROUND = AUTO | {"training.aggregator": "ground"}
+SLOW_ARITHMETIC = GROUND | {"training.tiles_per_s": 0.5, "training.target_accuracy": 0.88}
+CLASS_NAMES = [f"class{index}" for index in range(10)]
+IS_WATER_ONLY = np.arange(60) % 4 > 0
+WATER_ONLY_COUNTS = np.where(IS_WATER_ONLY[:, None], 20000 * (np.arange(10) == 9), 2000)
+
+
+def decide_first(scenario, world, label_counts):
+    planner = build_planner(scenario, world, label_counts)
+    snapshot = planner.build_initial_snapshot()
+    return planner.strategy.decide(snapshot, planner.restore_state(snapshot))
+
+
+def forecast_case(scenario, world, label_counts):
+    return forecast_run(scenario, world, label_counts, CLASS_NAMES, build_profile(scenario))
+
+
+def list_algorithms(overrides, round_count, accuracy):
+    """Return each round's algorithm, if every version has the same accuracy."""
+    scenario, world, label_counts = build_walker_case(overrides)
+    planner, algorithms = build_planner(scenario, world, label_counts), []
+    snapshot = planner.build_initial_snapshot()
+    while snapshot.round_count < round_count:
+        snapshot = msgspec.structs.replace(snapshot, accuracies=(accuracy,) * snapshot.round_count)
+        schedule = planner.schedule_epoch(snapshot)
+        algorithms += [schedule.recipe.algorithm] if schedule.recipe else []
+        snapshot = advance_snapshot(snapshot, schedule, world)
+    return algorithms
+
+
+@pytest.mark.parametrize(
+    ("overrides", "is_in_orbit"),
+    [
+        ({"ground.uplink_rate_bps": 250e3}, True),
+        ({"training.flops": 1e8}, False),
+        ({"links.terminal_count": 0}, False),
+    ],
+)
+def test_the_faster_aggregator_leads(overrides, is_in_orbit):
+    assert decide_first(*build_walker_case(AUTO | overrides)).action.is_in_orbit == is_in_orbit
+
+
+def test_a_small_move_supplies_satellites_that_would_waste_their_arithmetic():
+    forecasts = {}
+    for policy in "planned", "none", "full":
+        scenario, world, _ = build_walker_case(SLOW_ARITHMETIC | {"planner.policy": policy})
+        forecasts[policy] = forecast_case(scenario, world, WATER_ONLY_COUNTS)
+    planned = forecasts["planned"]
+    assert planned.mission_time_s < forecasts["none"].mission_time_s / 1.6
+    assert planned.mission_time_s < 1.05 * forecasts["full"].mission_time_s
+    assert 0 < planned.moved_tile_count < forecasts["full"].moved_tile_count / 3
+
+
+def test_floors_follow_the_speed_of_each_satellite():
+    scenario, world, _ = build_walker_case(SLOW_ARITHMETIC)
+    world = replace(world, tiles_per_s=np.where(np.arange(60) % 4 == 1, 5.0, 0.5))
+    counts = forecast_case(scenario, world, WATER_ONLY_COUNTS).final_counts[:, 0]
+    assert counts[1::4].mean() > 5 * counts[2::4].mean() > 0
+
+
+def test_nothing_moves_if_the_whole_round_is_balanced():
+    assert forecast_case(*build_walker_case(SLOW_ARITHMETIC)).moved_tile_count == 0
+
+
+@pytest.mark.parametrize("policy", ["none", "full", "floor:100"])
+def test_planned_predicts_no_loss_to_a_fixed_policy_beyond_the_tie_breaks(policy):
+    planned, fixed = (
+        decide_first(*build_walker_case({"planner.policy": name})) for name in ("planned", policy)
+    )
+    assert planned.outcome.time_s < 1.03 * fixed.outcome.time_s
+
+
+def test_an_algorithm_that_makes_no_progress_is_replaced_but_not_by_local_steps():
+    algorithms = list_algorithms(GROUND | {"planner.policy": "free"}, 60, 0.3)
+    assert set(algorithms) - {algorithms[0]}
+    assert set(algorithms) - {algorithms[0]} <= {"shampoo", "kfac"}
+
+
+def test_a_search_in_orbit_applies_only_after_its_charge_and_most_rounds_have_none():
+    overrides = SLOW_ARITHMETIC | {"training.aggregator": "orbit", "planner.planning_s": 10}
+    _, snapshots = run_epochs(*build_walker_case(overrides), 60)
+    states = list(map(decode_state, snapshots[1:]))
+    first = next(index for index, state in enumerate(states) if state.pending_decision)
+    adopted = [state.decision for state in states].index(states[first].pending_decision)
+    assert snapshots[adopted].time_s >= snapshots[first].time_s + 40
+    assert len({state.decision for state in states}) < 6
+
+
+def build_late_class_case():
+    """The second satellite holds half of the classes, and comes into reach at 600 s."""
+    contacts = connect_pairs([(2, 0)]) + connect_pairs([(2, 1)], 600)
+    overrides = GROUND | {"training.algorithm": "shampoo", "training.tiles_per_s": 500}
+    return *build_table_world(2, contacts, overrides), np.repeat(5000 * np.eye(2, dtype=int), 5, 1)
+
+
+def test_no_target_is_predicted_before_a_needed_class_comes_into_reach():
+    forecast = forecast_case(*build_late_class_case())
+    assert 600 < forecast.mission_time_s < 700
+    assert forecast.time_use.contact_wait_s > forecast.mission_time_s / 2
+    assert sum(forecast.time_use) == pytest.approx(forecast.mission_time_s)
+
+
+def test_time_without_energy_is_reported_as_such():
+    overrides = {
+        "energy.initial_wh": 48.5,
+        "energy.allowance_wh_per_orbit": 24,
+        "energy.eclipse_factor": 1,
+    }
+    case = build_walker_case(SLOW_ARITHMETIC | overrides | {"training.target_accuracy": 0.8})
+    time_use = forecast_case(*case).time_use
+    assert time_use.energy_wait_s > 2 * time_use.arithmetic_s
