@@ -24,7 +24,7 @@ STOCK_VALUE = 2.0
 """The progress that a complete stock is worth when labels are compared."""
 
 HANDOVER_COST_RATIO = 3.0
-"""A handover is charged this multiple of its link time, because it also cuts a round short."""
+"""A handover is charged this multiple of its link time, because it also shortens a round."""
 
 MILESTONE_COUNT = 9
 
@@ -113,7 +113,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     """Search by dynamic programming, with one label per slot and leading satellite.
 
     A label holds the progress, the recency of each class and the leader's stock of tiles. In each
-    slot, it stays or moves along one link.
+    slot, it stays or moves within its component.
     """
     (slot_count, count), bounds_s = timeline.labels.shape, timeline.bounds_s
     slot_s, satellites = float(bounds_s[1] - bounds_s[0]), np.arange(count)
@@ -241,15 +241,14 @@ def _hand_over(
     sources = timeline.graph.indices[offsets[0] : offsets[-1]] % count
     own_values = _compute_values(model, progress, stocks)
     rates_bps, labels = timeline.graph.data[offsets[0] : offsets[-1]], timeline.labels[slot]
-    # The best label of a component may also move to any member, over a quarter as many hops.
+    # The best label of a component may also move to any member, in about size / 4 hops.
     _, components, sizes = np.unique(labels, return_inverse=True, return_counts=True)
     best_members = np.lexsort((own_values, labels))[sizes.cumsum() - 1][components]
     sources, targets = np.append(sources, best_members[targets]), np.tile(targets, 2)
     hop_counts = 1 + sizes[components[targets]] / 4 * (np.arange(len(targets)) >= len(rates_bps))
     edges = np.flatnonzero(own_values[sources] > own_values[targets])
-    sources, targets, hop_counts, rates_bps = (
-        column[edges] for column in (sources, targets, hop_counts, np.tile(rates_bps, 2))
-    )
+    sources, targets, hop_counts = sources[edges], targets[edges], hop_counts[edges]
+    rates_bps = np.tile(rates_bps, 2)[edges]
     history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
     bits = (
         TILE_LINK_SHARE * slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps

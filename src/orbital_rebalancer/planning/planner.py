@@ -286,7 +286,8 @@ class Planner:
         draft = (
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
-        may_skip = snapshot.leader is None and self._training.min_participation == "auto"
+        has_stock = snapshot.leader is not None and state.path.stock_count
+        may_skip = not has_stock and self._training.min_participation == "auto"
         if draft and not (may_skip and self._should_skip(snapshot, state, draft)):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)

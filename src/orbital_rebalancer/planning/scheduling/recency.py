@@ -25,7 +25,7 @@ def record_classes(
         return tuple(previous.tolist())
     balanced = sample_counts.mean(1, keepdims=True).repeat(len(previous), 1)
     progress = min(1 / predictor.predict_rounds(balanced), MAX_ROUND_PROGRESS)
-    presence = sample_counts.any(0).astype(np.float64)
+    presence = np.asarray(sample_counts.any(0), np.float64)
     return tuple(update_recency(previous, presence, progress).tolist())
 
 
