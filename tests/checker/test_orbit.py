@@ -5,15 +5,17 @@ from functools import partial
 
 import numpy as np
 import pytest
-from checker.recording import Recording, get_codes, register_edit
+from checker.recording import Recording, get_codes, register_edit, split_hosts
 from msgspec.structs import replace
 
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT
 from orbital_rebalancer.records.chain import ChainResolver
 from orbital_rebalancer.records.history import (
+    Appended,
     BundleReceived,
     Debited,
     Deleted,
+    Elected,
     FaultInjected,
     LoadDebited,
     ModelEncoded,
@@ -397,6 +399,16 @@ def test_unedited_recording_passes(run):
     result = run.check()
     assert (result.violations, result.verdict) == ([], "passed")
     assert find_abandoned_commit(run)[1].time_s < LEADER_PARTITION.end_s
+
+
+def test_leader_on_another_host_than_the_coordinator(run):
+    split_hosts(run)
+    run.files[1][1:1] = [event for event in run.events if isinstance(event, Elected | Appended)]
+    run.remove_events(Elected)
+    run.remove_events(Appended)
+    assert run.check().violations == []
+    run.files[1] = [event for event in run.files[1] if type(event) is not Appended]
+    assert get_codes(run.check()) == {"published-before-durable"}
 
 
 def test_lost_end_of_the_history_is_unverified(run):

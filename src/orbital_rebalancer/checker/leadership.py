@@ -15,7 +15,7 @@ def check_leadership(
     report, entry_count = findings.add_violation, len(log.entry_terms)
     first_indices = {term: first_index for term, _, first_index in terms}
     durable_counts: dict[int, int] = {}  # per term, the entries that its leader knew to be durable
-    published = set()
+    published, unordered = set(), []
     for event in history.leader_events:
         if isinstance(event, Elected):
             first_index = first_indices.get(event.term)
@@ -35,10 +35,20 @@ def check_leadership(
         elif isinstance(event, Published):
             published.add((event.epoch, event.attempt))
             logged = log.plans.get((event.epoch, event.attempt))
-            if logged is None or logged.entry_index >= durable_counts.get(event.term, 0):
+            is_early = logged is None or logged.entry_index >= durable_counts.get(event.term, 0)
+            if logged and logged.plan.schedule.leader is not None and not history.is_single_host:
+                unordered.append((event, logged.entry_index))
+                is_early = False
+            if is_early:
                 report("published-before-durable", f"{event} precedes the append of its plan")
             elif event.model_version != (version := log.epochs[event.epoch - 1].base.round_count):
                 report("published-before-durable", f"{event}, but version {version} was durable")
+    # A leading satellite and the coordinator can write to different hosts' files.
+    for event, entry_index in unordered:
+        if entry_index >= durable_counts.get(event.term, 0):
+            message = f"{event}, but its term never confirmed the plan"
+            is_in_gap = history.has_gap_between(event.epoch - 1, event.epoch)
+            findings.add_missing_evidence("published-before-durable", message, is_in_gap)
 
     for term, epoch in dict(
         zip(log.entry_terms[::-1], log.entry_epochs[::-1], strict=True)

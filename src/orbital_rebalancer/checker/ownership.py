@@ -48,36 +48,47 @@ def list_initial_ranges(initial_counts: IntArray) -> list[Ranges]:
 
 
 class OwnedTiles:
-    """One satellite's tiles at any commit of any fork. Seeking along a chain is incremental."""
+    """One satellite's tiles at any commit of any fork. A seek costs only the changes on its way."""
 
     def __init__(self, initial_ranges: Ranges, tree: EpochTree) -> None:
         self.changes: list[tuple[int, Change]] = []
         """With their epochs, in ascending order."""
-        self._initial_ranges, self._tree = initial_ranges, tree
-        self._reset_tiles()
-
-    def _reset_tiles(self) -> None:
-        self._epoch = self._applied_count = 0
-        self._tiles, self.missing = TileSet(self._initial_ranges), TileSet()
+        self._tree, self._tiles, self.missing = tree, TileSet(initial_ranges), TileSet()
+        self._epoch = self._next_index = 0
+        self._undo_stack: list[tuple[int, Ranges]] = []
+        """Each applied change's index, and which of its lost and sent tiles were missing before."""
 
     def seek_commit(self, epoch: int) -> TileSet:
         """Return the tiles owned after the commit of epoch, and set missing to the lost ones.
 
         The next call invalidates both.
         """
-        changes, is_ancestor = self.changes, self._tree.is_ancestor
+        changes, stack, is_ancestor = self.changes, self._undo_stack, self._tree.is_ancestor
         if not is_ancestor(self._epoch, epoch):
-            self._reset_tiles()
+            while stack and not is_ancestor(changes[stack[-1][0]][0], epoch):
+                self._undo_change(*stack.pop())
+            self._next_index = stack[-1][0] + 1 if stack else 0
         self._epoch = epoch
-        while self._applied_count < len(changes) and changes[self._applied_count][0] <= epoch:
-            change_epoch, change = changes[self._applied_count]
-            self._applied_count += 1
-            if is_ancestor(change_epoch, epoch):
-                self.missing.add(change.lost)
-                self.missing.remove(change.sent)
-                self._tiles.remove(change.sent)
-                self._tiles.add(change.received)
+        while self._next_index < len(changes) and changes[self._next_index][0] <= epoch:
+            if is_ancestor(changes[self._next_index][0], epoch):
+                self._apply_change(self._next_index)
+            self._next_index += 1
         return self._tiles
+
+    def _apply_change(self, index: int) -> None:
+        _, change = self.changes[index]
+        self._undo_stack.append((index, self.missing.find_present(change.lost + change.sent)))
+        self.missing.add(change.lost)
+        self.missing.remove(change.sent)
+        self._tiles.remove(change.sent)
+        self._tiles.add(change.received)
+
+    def _undo_change(self, index: int, missing: Ranges) -> None:
+        _, change = self.changes[index]
+        self._tiles.remove(change.received)
+        self._tiles.add(change.sent)
+        self.missing.remove(change.lost)
+        self.missing.add(missing)
 
 
 class Ownership:
