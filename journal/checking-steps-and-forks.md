@@ -40,3 +40,33 @@ The rules for bundles were written from the promises before the protocol ran. Th
 bundle. They ask only whether a bundle with a large enough tensor left after the fact existed, and
 arrived before the fact was used. That keeps the protocol's message types out of the checker. The
 price is that an unrelated bundle can stand in for the right one.
+
+## What the first histories showed
+
+Random fault schedules on 15 and 24 satellites found two defects in the product. A satellite held 118
+tiles in storage for 110, because copies from a closed epoch were in no plan's counts. The planner
+also crashed in about 1 of 6 long runs with faults, when a new leader knew fewer accuracies than the
+old one.
+
+Most alarms were wrong guesses of the checker:
+
+| Wrong guess | Why it is wrong |
+|---|---|
+| The first parcel that is sent to a node has arrived. | The node may be down or short of energy. Only its debit shows that it listened. |
+| A plan's debit knows all earlier loads. | A parcel is debited when its hop ends. |
+| Only the named holder or successor may lead. | A relay that cannot deliver a lease takes it. Safety rests on the ground's head alone. |
+| A new lease starts from exactly the last version. | The uplink rounds it again. That rounding is now recorded and bounded like a checkpoint's. |
+| A plan has one commit with reports. | After a rewind, the same leader may write another. The first is void unless something extends it. |
+| A transfer hands a tile off once. | It does so once on each fork. |
+| A return is a handoff like any other. | The satellite that lost the tile has no copy to retain, and an old disk may bring one back. |
+| A plan's append is recorded before its publication. | The two events can be in different hosts' files. |
+| Every planned class is sampled. | Replay can replace a class's only sample. With replay, the rule now asks only for a contributor with that quota. |
+
+## Cost
+
+One run of 600 satellites had 170 rounds, 630,000 events and 28,000 handoffs. `check` took 2.7 to 3.6 s,
+about 14 CPU seconds and 320 MB on a busy machine.
+
+The rule for retained copies looks at other satellites' past ownership. At first each backward seek
+replayed from the start, which is quadratic in the epochs. Seeks now undo changes. Under the profiler
+that rule fell from 18.8 to 12.2 s, and the whole check did not get measurably faster at this length.

@@ -20,6 +20,7 @@ from orbital_rebalancer.records.history import (
     LoadDebited,
     ModelEncoded,
     ParcelSent,
+    Published,
     ReceiptIssued,
     Sent,
     Stepped,
@@ -62,12 +63,16 @@ class HandoverPlanner:
         return schedule
 
 
+def run_cluster(fault, last_epoch):
+    job = dataclasses.replace(build_custom_job(SETTINGS), faults=[fault])
+    cluster = InProcessCluster(job, planner=HandoverPlanner(job.planner))
+    cluster.run_until_epoch(last_epoch)
+    return cluster
+
+
 @pytest.fixture(scope="module")
 def cluster():
-    job = dataclasses.replace(build_custom_job(SETTINGS), faults=[LEADER_PARTITION])
-    cluster = InProcessCluster(job, planner=HandoverPlanner(job.planner))
-    cluster.run_until_epoch(1000)
-    return cluster
+    return run_cluster(LEADER_PARTITION, 1000)
 
 
 @pytest.fixture
@@ -219,6 +224,12 @@ def omit_pretrained_weights_from_grant(run):
 def close_inherited_plan_with_reports(run):
     commit = run.records[run.entry_indices[find_succession(run, "takeover").previous_hash]]
     run.edit_record(commit, round=run.find_record(Commit, lambda record: record.round).round)
+
+
+@expect_code("unreported-knowledge")
+def replace_commit_that_was_extended(run):
+    commit = run.find_record(Commit, lambda record: record.round)
+    run.records[-1] = replace(commit, wall_s=commit.wall_s + 1)
 
 
 @expect_code("unplanned-traffic")
@@ -401,11 +412,28 @@ def test_unedited_recording_passes(run):
     assert find_abandoned_commit(run)[1].time_s < LEADER_PARTITION.end_s
 
 
+def test_returned_tiles_need_a_receipt(run):
+    _, commit = run.find_commit(lambda commit: len(commit.handoffs))
+    _, receipt = run.find_event(
+        ReceiptIssued,
+        lambda event: event.epoch == commit.epoch and event.satellite != commit.leader,
+    )
+    wipe = Fault(commit.time_s + 0.001, "wipe_disk", (receipt.satellite,), False, 0.0)
+    run = Recording.from_cluster(run_cluster(wipe, commit.epoch + 8))
+    assert run.check().violations == []
+    commit = run.find_record(Commit, lambda record: record.returns)
+    owner, first, stop = commit.returns[0]
+    returns = ((owner ^ 1, first, stop), *commit.returns[1:])
+    run.edit_record(commit, returns=returns)
+    assert "missing-receipt" in get_codes(run.check())
+
+
 def test_leader_on_another_host_than_the_coordinator(run):
     split_hosts(run)
-    run.files[1][1:1] = [event for event in run.events if isinstance(event, Elected | Appended)]
-    run.remove_events(Elected)
-    run.remove_events(Appended)
+    _, ground_plan = run.find_event(Published)
+    moved = [e for e in run.events if isinstance(e, Elected | Appended) or e is ground_plan]
+    run.files[1][1:1] = moved
+    run.files[0] = [event for event in run.events if event not in moved]
     assert run.check().violations == []
     run.files[1] = [event for event in run.files[1] if type(event) is not Appended]
     assert get_codes(run.check()) == {"published-before-durable"}

@@ -66,8 +66,9 @@ def _sum_energy(
 
 def _select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], float]:
     """Return the committed chain up to the target or horizon_s, and its mission time."""
-    if log.target_version:
-        return log.target_version.state.list_ancestors(), log.target_version.time_s
+    if version := log.target_version:
+        heads = (states[-1] for _, states in log.deliveries if version.state in states)
+        return next(heads, version.state).list_ancestors(), version.time_s
     for state in reversed(log.head.list_ancestors()):
         if isinstance(state.record, Commit):
             time_s = log.durabilities[state.record.epoch].time_s
