@@ -89,7 +89,7 @@ class MemoryDisk:
         if self._draw_fault("sync_error"):
             file.unwritten.append(range(len(file.synced), len(file.data)))
             raise OSError(errno.EIO, "simulated sync error", name)
-        written = file.data.copy()
+        written = file.data.copy() if file.unwritten else file.data
         for offsets in file.unwritten:
             written[offsets.start : offsets.stop] = bytes(len(offsets))
         file.synced = bytes(written)

@@ -1,5 +1,6 @@
 """The simulator's jobs that a satellite leads."""
 
+import math
 from dataclasses import replace as replace_fields
 from functools import cache, lru_cache
 from random import Random
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
+from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import build_decoder, encode
@@ -26,7 +28,7 @@ _COMMON: dict[str, Any] = {
     "training.stop_on_plateau": False,
     "training.max_contact_wait_s": 30,
     "training.horizon_s": 1200,
-    "faults.random_max_duration_s": 45,
+    "faults.random_max_duration_s": 40,
     "data.tiles_per_satellite": 40,
     "planner.policy": f"{__name__}:FiniteShuttlePolicy",
     "energy.allowance_wh_per_orbit": 1000,
@@ -35,13 +37,16 @@ _LARGE = {"constellation.satellites_per_plane": 3}
 _NO_ARCHIVE = {"ground.archive": False}
 _LONG_TRANSFERS = {"data.tile_bytes": 2e9, "data.tiles_per_satellite": 16}
 _SHORT_CONTACTS = {
-    "ground.stations": [[46.0, -119.0]],
     "links.max_contact_s": 50,
     "links.setup_s": 20,
-    "training.horizon_s": 20000,
     "training.max_contact_wait_s": 5,
 }
-_SLOW_GROUND = {"ground.rate_bps": 2e7, "ground.uplink_rate_bps": 2e7, "data.tile_bytes": 1e5}
+_SLOW_GROUND = {
+    "ground.rate_bps": 2e7,
+    "ground.uplink_rate_bps": 2e7,
+    "data.tile_bytes": 1e5,
+    "training.horizon_s": 2400,
+}
 """A model is cut into several parcels, and tiles change hands again before they are committed."""
 _SHORT_LEASE = {"constellation.period_s": 10, "energy.allowance_wh_per_orbit": 0.6}
 ORBIT_OVERRIDES: tuple[dict[str, Any], ...] = (
@@ -97,6 +102,15 @@ def _schedule_epoch(index: int, is_in_orbit: bool, snapshot: bytes) -> Schedule:
     )
 
 
+def _skip_searches(snapshot: PlannerInput, leader: int) -> PlannerInput:
+    """Keep the strategy and the leader. The searches take a fifth of a seed's time."""
+    state = decode_state(snapshot)
+    state.path = replace(state.path, starts_s=(0.0,), leaders=(leader,), expiry_s=math.inf)
+    if state.pending_decision is None:
+        state.review_s = state.review_progress = math.inf
+    return replace(snapshot, planner_state=state.to_bytes())
+
+
 class RotatingPlanner:
     """Adds standbys, handovers and ground-led epochs to the production planner's schedules."""
 
@@ -104,12 +118,15 @@ class RotatingPlanner:
         self._job_index, self._seed = job_index, rng.getrandbits(32)
         self._handover_probability = rng.choice([0, 0.15, 0.4])
         self._ground_probability = rng.choice([0, 0.5])
+        self._reviews_strategy = rng.random() < 0.2
         self.is_settling = False
         """Once set, the leader changes only when it has to."""
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         rng = Random(self._seed + snapshot.epoch)
         is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
+        if snapshot.leader is not None and not self._reviews_strategy:
+            snapshot = _skip_searches(snapshot, snapshot.leader)
         schedule = _schedule_epoch(self._job_index, is_in_orbit, encode(snapshot))
         if schedule.successor is not None or not is_in_orbit:
             return schedule

@@ -9,9 +9,6 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.simulation.nodes import SimulatedSatellite
 
-RECOVERY_EPOCH_COUNT = 60
-"""Fault-free epochs, over all forks, in which the cluster must recover and the job may end."""
-
 
 class OrbitRecoveryMonitor:
     """Watches the committed chain after first_epoch, the last epoch that a fault can strike."""
@@ -20,24 +17,19 @@ class OrbitRecoveryMonitor:
         self._satellites, self._first_epoch = satellites, first_epoch
         self._committed: CommittedState | None = None
         self._has_version = False
-        self._pending = ["no new version"]
+        self.pending = ["no new version"]
+        """What still keeps the cluster from having recovered."""
 
-    def has_recovered(self, committed: CommittedState, epoch: int) -> bool:
-        """Whether there is a new version, no silent satellite and no surplus copy.
-
-        Raise AssertionError once epoch, the newest of any fork, is too late for that.
-        """
+    def has_recovered(self, committed: CommittedState) -> bool:
+        """Whether there is a new version, no silent satellite and no surplus copy."""
         previous = self._committed = self._committed or committed
-        if self._pending and committed.epoch > previous.epoch:
+        if self.pending and committed.epoch > previous.epoch:
             self._committed = committed
             if committed.epoch > self._first_epoch:
                 self._has_version |= committed.model_version > previous.model_version
             if self._has_version:
-                self._pending = self._list_pending(committed)
-        assert epoch < self._first_epoch + RECOVERY_EPOCH_COUNT, (
-            f"no recovery by epoch {epoch}: {', '.join(self._pending) or 'the job does not end'}"
-        )
-        return not self._pending
+                self.pending = self._list_pending(committed)
+        return not self.pending
 
     def _list_pending(self, committed: CommittedState) -> list[str]:
         """A former owner's copy of a lost tile is surplus too, until the tile returns to it."""

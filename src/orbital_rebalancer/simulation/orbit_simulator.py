@@ -23,7 +23,7 @@ from orbital_rebalancer.simulation.orbit_jobs import (
 from orbital_rebalancer.simulation.orbit_recovery import OrbitRecoveryMonitor
 from orbital_rebalancer.simulation.simulator import EXTENDED_FAULT_RATES, Simulation
 
-FAULT_EPOCH_COUNT = 10
+FAULT_EPOCH_COUNT = 9
 FAULT_STEP_COUNT = 6000
 FAULT_PHASE_S = 300.0
 """No fault begins after the first of these three limits."""
@@ -99,7 +99,7 @@ class OrbitSimulation(Simulation):
         if self._recovery is None:
             if not self._rates and self._time_s >= self._fault_end_s:
                 self._recovery = OrbitRecoveryMonitor(self.satellites, self._armed_tag.epoch)
-        elif self._recovery.has_recovered(leader.committed, self._armed_tag.epoch):
+        elif self._recovery.has_recovered(leader.committed):
             if not (self._must_finish or self._is_accurate):
                 return True
             self._is_accurate = True
@@ -110,11 +110,14 @@ class OrbitSimulation(Simulation):
             super()._inject_step_faults()
 
     def handle_finish(self, finish: Finish) -> None:
+        """training.horizon_s is the time limit of the recovery."""
         is_reached = finish.status == "reached" and (
             finish.reason == "target reached" or "ground.archive" in finish.reason
         )
-        if not (is_reached or "training.energy_budget_wh" in finish.reason):
-            super().handle_finish(finish)
+        pending = self._recovery.pending if self._recovery else []
+        assert is_reached or "training.energy_budget_wh" in finish.reason, (
+            f"the job ended: {finish.reason}; {pending=}"
+        )
         self._has_finished = True
 
     def _damage_disk(self, node: SimulatedSatellite) -> None:

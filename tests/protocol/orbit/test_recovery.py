@@ -20,7 +20,9 @@ from orbit_support import (
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.protocol import sum_relay
 from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
+from orbital_rebalancer.protocol.orbit import courier
 from orbital_rebalancer.protocol.orbit.bundles import Replication
+from orbital_rebalancer.protocol.orbit.calls import Parcel
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.history import ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
@@ -59,6 +61,21 @@ def test_owner_with_other_losses_releases_copies_unless_its_report_is_truncated(
         return original(reports, 0)
 
     assert count_retained_rows() > 0
+
+
+def test_owner_retains_a_tile_until_its_return_is_committed(delivery_job):
+    cluster = build_cluster(delivery_job, [build_fault("wipe_disk", (3,), 21, 22)])
+    run_until(cluster, lambda: any(commit.returns for commit in list_records(cluster, Commit)))
+    commit = list_records(cluster, Commit)[-1]
+    cluster.run_until_epoch(commit.epoch)
+    _, first, stop = commit.returns[0]
+    assert [first, stop, 3, commit.epoch] in cluster.leader.committed.retained.tolist()
+
+
+def test_failed_urgent_parcel_restarts_the_others_on_its_contact():
+    urgent = Parcel("a", "Heartbeat", 0, 1, 4, 1e4, 0, (7,), 1.0, 1)
+    waiting = replace(urgent, bundle="b", tensor_byte_count=100)
+    assert courier._yield_link(waiting, urgent, [], 2.0).ready_s == 2.0
 
 
 def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch):
