@@ -91,6 +91,8 @@ def receive_reports(
     while not isinstance(event := (yield ReceiveEvent()), DeadlinePassed):
         if isinstance(event, Conflict):
             raise ConflictError(f"{event.reason}, but the log is at {event.tag}")
+        if event.tag.epoch != plan.epoch:  # a leading satellite was still executing an earlier plan
+            continue
         if isinstance(event, SumChunk):
             outcome.total.add_chunk(event)
             continue
