@@ -126,6 +126,12 @@ class Courier:
         """Return None if a disk fault has removed the parcel from the outbox."""
         return next((parcel for parcel in self.mailbox.outbox if parcel.key == key), None)
 
+    def restart_parcels(self, time_s: float) -> None:
+        """Discard the progress of the outbox before time_s."""
+        self.mailbox.outbox = [
+            replace(parcel, ready_s=max(parcel.ready_s, time_s)) for parcel in self.mailbox.outbox
+        ]
+
     def transmit_parcel(self, parcel: Parcel, call: Transmit) -> Iterator[Effect]:
         if call.is_complete:
             data = self.data[parcel.key]

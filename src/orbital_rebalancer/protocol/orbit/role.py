@@ -91,29 +91,33 @@ class OrbitRole:
     def handle_call(self, call: Call, term: int, slot: int, time_s: float) -> Effects[Status]:
         """term and slot are those of the coordinator that runs the time service."""
         courier, energy, satellite = self._courier, self._config.energy, self._member.satellite
+        account = yield from self._member.read_account(time_s)
         if isinstance(call, Poll):
-            clock_s = max(courier.time_s, (yield from self._member.read_account(time_s)).clock_s)
-            return replace(self._build_status(), clock_s=clock_s)
+            return replace(self._build_status(), clock_s=max(courier.time_s, account.clock_s))
+        if courier.time_s < account.clock_s < time_s:  # the mailbox lacks a hop that was debited
+            courier.restart_parcels(account.clock_s)
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         if isinstance(call, Transmit):
             load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
-            if parcel is None or not (yield from self._debit_load(*load)):
+            if (
+                parcel is None
+                or call.segments[0][0] < parcel.ready_s
+                or not (yield from self._debit_load(*load))
+            ):
                 return replace(self._build_status(), is_refused=True)
             yield from courier.transmit_parcel(parcel, call)
             return self._build_status()
         if isinstance(call, Arrival):
-            account = yield from self._member.read_account(time_s)
-            is_obsolete = call.parcel.lease < account.lease and not call.parcel.is_urgent
             load = f"receive {call.parcel.key}", call.segments, energy.receive_w[satellite], time_s
             if not (yield from self._debit_load(*load)):
                 return replace(self._build_status(), is_refused=True)
-            if is_obsolete:  # it would only occupy the downlinks
-                return self._build_status()
         self._state.mailbox.clock_s, fragments = time_s, []
         if isinstance(call, Wake):
             yield from self._handle_wake(call, term, slot)
         elif isinstance(call, Arrival):
-            fragments = yield from courier.accept_parcel(call.parcel, call.data)
+            # The tensors of a revoked lease would only occupy the downlinks.
+            if call.parcel.is_urgent or call.parcel.lease >= account.lease:
+                fragments = yield from courier.accept_parcel(call.parcel, call.data)
         elif parcel is not None:
             if call.is_accepted and len(parcel.route) <= KEEPER_COUNT and parcel.is_checkpoint:
                 self._parts[parcel.bundle] = courier.data[parcel.key]
