@@ -144,3 +144,18 @@ def test_lost_tiles_are_restored_after_the_target_by_run_or_by_resume(project):
     assert (resumed["verdict"], resumed["missing_tile_counts"]) == ("passed", {})
     assert get_outcome(restored) == get_outcome(capped) == get_outcome(resumed)
     assert restored["energy_wh"] == capped["energy_wh"] == resumed["energy_wh"]
+
+
+def test_run_with_replay_and_whitening_resumes_identically(tmp_path):
+    arguments = ["run", SCENARIO, "--set", "training.algorithm=shampoo"]
+    arguments += ["--set", "training.target_accuracy=0.75"]
+    directory = tmp_path / "stopped"
+    launcher = Launcher(directory, *arguments, "--output", directory, is_gated=True)
+    try:
+        launcher.wait_for_middle_epoch()
+        launcher.stop(signal.SIGINT)
+    finally:
+        launcher.close()
+    expected = run_json_command(*arguments, "--output", tmp_path / "finished")
+    assert expected["round_count"] > MIDDLE_EPOCH + 1
+    assert get_outcome(run_json_command("resume", directory, "--check")) == get_outcome(expected)
