@@ -94,3 +94,12 @@ def test_a_variance_of_thousands_is_averaged_and_is_no_divergence():
         variances.append(fleet.layout.buffers[1].read(result.parameters))
     assert variances[1].max() > 5000
     np.testing.assert_allclose(variances[1], 1e4 * variances[0], rtol=0.03)
+
+
+def test_shampoo_by_name_follows_the_layers_as_under_auto():
+    layout = Fleet("conv_net").layout
+    layout = replace(layout, matrices=layout.matrices * 5)
+    named = list_auto_recipes(layout, {"training.algorithm": "shampoo"})["shampoo"]
+    automatic = list_auto_recipes(layout)["shampoo"]
+    default = build_recipe("shampoo", TrainingSettings())
+    assert named.initial_scale == automatic.initial_scale > default.initial_scale

@@ -55,8 +55,10 @@ def build_recipe(
             values[name] = getattr(training, name)
     if training.logit_adjustment is not None:
         values["logit_adjustment"] = adjustment_weight * training.logit_adjustment
-    if training.whitening is not None:
-        values |= {name: value * training.whitening for name, value in WHITENING_SETTINGS.items()}
+    if training.whitening:
+        values = WHITENING_SETTINGS | values
+    elif training.whitening is not None:
+        values |= dict.fromkeys(WHITENING_SETTINGS, 0.0)
     values["has_tally"] = any(map(values.get, TALLY_FIELDS))
     try:
         return msgspec.convert(values | {"algorithm": algorithm}, Recipe)
@@ -81,7 +83,9 @@ def list_recipes(
     is_narrow = uses_uplink and compute_uplink_asymmetry(scenario, world) >= MIN_UPLINK_ASYMMETRY
     tuned = DEEP_SETTINGS if is_deep(layout) else NARROW_SETTINGS if is_narrow else {}
     named_algorithm = training.get_named_algorithm()
-    if named_algorithm:
+    if named_algorithm == "shampoo" and is_deep(layout):
+        candidates = {"shampoo": list_deep_settings(scenario, layout, is_narrow)["shampoo"]}
+    elif named_algorithm:
         candidates = {named_algorithm: tuned.get(named_algorithm, {})}
     elif training.learning_rate or training.gradient_clip or training.logit_adjustment:
         # These keys describe local SGD.
