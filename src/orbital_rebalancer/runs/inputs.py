@@ -90,8 +90,8 @@ class Inputs:
             *list_prediction_notices(
                 self.scenario, self.dataset, self.label_counts, self.profile.calibration
             ),
-            *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
             *list_unused_key_notices(self.scenario, self.world),
+            *([self.pilot.describe_cost()] if self.pilot and self.pilot.calibration else []),
         )
 
 
