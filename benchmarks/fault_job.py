@@ -158,7 +158,16 @@ class Job:
         wait_for_status(processes, psutil.STATUS_ZOMBIE)
 
     def record_destruction(self, store: Path) -> None:
-        self.audit.destroyed[int(store.name)].update(self.audit.read_store(store).tolist())
+        """A segment that is newer than the journal may hold any tile that was sent to store."""
+        self.follow_log()
+        destroyed = self.audit.destroyed[satellite := int(store.name)]
+        destroyed.update(self.audit.read_store(store).tolist())
+        paths = [*store.glob("segment-*"), *store.glob("journal-*")]
+        if paths and max(paths, key=os.path.getmtime).suffix == ".tiles":
+            for plan in self.audit.plans.values():
+                for transfer, first, stop in plan.shipments.tolist():
+                    if plan.schedule.transfers["target"][transfer] == satellite:
+                        destroyed.update(range(first, stop))
 
 
 def find_free_hosts(host_count: int) -> str:
