@@ -43,10 +43,10 @@ price is that an unrelated bundle can stand in for the right one.
 
 ## What the first histories showed
 
-Random fault schedules on 15 and 24 satellites found two defects in the product. A satellite held 118
+Random fault schedules on 15 and 24 satellites found three defects in the product. A satellite held 118
 tiles in storage for 110, because copies from a closed epoch were in no plan's counts. The planner
 also crashed in about 1 of 6 long runs with faults, when a new leader knew fewer accuracies than the
-old one.
+old one. And a relay with an old disk sent two parcels on one link at once.
 
 Most alarms were wrong guesses of the checker:
 

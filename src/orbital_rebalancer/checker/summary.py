@@ -34,9 +34,10 @@ def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
 
 
 def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
-    """A surplus round continues the last provisional entry that the ground committed."""
-    committed = set(log.head.list_ancestors())
-    surplus = {states[-1] for _, states in log.deliveries[-1:]}
+    """A surplus round continues the last entry that the ground committed under a lease."""
+    chain = log.head.list_ancestors()
+    leased = [state for state in chain if state.lease and state.record]
+    committed, surplus = set(chain), set(leased[-1:])
     counts = {"abandoned_round_count": 0.0, "surplus_round_count": 0.0}
     for state in log.states.values():
         if state not in committed and state.parent is not None:
@@ -67,13 +68,16 @@ def _sum_energy(
 def _select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], float]:
     """Return the committed chain up to the target or horizon_s, and its mission time."""
     if version := log.target_version:
-        heads = (states[-1] for _, states in log.deliveries if version.state in states)
-        return next(heads, version.state).list_ancestors(), version.time_s
+        heads = [states[-1] for _, states in log.deliveries if version.state in states]
+        return [version.state, *heads][-1].list_ancestors(), version.time_s
     for state in reversed(log.head.list_ancestors()):
         if isinstance(state.record, Commit):
             time_s = log.durabilities[state.record.epoch].time_s
             if time_s <= horizon_s:
-                return state.list_ancestors(), time_s
+                heads = [
+                    states[-1] for end_s, states in log.deliveries if time_s <= end_s <= horizon_s
+                ]
+                return [state, *heads][-1].list_ancestors(), time_s
     return [], 0.0
 
 
