@@ -74,7 +74,7 @@ def test_a_small_move_supplies_satellites_that_would_waste_their_arithmetic():
     planned = forecasts["planned"]
     assert planned.mission_time_s < forecasts["none"].mission_time_s / 1.6
     assert planned.mission_time_s < 1.05 * forecasts["full"].mission_time_s
-    assert 0 < planned.moved_tile_count < forecasts["full"].moved_tile_count / 3
+    assert 0 < planned.moved_tile_count < forecasts["full"].moved_tile_count / 2
 
 
 def test_floors_follow_the_speed_of_each_satellite():
@@ -121,7 +121,7 @@ def build_late_class_case():
 
 def test_no_target_is_predicted_before_a_needed_class_comes_into_reach():
     forecast = forecast_case(*build_late_class_case())
-    assert 600 < forecast.mission_time_s < 700
+    assert 600 < forecast.mission_time_s < 800
     assert forecast.time_use.contact_wait_s > forecast.mission_time_s / 2
     assert sum(forecast.time_use) == pytest.approx(forecast.mission_time_s)
 

@@ -82,7 +82,7 @@ class CostModel:
         is_trainer = select_trainers(self.snapshot.held_counts, action.trainer_share)
         cost = option.demand.cost
         radio_wh = self._bit_wh * (cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits)
-        radio_wh = radio_wh / np.sqrt(is_trainer.mean())  # Sparse trainers need relays.
+        radio_wh = radio_wh / is_trainer.mean() ** 0.15  # Sparse trainers need relays.
         remaining, spent_wh = self.remaining_progress[action.option_index], np.zeros(len(counts))
         has_move = action.floor_count or action.target_name in self.fixed_targets
         missed_progress = np.array(self.missed_progress)
@@ -167,6 +167,16 @@ class CostModel:
         shares = self.cohorts.compute_floor_shares(start_s, end_s, speeds)
         floor_counts = np.minimum(action.floor_count, self.max_floor_counts / action.trainer_share)
         return np.asarray(np.rint(shares[:, None] * floor_counts))
+
+    @cached_property
+    def lease_risk(self) -> float:
+        """The log of the gain that a leader in orbit must predict, since a lease is seldom undone.
+
+        If the job takes longer than predicted, a small cohort may have lost its classes or its
+        downlink. A job that the ground has begun needs a clear reason to change.
+        """
+        isolation = 1 - self._cohort_size / self.world.satellite_count
+        return TUNING.lease_tolerance * max(isolation, 0.6 if self.snapshot.round_count else 0.1)
 
     @cached_property
     def max_floor_counts(self) -> FloatArray:

@@ -31,6 +31,8 @@ MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
 MAX_IDLE_EPOCH_COUNT = 2000
 """Epochs for which the first round is awaited."""
+MIN_INTERVAL_RATIO = 1.35
+"""A run takes other decisions than its forecast once it sees accuracies."""
 MAX_UNSAVED_SHARE = 0.2
 """Returns are diminishing if ideal data would save less than this share of the time."""
 NO_ROUND_ADVICE = (
@@ -140,7 +142,10 @@ def forecast_run(
     decision = states[min(1, len(schedules))].decision
     return Forecast(
         mission_time_s=end_s,
-        interval_s=(min(low_s, end_s), min(max(high_s, end_s), 1e9)),
+        interval_s=(
+            min(low_s, end_s / MIN_INTERVAL_RATIO),
+            min(max(high_s, end_s * MIN_INTERVAL_RATIO), 1e9),
+        ),
         reaches_target=not stop_reason,
         stop_reason=stop_reason or "the target is predicted",
         scheduled_s=final.time_s,

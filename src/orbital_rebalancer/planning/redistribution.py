@@ -157,7 +157,9 @@ class Redistributor:
         """Scale plan down to the part of training.energy_budget_wh that training does not need."""
         training_wh = state.predict_remaining_share() * state.decision.outcome.training_wh
         spare_wh = (self._scenario.training.energy_budget_wh or math.inf) - snapshot.spent_wh
-        spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, 0)
+        # The search has weighed its own move against the budget.
+        decided_wh = min(state.decision.outcome.transfer_wh, spare_wh / 2)
+        spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, decided_wh, 0)
         if (energy_wh := float(self.compute_plan_energy(plan).sum())) <= spare_wh:
             return plan
         share, replace = spare_wh / energy_wh, msgspec.structs.replace

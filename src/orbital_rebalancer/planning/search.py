@@ -46,7 +46,7 @@ class Search:
             + TUNING.time_tolerance * math.log2(energy_wh)
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
-            + TUNING.orbit_tolerance * action.is_in_orbit
+            + (action.is_in_orbit and self._models[True].lease_risk)
             + TUNING.local_step_tolerance * self._has_local_steps(action)
             + OVERSPENDING_EXPONENT * excess
         )

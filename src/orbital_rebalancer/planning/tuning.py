@@ -12,10 +12,10 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
     """Moves are searched only if ideal data would save this share of the time."""
-    orbit_tolerance: float = 0.05
-    """Share of the time that a leader in orbit must save, since its rounds can be lost."""
+    lease_tolerance: float = 0.7
+    """The largest CostModel.lease_risk."""
     local_step_tolerance: float = 0.2
-    """The same for local steps, which can stall below a target that they are predicted to reach."""
+    """Share of the time that local steps must save, since they can stall below the target."""
     switch_share: float = 0.5
     """Share of the progress, and of the log of the prediction error, that carries over to another
     algorithm."""
