@@ -38,8 +38,10 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
     if share == 1:
         return np.ones(len(held_counts), bool)
     evenness = np.sqrt(np.minimum(held_counts, held_counts.mean(0) / 16)).sum(1)
-    # The golden ratio spreads equal satellites evenly over the orbits.
-    order = np.lexsort((np.arange(len(evenness)) * 0.618034 % 1, -evenness))
+    # Equally even satellites are taken in turn from each dominant class.
+    classes = held_counts.argmax(1)
+    ranks = classes.argsort(kind="stable").argsort() - np.sort(classes).searchsorted(classes)
+    order = np.lexsort((ranks, -evenness))
     return np.asarray(order.argsort() < max(share * len(order), MIN_TRAINER_COUNT))
 
 

@@ -88,7 +88,8 @@ class Search:
         low, high = self._get_sample_range(action)
         totals = low * 8.0 ** np.arange(1 + math.log(high / low, 8) // 1)
         action = min(
-            (action._replace(sample_total=x) for x in totals.tolist()), key=self.compute_cost
+            (action._replace(sample_total=x, trainer_share=1.0) for x in totals.tolist()),
+            key=self.compute_cost,
         )
         # The cost has one minimum per group of similar satellites.
         shares = (1.0, 1 / 4, 1 / 32) if self._may_select_trainers(action) else (1.0,)
