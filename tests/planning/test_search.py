@@ -1,6 +1,7 @@
 """Each choice and rule of the search, on the smallest job that needs it."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -8,15 +9,19 @@ import pytest
 from planning.scheduling_worlds import (
     build_planner,
     build_profile,
+    build_shard_counts,
     build_table_world,
     build_walker_case,
+    build_world,
     connect_pairs,
     run_epochs,
 )
 
+from orbital_rebalancer.planning.cost_model import select_trainers
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.scenario.loader import load_scenario
 
 AUTO = {
     "planner.policy": "planned",
@@ -135,3 +140,27 @@ def test_time_without_energy_is_reported_as_such():
     case = build_walker_case(SLOW_ARITHMETIC | overrides | {"training.target_accuracy": 0.8})
     time_use = forecast_case(*case).time_use
     assert time_use.energy_wait_s > 2 * time_use.arithmetic_s
+
+
+def test_a_lease_to_a_small_cohort_needs_a_larger_gain():
+    risks = []
+    for terminal_count in 4, 1:
+        planner = build_planner(*build_walker_case(AUTO | {"links.terminal_count": terminal_count}))
+        snapshot = planner.build_initial_snapshot()
+        search = planner.strategy.build_search(snapshot, planner.restore_state(snapshot), 0.0)
+        action = search.list_unmoved_actions(True)[0]
+        risks.append(search.compute_cost(action) - np.log(search.predict_outcome(action).time_s))
+    assert risks[1] > risks[0] + np.log(1.4)
+
+
+def test_tiles_that_travel_with_the_leader_count_for_its_lease():
+    overrides = {"data.source": "synthetic", "training.target_accuracy": 0.92}
+    scenario = load_scenario(
+        Path(__file__).parents[2] / "examples/orbit.toml", overrides, ["pairwise"]
+    )
+    assert decide_first(scenario, build_world(scenario), build_shard_counts(600)).action.is_in_orbit
+
+
+def test_a_few_selected_trainers_hold_every_class():
+    counts = build_shard_counts(60)
+    assert counts[select_trainers(counts, 1 / 4)].any(0).all()

@@ -47,6 +47,10 @@ class Outcome(NamedTuple):
     delivery_s: float = 0.0
     receiver_count: int = 0
 
+    @property
+    def energy_wh(self) -> float:
+        return self.training_wh + self.transfer_wh
+
 
 class Decision(msgspec.Struct, frozen=True):
     """The result of one search."""

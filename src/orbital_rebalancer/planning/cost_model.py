@@ -37,7 +37,7 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
     """Return the share of the satellites whose classes are the most even."""
     if share == 1:
         return np.ones(len(held_counts), bool)
-    evenness = np.sqrt(np.minimum(held_counts, held_counts.mean(0) / 16)).sum(1)
+    evenness = np.sqrt(np.minimum(held_counts, held_counts.mean() / 16)).sum(1)
     # Equally even satellites are taken in turn from each dominant class.
     classes = held_counts.argmax(1)
     ranks = classes.argsort(kind="stable").argsort() - np.sort(classes).searchsorted(classes)

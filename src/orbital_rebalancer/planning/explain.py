@@ -8,8 +8,9 @@ from typing import Literal
 import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.parallel import map_in_workers, start_map
+from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import TYPICAL_LINK_WINDOW_S
@@ -44,7 +45,7 @@ class CurvePoint(msgspec.Struct, frozen=True):
 
 
 class EnergyPoint(msgspec.Struct, frozen=True):
-    """The forecast of the scenario's policy under one training.energy_budget_wh."""
+    """The chosen forecast, scaled as the cost model predicts for one training.energy_budget_wh."""
 
     energy_budget_wh: float | None
     energy_wh: float
@@ -76,37 +77,41 @@ def explain_plan(
 ) -> PlanExplanation:
     """Forecast scenario.planner.policy and its alternatives. May raise InfeasibleError."""
     replace, policy = msgspec.structs.replace, scenario.planner.policy
-    budget_wh = scenario.training.energy_budget_wh
 
-    def forecast_variant(variant: tuple[str, float | None]) -> Forecast:
-        planner = replace(scenario.planner, policy=variant[0])
-        training = replace(scenario.training, energy_budget_wh=variant[1])
-        changed = replace(scenario, planner=planner, training=training)
-        return forecast_run(changed, world, label_counts, class_names, profile)
+    def forecast_policy(name: str) -> Forecast:
+        changed = replace(scenario, planner=replace(scenario.planner, policy=name))
+        return forecast_run(changed, world, label_counts, class_names, profile, name == policy)
+
+    def predict_outcome(budget_wh: float | None) -> Outcome:
+        changed = replace(scenario, training=replace(scenario.training, energy_budget_wh=budget_wh))
+        planner = Planner(changed, world, label_counts, class_names, profile)
+        snapshot = planner.build_initial_snapshot()
+        return planner.strategy.decide(snapshot, planner.restore_state(snapshot)).outcome
 
     floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
-    variants = [(name, budget_wh) for name in ("full", *floors, "none") if name != policy]
+    names = [name for name in ("full", *floors, "none") if name != policy]
     world.contacts.get_overlapping(0.0, TYPICAL_LINK_WINDOW_S)  # once, before the workers fork
-    with start_map(forecast_variant, variants, len(variants)) as policy_forecasts:
-        started_s = time.perf_counter()
-        chosen = forecast_run(scenario, world, label_counts, class_names, profile, has_details=True)
-        planning_wall_s = time.perf_counter() - started_s
-        shares = CURVE_BUDGET_SHARES if chosen.reaches_target and chosen.energy_wh > 0 else ()
-        budget_variants = [(policy, share * chosen.energy_wh) for share in shares]
-        budget_forecasts = map_in_workers(forecast_variant, budget_variants, len(shares))
-        results = [*policy_forecasts, *budget_forecasts]
-    variants += budget_variants
-    forecasts = dict(zip(variants, results, strict=True)) | {(policy, budget_wh): chosen}
+    with start_map(forecast_policy, names, len(names)) as other_forecasts:
+        base = predict_outcome(scenario.training.energy_budget_wh)
+        budgets_wh = [share * base.energy_wh or None for share in CURVE_BUDGET_SHARES]
+        with start_map(predict_outcome, budgets_wh, len(budgets_wh)) as budget_outcomes:
+            started_s, chosen = time.perf_counter(), forecast_policy(policy)
+            planning_wall_s, outcomes = time.perf_counter() - started_s, list(budget_outcomes)
+        forecasts = dict(zip(names, other_forecasts, strict=True)) | {policy: chosen}
     points = [
         CurvePoint(forecast.moved_share, forecast.mission_time_s, name, forecast.reaches_target)
-        for (name, limit_wh), forecast in forecasts.items()
-        if limit_wh == budget_wh
+        for name, forecast in forecasts.items()
     ]
-    energy_points = [
-        EnergyPoint(limit_wh, forecast.energy_wh, forecast.mission_time_s, forecast.reaches_target)
-        for (name, limit_wh), forecast in forecasts.items()
-        if name == policy
-    ]
+    budget_wh, time_s = scenario.training.energy_budget_wh, chosen.mission_time_s
+    energy_points = [EnergyPoint(budget_wh, chosen.energy_wh, time_s, chosen.reaches_target)]
+    for share, outcome in zip(CURVE_BUDGET_SHARES, outcomes, strict=True):
+        if chosen.reaches_target and base.energy_wh and outcome.time_s < math.inf:
+            ratio, scaled_s = (
+                outcome.energy_wh / base.energy_wh,
+                time_s * outcome.time_s / base.time_s,
+            )
+            energies_wh = share * chosen.energy_wh, min(ratio, share) * chosen.energy_wh
+            energy_points.append(EnergyPoint(*energies_wh, max(scaled_s, time_s), ratio <= share))
     return PlanExplanation(
         chosen=chosen,
         none=forecasts["none", budget_wh],

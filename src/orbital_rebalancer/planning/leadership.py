@@ -237,13 +237,16 @@ class LeaderPlanner:
         spare_wh_per_s = self._budget.compute_spare_energy(snapshot, end_s).clip(0) / span_s
         speeds = np.minimum(world.tiles_per_s, spare_wh_per_s / (self._budget.sample_wh + 1e-18))
         role_wh = compute_role_energy(scenario, world, self._budget, demand.cost)
+        # Small batches need more rounds. The factor covers checkpoints and the root's children.
+        cohort_speed = speeds.sum() / np.median(world.tiles_per_s)
+        round_count = 2 * np.interp(cohort_speed, sizes, round_counts)
         class_sample_count = sample_counts[0] / snapshot.held_counts.shape[1]
         return PathModel(
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
             speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
             cohort_speeds=np.append(0, sizes),
             progress_rates=np.append(0, np.maximum.accumulate(rates)),
-            max_progress_rates=spare_wh_per_s / (role_wh * round_counts[-1] + 1e-18),
+            max_progress_rates=spare_wh_per_s / (role_wh * round_count + 1e-18),
             held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
             scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
             tile_bits=np.inf,

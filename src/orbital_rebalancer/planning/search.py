@@ -23,11 +23,11 @@ class Search:
 
     def __init__(self, models: Mapping[bool, CostModel]) -> None:
         """models has the allowed values of Action.is_in_orbit as its keys."""
-        self._models, model = dict(models), next(iter(models.values()))
+        self.models, model = dict(models), next(iter(models.values()))
         self._training, self._options = model.scenario.training, model.options
         self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
         self.predict_outcome: Callable[[Action], Outcome] = cache(
-            lambda action: self._models[action.is_in_orbit].predict_outcome(action)
+            lambda action: self.models[action.is_in_orbit].predict_outcome(action)
         )
         branches = (
             self._optimize_training(Action(is_in_orbit, index, target_name=IDEAL))
@@ -46,15 +46,15 @@ class Search:
             + TUNING.time_tolerance * math.log2(energy_wh)
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
-            + (action.is_in_orbit and self._models[True].lease_risk)
+            + (action.is_in_orbit and self.models[True].lease_risk)
             + TUNING.local_step_tolerance * self._has_local_steps(action)
             + OVERSPENDING_EXPONENT * excess
         )
 
     def decide(self, fixed_targets: Mapping[str, IntArray], may_plan_moves: bool) -> Decision:
         """Return the best action that moves nothing, towards a fixed target, or else to a floor."""
-        for key, model in self._models.items():
-            self._models[key] = replace(model, fixed_targets=fixed_targets)
+        for key, model in self.models.items():
+            self.models[key] = replace(model, fixed_targets=fixed_targets)
         unmoved = best = self.ideal_actions[0]._replace(target_name=None)
         for ideal in self.ideal_actions:
             if self.compute_cost(ideal) <= self.compute_cost(unmoved):
@@ -69,11 +69,11 @@ class Search:
         return Decision(
             best,
             self.predict_outcome(best),
-            self._models[best.is_in_orbit].remaining_progress[best.option_index],
+            self.models[best.is_in_orbit].remaining_progress[best.option_index],
             self.ideal_actions[0],
             self.predict_outcome(self.ideal_actions[0]).time_s,
             self.predict_outcome(unmoved).time_s,
-            self._models[best.is_in_orbit].turnover,
+            self.models[best.is_in_orbit].turnover,
             None if best == unmoved else self._explain_move(best, unmoved),
         )
 
@@ -96,7 +96,7 @@ class Search:
         return self._descend(action._replace(trainer_share=share) for share in shares)
 
     def _list_floors(self, ideal: Action) -> Iterator[Action]:
-        highest = min(self._models[ideal.is_in_orbit].max_floor_counts.max(), 4096)
+        highest = min(self.models[ideal.is_in_orbit].max_floor_counts.max(), 4096)
         for floor_count in (4.0 ** np.arange(1, max(math.log(highest + 1, 4), 1) + 0.5)).tolist():
             for share in (1.0, 1 / 8) if self._may_select_trainers(ideal) else (1.0,):
                 yield ideal._replace(floor_count=floor_count, trainer_share=share)
@@ -126,7 +126,7 @@ class Search:
         training, low = self._training, self._training.samples_per_round
         if low == "auto":
             low = self._options[action.option_index].demand.min_sample_count
-        tiles_per_s = self._models[action.is_in_orbit].world.tiles_per_s.mean()
+        tiles_per_s = self.models[action.is_in_orbit].world.tiles_per_s.mean()
         waiting_total = float(2 * training.contact_wait_s * tiles_per_s)
         return low, max(low, training.max_samples_per_round, waiting_total)
 
@@ -139,7 +139,7 @@ class Search:
         return not sends_one_gradient(self._options[action.option_index].recipe.algorithm)
 
     def _explain_move(self, action: Action, unmoved: Action) -> MoveReason:
-        model, outcome = self._models[action.is_in_orbit], self.predict_outcome(action)
+        model, outcome = self.models[action.is_in_orbit], self.predict_outcome(action)
         unmoved_s = min(self.predict_outcome(unmoved).time_s, 1e9)
         energy_ratio = 1 + outcome.transfer_wh / (outcome.training_wh + 1e-12)
         targets = model.compute_targets(action, *model.cohorts.timeline.bounds_s[[0, -1]])

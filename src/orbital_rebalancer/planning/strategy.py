@@ -1,5 +1,6 @@
 """Runs the search when a review is due, and states the demand of the policy that constrains it."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -98,9 +99,16 @@ class Strategy:
     def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
         """Search, and search again over a longer timeline if the result far outlasts the first."""
         time_s = state.predict_remaining_time() if state.review_s else 0.0
-        decision = self._decide_within(snapshot, state, time_s)
+        search = self.build_search(snapshot, state, time_s)
+        decision = self._constrain_search(snapshot, state, search)
         if decision.outcome.time_s > 2 * (time_s := max(time_s, decision.ideal_s)):
-            return self._decide_within(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
+            search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
+            decision = self._constrain_search(snapshot, state, search)
+        if state.path.stock_count and True in search.models and not decision.action.is_in_orbit:
+            # Only the path search follows the tiles that travel with the leader.
+            model, path_s = search.models[True], state.path.finish_s - snapshot.time_s
+            if path_s * math.exp(model.lease_risk) < decision.outcome.time_s:
+                return self._constrain_search(snapshot, state, Search({True: model}))
         return decision
 
     def build_search(self, snapshot: PlannerInput, state: PlannerState, time_s: float) -> Search:
@@ -192,10 +200,9 @@ class Strategy:
         )
         return self._policy.compute_demand(context)
 
-    def _decide_within(
-        self, snapshot: PlannerInput, state: PlannerState, time_s: float
+    def _constrain_search(
+        self, snapshot: PlannerInput, state: PlannerState, search: Search
     ) -> Decision:
-        search = self.build_search(snapshot, state, time_s)
         if self._scenario.planner.policy == "planned":
             return search.decide(self._baselines, True)
         unmoved = search.decide({}, False)

@@ -109,11 +109,16 @@ def draft_round(
         demand = demand._replace(ground_s=step_s)
         deadline_s = snapshot.time_s + previous_s
         spare_wh = budget.compute_spare_energy(snapshot, min(deadline_s, world.energy.end_s))
-        can_afford = spare_wh >= compute_role_energy(scenario, world, budget, cost)
+        role_wh = compute_role_energy(scenario, world, budget, cost)
+        can_afford = spare_wh >= role_wh
         standbys = choose_standbys(world, snapshot, deadline_s, can_afford)
         levels_wh, held_counts = snapshot.levels_wh.copy(), snapshot.held_counts.copy()
         levels_wh[snapshot.leader] -= step_s * world.energy.compute_w[snapshot.leader] / HOUR_S
         held_counts[list(standbys)] = 0
+        # A large cohort can spare its leader's samples, but not the energy for its next steps.
+        held_counts[snapshot.leader] *= (
+            not standbys or spare_wh[snapshot.leader] > 8 * role_wh[snapshot.leader]
+        )
         snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh, held_counts=held_counts)
     waits_s = _list_waits(training, world, snapshot, previous_s)
     best, best_time_s, reached_count = None, math.inf, 0
