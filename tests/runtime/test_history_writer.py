@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 import pytest
 
 from orbital_rebalancer.records.history import (
@@ -8,6 +10,7 @@ from orbital_rebalancer.records.history import (
     read_events,
 )
 from orbital_rebalancer.records.state_digest import StateDigest
+from orbital_rebalancer.runtime import history_writer
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 
 
@@ -25,3 +28,13 @@ def test_event_that_precedes_a_saved_parcel_or_replica_survives_a_kill(tmp_path,
     writer.record(event)
     assert list(read_events(path)) == [event]
     writer.close()
+
+
+def test_gauges_are_synced_with_the_history(tmp_path, monkeypatch):
+    synced_paths = []
+    monkeypatch.setattr(history_writer, "sync_path", synced_paths.append)
+    monkeypatch.setattr(history_writer, "time", Mock(sleep=Mock(side_effect=InterruptedError)))
+    (directory := tmp_path / "history").mkdir()
+    with pytest.raises(InterruptedError):
+        history_writer.sync_history_forever(directory, tmp_path / "gauges")
+    assert set(synced_paths) == {tmp_path, tmp_path / "gauges", directory}

@@ -30,6 +30,7 @@ from orbital_rebalancer.runtime.control import (
     StopRun,
     Subscribe,
 )
+from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME
 from orbital_rebalancer.runtime.heartbeats import (
     STOPPED_TIMEOUT_SHARE,
     HeartbeatMonitor,
@@ -159,7 +160,8 @@ class Launcher:
             assert isinstance(outcome, StopRun), "a service does not return"
             self._request_stop(outcome)
 
-        function = partial(sync_history_forever, host.directory.history)
+        gauge_path = host.directory.root / GAUGE_FILE_NAME
+        function = partial(sync_history_forever, host.directory.history, gauge_path)
         start_service(
             Task("the history sync", function, timeout_s, DISK_TIMEOUT_FACTOR * timeout_s)
         )
