@@ -114,8 +114,8 @@ def explain_plan(
             energy_points.append(EnergyPoint(*energies_wh, max(scaled_s, time_s), ratio <= share))
     return PlanExplanation(
         chosen=chosen,
-        none=forecasts["none", budget_wh],
-        full=forecasts["full", budget_wh],
+        none=forecasts["none"],
+        full=forecasts["full"],
         curve=tuple(sorted(points, key=lambda point: point.moved_share)),
         energy_curve=tuple(
             sorted(energy_points, key=lambda point: point.energy_budget_wh or math.inf)
