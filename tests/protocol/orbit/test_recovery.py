@@ -18,14 +18,18 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
+from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import sum_relay
 from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
+from orbital_rebalancer.protocol.messages import ReportMessage
 from orbital_rebalancer.protocol.orbit import courier
 from orbital_rebalancer.protocol.orbit.bundles import Replication
 from orbital_rebalancer.protocol.orbit.calls import Parcel
-from orbital_rebalancer.protocol.orbit.role import OrbitRole
+from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
+from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
+from orbital_rebalancer.storage.part_store import PartStore
 
 
 @pytest.fixture(scope="module")
@@ -44,6 +48,11 @@ def delivery_job(tmp_path_factory):
 def run_until(cluster, is_done=lambda: False):
     while not is_done() and cluster.run_step():
         pass
+
+
+def has_sent_parcel(cluster, kind):
+    event = cluster.events[-1]
+    return isinstance(event, ParcelSent) and (event.source, event.kind) == (0, kind)
 
 
 def test_owner_with_other_losses_releases_copies_unless_its_report_is_truncated(
@@ -76,6 +85,36 @@ def test_failed_urgent_parcel_restarts_the_others_on_its_contact():
     urgent = Parcel("a", "Heartbeat", 0, 1, 4, 1e4, 0, (7,), 1.0, 1)
     waiting = replace(urgent, bundle="b", tensor_byte_count=100)
     assert courier._yield_link(waiting, urgent, [], 2.0).ready_s == 2.0
+
+
+def test_leader_ignores_a_report_of_an_earlier_plan(job, monkeypatch):
+    @wrap_function(monkeypatch, RoleExecutor, "add_report")
+    def add_earlier_reports_first(original, self, message):
+        for earlier in messages if isinstance(message, ReportMessage) else ():
+            original(self, earlier)
+        messages.extend([message] * isinstance(message, ReportMessage))
+        original(self, message)
+
+    messages = []
+    cluster = run_job(job)
+    assert len(list_version_times_s(cluster)) > 5
+    assert get_violation_codes(cluster) == set()
+
+
+def test_mailbox_that_lacks_a_debited_hop_restarts_its_parcels(job):
+    cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, standbys=(2, 3)))
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
+    old_files = cluster.disks[0].copy_files()
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Report"))
+    cluster.disks[0].replace_files(old_files)
+    store = PartStore(cluster.disks[0])
+    parts = store.load_parts()
+    state = build_decoder(RoleState).decode(parts["role"])
+    state.mailbox.outbox = [parcel for parcel in state.mailbox.outbox if not parcel.is_urgent]
+    assert store.save_parts(parts | {"role": encode(state)})
+    cluster.restart_job()
+    run_until(cluster)
+    assert "link-overlap" not in get_violation_codes(cluster)
 
 
 def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch):
@@ -125,9 +164,7 @@ def test_account_without_a_gauge_is_not_trusted(job):
 
 def test_parcels_of_a_stale_disk_are_not_sent_in_the_past(job):
     cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, standbys=(1,)))
-    run_until(
-        cluster, lambda: isinstance(event := cluster.events[-1], ParcelSent) and event.source == 0
-    )
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
     old_files = cluster.disks[0].copy_files()
     cluster.run_until_epoch(3)
     cluster.disks[0].replace_files(old_files)
