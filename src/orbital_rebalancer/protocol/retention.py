@@ -41,14 +41,24 @@ def release_copies(
     is_delivered = retained[:, 3] <= delivered_epoch
     if not is_delivered.any():
         return retained
-    unverified = list_intervals(ownership, ownership.is_missing | ~is_verified[ownership.owners])
-    needed = merge_ranges([*unverified, *map(tuple, retained[~is_delivered, :2].tolist())])
-    rows = [
-        (*bounds, satellite, epoch)
-        for first, stop, satellite, epoch in retained[is_delivered].tolist()
-        for bounds in clip_ranges(needed, first, stop)
-    ]
-    return np.concatenate((build_retained(rows), retained[~is_delivered]))
+    is_unverified = ownership.is_missing | ~is_verified[ownership.owners]
+    intervals = np.column_stack((ownership.bounds[:-1], ownership.bounds[1:]))
+    needed = np.concatenate((intervals[is_unverified], retained[~is_delivered, :2]))
+    return np.concatenate((_clip_rows(retained[is_delivered], needed), retained[~is_delivered]))
+
+
+def _clip_rows(rows: IntArray, intervals: IntArray) -> IntArray:
+    """Return the parts of the retained rows that lie in the union of intervals."""
+    firsts, stops = np.sort(intervals[:, 0]), np.sort(intervals[:, 1])
+    is_first = np.ones(len(firsts), bool)
+    is_first[1:] = firsts[1:] > stops[:-1]
+    firsts, stops = firsts[is_first], stops[np.roll(is_first, -1)]
+    first_indices = stops.searchsorted(rows[:, 0], "right")
+    counts = firsts.searchsorted(rows[:, 1]) - first_indices
+    indices = np.arange(counts.sum()) + (first_indices + counts - counts.cumsum()).repeat(counts)
+    parts = rows.repeat(counts, axis=0)
+    parts[:, :2] = parts[:, :2].clip(firsts[indices, None], stops[indices, None])
+    return parts
 
 
 def list_kept_ranges(ownership: Ownership, retained: IntArray) -> tuple[IntArray, IntArray]:

@@ -320,7 +320,7 @@ def run_coordinator(
 ) -> None:
     """The main function of a coordinator's process. is_fresh means that the log was empty."""
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
-    if slot == 0 and is_first_start:  # loads the solvers while the launchers still fork
+    if is_first_start:  # loads the solvers while the launchers still fork, not at a takeover
         importlib.import_module("orbital_rebalancer.planning.planner")
 
     async def start_coordinator() -> None:

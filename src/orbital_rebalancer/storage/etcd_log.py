@@ -14,6 +14,7 @@ value, and no writer can damage the chunks of another.
 import bisect
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
+from itertools import islice
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
@@ -39,6 +40,7 @@ DEFAULT_TIMEOUT_S = 30.0
 SINGLE_REQUEST_BYTES = 2**20  # etcd refuses requests above 1.5 MiB by default.
 CHUNK_BYTES = 2**18  # etcd keeps its last 5,000 requests in memory, so chunks are small.
 _CONCURRENT_CHUNK_COUNT = 32
+_CONCURRENT_ENTRY_COUNT = 16
 _MANIFEST_PAGE_SIZE = 1000
 _LOGS_PREFIX = b"/orbital-rebalancer/1/"
 _ARCHIVED_PREFIX = b"/orbital-rebalancer/archived/"
@@ -117,13 +119,18 @@ class EtcdLog:
                 # Otherwise the only failed condition is that this chunk be absent.
 
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
-        for index, manifest in self._read_manifests(first_index):
-            prefix = self._build_chunk_prefix(index, manifest)
-            chunks = self._scan_range(_build_prefix_request(prefix, _CONCURRENT_CHUNK_COUNT))
-            payload = b"".join(chunk.value for chunk in chunks)
-            if xxhash.xxh3_128_hexdigest(payload) != manifest.digest:
-                raise LogCorruptError(f"the chunks under {prefix.decode()} fail their checksum")
-            yield LogEntry(index, manifest.term, payload)
+        manifests = self._read_manifests(first_index)
+        while batch := list(islice(manifests, _CONCURRENT_ENTRY_COUNT)):
+            prefixes = [self._build_chunk_prefix(*item) for item in batch]
+            requests = [_build_prefix_request(key, _CONCURRENT_CHUNK_COUNT) for key in prefixes]
+            responses = self._client.call_concurrently("Range", requests)
+            for (index, manifest), prefix, *page in zip(
+                batch, prefixes, requests, responses, strict=True
+            ):
+                payload = b"".join(chunk.value for chunk in self._scan_range(*page))
+                if xxhash.xxh3_128_hexdigest(payload) != manifest.digest:
+                    raise LogCorruptError(f"the chunks under {prefix.decode()} fail their checksum")
+                yield LogEntry(index, manifest.term, payload)
 
     def read_terms(self) -> list[TermRecord]:
         # first_index is computed, not stored: storing it would make acquire_term conditional on
@@ -234,14 +241,15 @@ class EtcdLog:
                 raise LogCorruptError(f"{key.decode()} is missing")
             yield index, _parse_manifest(key_value)
 
-    def _scan_range(self, request: Any) -> Iterator[Any]:
+    def _scan_range(self, request: Any, first_response: Any = None) -> Iterator[Any]:
         """Page through a range of immutable keys. No revision is pinned, so compaction is safe."""
+        response = first_response or self._client.call("Range", request)
         while True:
-            response = self._client.call("Range", request)
             yield from response.kvs
             if not response.more:
                 return
             request.key = response.kvs[-1].key + b"\0"
+            response = self._client.call("Range", request)
 
     def _parse_head(self, response: Any) -> tuple[Leadership, int]:
         values = {key_value.key: key_value.value for key_value in response.kvs}
