@@ -112,11 +112,8 @@ def _print_plan(report: dict[str, Any]) -> None:
     if report["move_reasons"]:
         reason = report["move_reasons"][0]
         print(
-            f"At {reason.time_s:,.0f} s the planner raises {reason.receiver_count:,} satellites to "
-            f"{reason.floor_count:,} tiles a class, for {reason.algorithm}. That should take "
-            f"{reason.delivery_s:,.0f} s and {reason.energy_wh:,.0f} Wh, and save "
-            f"{reason.gain_s:,.0f} s of the {reason.unmoved_remaining_s:,.0f} s that "
-            f"{reason.unmoved_algorithm} would need."
+            f"From {_format_seconds(reason.time_s)} on, the planner supplies the trainers of "
+            f"{reason.algorithm} with up to {reason.floor_count:,} tiles a class."
         )
     if report["moves"]:
         _print_moves(report["moves"])

@@ -34,6 +34,8 @@ from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
 
 MIN_SPAN_S = 30.0
+STEADY_SPAN_S = 3000.0
+"""Contacts are slow to generate, so a fleet that stays in reach this long is assumed to remain."""
 MAX_SATELLITE_SECONDS = 8e6
 MAX_SATELLITE_SLOT_COUNT = 80_000
 """Bounds on a timeline's span and slots, each times the satellites, and so on a search's time."""
@@ -120,6 +122,8 @@ class Strategy:
         max_span_s = MAX_SATELLITE_SECONDS / max(self._world.satellite_count, 100)
         while True:
             span_s = min(max(TUNING.span_ratio * time_s, MIN_SPAN_S), max_span_s)
+            if span_s > STEADY_SPAN_S and self._is_steady(snapshot, state, choices):
+                span_s = max_span_s = STEADY_SPAN_S
             search = Search(
                 {key: self.build_model(snapshot, state, key, span_s) for key in choices}
             )
@@ -212,6 +216,10 @@ class Strategy:
         demand = self.compute_demand(snapshot, preview, 0.0, 0.0)
         changes = demand.request_counts.sum(2) - demand.offer_counts.sum(2)
         return search.decide({"policy": np.maximum(snapshot.held_counts + changes, 0)}, False)
+
+    def _is_steady(self, snapshot: PlannerInput, state: PlannerState, choices: list[bool]) -> bool:
+        models = (self.build_model(snapshot, state, key, STEADY_SPAN_S) for key in choices)
+        return all(model.cohorts.is_member.mean() > TUNING.connected_share for model in models)
 
     def _update_path(self, snapshot: PlannerInput, state: PlannerState) -> None:
         index = state.decision.action.option_index
