@@ -18,13 +18,10 @@ from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
 from orbital_rebalancer.runs.status import read_progress, require_run_directory
+from orbital_rebalancer.runs.unused_keys import require_used_keys
+from orbital_rebalancer.scenario import loader
 from orbital_rebalancer.scenario.keys import get_values
-from orbital_rebalancer.scenario.loader import (
-    Overrides,
-    apply_overrides,
-    load_scenario,
-    parse_overrides,
-)
+from orbital_rebalancer.scenario.loader import Overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.training.algorithms.interface import (
@@ -59,6 +56,25 @@ __all__ = [
 ScenarioSource: TypeAlias = Scenario | Path | str | None
 """A scenario, its file, or None for the built-in small one."""
 ProgressCallback: TypeAlias = Callable[[dict[str, Any]], None]
+
+
+def load_scenario(
+    path: Path | str | None = None, overrides: Overrides = (), variants: Sequence[str] = ()
+) -> Scenario:
+    """Read a scenario file, or the built-in one, and apply the variants and then the overrides.
+
+    Raise InputError if a key of overrides cannot affect the run.
+    """
+    scenario = loader.load_scenario(path, overrides, variants)
+    require_used_keys(parse_overrides(overrides), [scenario])
+    return scenario
+
+
+def apply_overrides(scenario: Scenario, overrides: Overrides) -> Scenario:
+    """Return a validated copy. Raise InputError if a key of overrides cannot affect the run."""
+    changed = loader.apply_overrides(scenario, overrides)
+    require_used_keys(parse_overrides(overrides), [changed])
+    return changed
 
 
 def plan(
@@ -180,7 +196,7 @@ def _resolve_scenario(
     scenario = source if isinstance(source, Scenario) else load_scenario(source)
     options = {"planner.policy": policy, "seed": seed}
     given_options = {name: value for name, value in options.items() if value is not None}
-    return apply_overrides(scenario, get_values(scenario) | given_options)
+    return loader.apply_overrides(scenario, get_values(scenario) | given_options)
 
 
 def _build_options(

@@ -1,5 +1,6 @@
 import pytest
 
+import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.unused_keys import require_used_keys
@@ -23,6 +24,7 @@ def write_tables(tmp_path, monkeypatch):
         ("ground.uplink_rate_bps=5", "constellation.contacts=walker.csv", ""),
         ("links.terminal_count=3", "links.pattern=rings", ""),
         ("links.cross_plane_share=1", "", "links.pattern=rings"),
+        ("links.max_rate_bps=5e9", "links.terminal_count=0", ""),
         ("constellation.planes=2", "constellation.elements=a.tle", ""),
         (
             "constellation.altitude_km=900",
@@ -50,6 +52,15 @@ def test_a_key_must_affect_at_least_one_scenario(assignment, unused_settings, us
     require_used_keys([key], [unused, used, unused])
     with pytest.raises(InputError, match=f"{key} has no effect"):
         require_used_keys([key], [unused, unused])
+
+
+def test_the_python_api_refuses_an_override_without_effect():
+    with pytest.raises(InputError, match=r"data\.alpha has no effect"):
+        orbital.load_scenario(overrides={"data": {"alpha": 2}})
+    with pytest.raises(InputError, match=r"data\.alpha has no effect"):
+        orbital.apply_overrides(orbital.load_scenario(), ["data.alpha=2"])
+    scenario = orbital.load_scenario(overrides={"data.skew": "dirichlet"})
+    assert orbital.apply_overrides(scenario, ["data.alpha=2"]).data.alpha == 2
 
 
 def test_unused_keys_of_a_file_get_a_notice():

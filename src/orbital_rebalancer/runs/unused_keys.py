@@ -16,8 +16,9 @@ _WALKER_KEYS = [
     f"constellation.{name}"
     for name in ("planes", "satellites_per_plane", "altitude_km", "inclination_deg", "phasing")
 ]
+_LINK_KEYS = [name for name in get_keys() if name.startswith("links.")]
 _COMPUTED_CONTACT_KEYS = [
-    *(name for name in get_keys() if name.startswith("links.")),
+    *_LINK_KEYS,
     "ground.rate_bps", "ground.uplink_rate_bps", "ground.terminal_count",
     "ground.min_elevation_deg", "ground.stations",
 ]  # fmt: skip
@@ -74,6 +75,9 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
         yield _WALKER_KEYS, "constellation.elements supplies the orbits"
     if scenario.constellation.contacts:
         yield _COMPUTED_CONTACT_KEYS, "constellation.contacts supplies every contact and its rate"
+    elif links.pattern == "nearest" and links.terminal_count == 0:
+        keys = [key for key in _LINK_KEYS if key not in ("links.pattern", "links.terminal_count")]
+        yield keys, "links.terminal_count is 0"
     else:
         key = "links.terminal_count" if links.pattern == "rings" else "links.cross_plane_share"
         yield [key], f'links.pattern is "{links.pattern}"'
