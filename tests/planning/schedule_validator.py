@@ -281,5 +281,5 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
             <= schedule.deadline_s
         )
         wait_s = model_arrivals_s[satellite] - schedule.start_s
-        max_wait_s = get_max_wait(training, world, schedule.leader)
+        max_wait_s = training.max_contact_wait_s or get_max_wait(training, world, schedule.leader)
         assert wait_s <= max_wait_s + solve_s + world.contacts.max_table_light_s

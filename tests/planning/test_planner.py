@@ -85,6 +85,7 @@ def test_full_leaves_the_energy_that_training_needs():
     schedules, _ = run_epochs(*build_walker_case(overrides), 24)
     assert count_moved_tiles(schedules) > 30000
     assert min(len(schedule.training) for schedule in schedules[4:]) >= 57
+    assert min(len(schedule.training) for schedule in schedules[:4]) >= 50
 
 
 def test_relay_reserve_keeps_the_mesh_connected_through_eclipses():
@@ -99,6 +100,7 @@ def test_relay_reserve_keeps_the_mesh_connected_through_eclipses():
     assert schedule.paused_satellite_s > 0
     assert 10 < len(schedule.training) < 60
     assert np.mean(member_counts) >= 55
+    assert min(member_counts) >= 51
 
 
 def test_profitable_moves_take_energy_from_training():

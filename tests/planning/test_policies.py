@@ -133,13 +133,15 @@ def test_planned_moves_less_when_energy_costs_more():
         count_moved(
             "planned", overrides={"energy.transmit_w": power_w, "training.model_bytes": 1e3}
         )
-        for power_w in (6, 6000)
+        for power_w in (6, 6000, 60_000)
     ]
-    assert counts[0] > counts[1]
+    assert counts[0] > counts[1] > counts[2] == 0
 
 
 def test_planned_moves_nothing_that_would_arrive_after_the_target():
     assert count_moved("planned", overrides={"planner.planning_s": 1e6}) == 0
+    large_tiles = {"data.tile_bytes": 1e12, "data.storage_bytes": 1e18}
+    assert count_moved("planned", overrides=large_tiles) == 0
 
 
 @pytest.mark.parametrize("sampler", ["quota", "uniform"])

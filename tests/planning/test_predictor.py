@@ -136,7 +136,7 @@ def test_sampling_the_same_few_tiles_costs_rounds():
 
 
 def test_unmeasured_jobs_get_the_wide_interval():
-    assert build_image_predictor().error_model.log_half_width < GENERIC_ERROR_MODEL.log_half_width
+    assert build_image_predictor().error_model.log_half_width < 0.75
     assert build_image_predictor(class_count=7).error_model == GENERIC_ERROR_MODEL
     assert (
         build_image_predictor(model="mlp").error_model == GENERIC_ERROR_MODEL

@@ -55,6 +55,7 @@ def test_every_policy_reads_the_same_cached_pilot(monkeypatch):
 def test_a_pilot_finds_that_a_target_is_not_reachable():
     job = load_job({"training.target_accuracy": 0.99, "training.learning_rate": 0.25})
     assert "is not reachable: trials on this job level off" in job.profile.unreachable_reason
+    assert job.profile.unreachable_reason in " ".join(job.notices)
 
 
 def test_a_job_inside_the_fit_needs_no_pilot():

@@ -26,7 +26,7 @@ def recipe(request):
 @pytest.mark.parametrize("broadcast_bits", [4, 8])
 def test_algorithm_learns(recipe, broadcast_bits):
     fleet = Fleet(sample_counts=np.array([[60, 30, 10], [10, 40, 40]]))
-    recipe = replace(recipe, broadcast_bits=broadcast_bits, warmup_rounds=0)
+    recipe = replace(recipe, broadcast_bits=broadcast_bits)
     results = [fleet.run_round(recipe) for _ in range(8)]
     assert results[-1].recalls.mean() > 0.9
     assert results[-1].loss < results[0].loss
