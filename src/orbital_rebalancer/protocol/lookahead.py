@@ -146,6 +146,10 @@ class Lookahead:
             # A snapshot leaves out the newest accuracy, so any value will do.
             committed = replace(committed, accuracies=(*committed.accuracies, 0.0))
             committed = replace(committed, round_count=committed.round_count + 1)
+            planned = self._plan.schedule.training["satellite"]
+            trainers = np.setdiff1d(planned, commit.lost["satellite"])
+            assert committed.has_trained is not None, "apply_commit allocates it"
+            committed.has_trained[trainers] |= commit.reported[trainers]
         return committed
 
 
@@ -157,6 +161,7 @@ def _is_equal(assumed: CommittedState, committed: CommittedState) -> bool:
         and np.array_equal(assumed.levels_wh, committed.levels_wh)
         and assumed.ledger.transfers == committed.ledger.transfers
         and np.array_equal(assumed.retained, committed.retained)
+        and np.array_equal(np.asarray(assumed.has_trained), np.asarray(committed.has_trained))
         and np.array_equal(assumed.silent, committed.silent)
         and np.array_equal(assumed.suspects, committed.suspects)
         and np.array_equal(assumed.ownership.bounds, committed.ownership.bounds)

@@ -1,6 +1,7 @@
 """The ground's model versions, and the files that make them durable (P2)."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -82,10 +83,13 @@ class VersionStore(ModelServer):
     def _evaluate_version(
         self, outcome: RoundOutcome, update_file: dict[str, bytes]
     ) -> Effects[ModelVersion]:
-        version, recalls = len(self._versions), self._evaluate(get_published_parameters(self.state))
+        version = len(self._versions)
+        with ThreadPoolExecutor(1) as executor:  # a large model is evaluated in other processes
+            state_file = executor.submit(self._encode_state, version)
+            recalls = self._evaluate(get_published_parameters(self.state))
         return ModelVersion(
             version=version,
-            files=(yield from self._store_version(version, update_file)),
+            files=(yield from self._store_version(version, update_file, state_file.result())),
             recalls=recalls,
             accuracy=float(recalls.mean()),
             **msgspec.structs.asdict(outcome),
@@ -128,16 +132,24 @@ class VersionStore(ModelServer):
         update_sum = convert_tensors_to_update(decode_tensors(data))
         return apply_update(self._layout, previous, self._last_recipe, update_sum).state
 
-    def _encode_version(self, version: int) -> dict[str, bytes]:
-        model = self._config.export(get_published_parameters(self.state))
+    def _encode_state(self, version: int) -> dict[str, bytes]:
         state = encode_tensors(self.state)
-        return {
-            build_file_name(version, "model", model): model,
-            build_file_name(version, "state", state): state,
-        }
+        return {build_file_name(version, "state", state): state}
 
-    def _store_version(self, version: int, update_file: dict[str, bytes]) -> Effects[TensorFiles]:
-        files = self._encode_version(version)
+    def _encode_version(
+        self, version: int, state_file: dict[str, bytes] | None = None
+    ) -> dict[str, bytes]:
+        model = self._config.export(get_published_parameters(self.state))
+        model_file = {build_file_name(version, "model", model): model}
+        return model_file | (state_file or self._encode_state(version))
+
+    def _store_version(
+        self,
+        version: int,
+        update_file: dict[str, bytes],
+        state_file: dict[str, bytes] | None = None,
+    ) -> Effects[TensorFiles]:
+        files = self._encode_version(version, state_file)
         model_name, state_name = files
         yield Record(StateStored(state_name, compute_state_digest(self.state)))
         yield StoreTensors(files | update_file, list_retained_files(self._versions))

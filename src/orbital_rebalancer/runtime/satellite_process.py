@@ -43,6 +43,10 @@ from orbital_rebalancer.transport.connection import Connection, serve_connection
 from orbital_rebalancer.transport.links import OutboundLinks
 from orbital_rebalancer.transport.poller import EpollPoller
 
+MAX_UNTRIMMED_BYTES = 3 * 2**30
+"""Satellites return their free memory after each round only if a host's would exceed this."""
+RELAY_BYTES_PER_PARAMETER = 4
+TRAINER_BYTES_PER_PARAMETER = 64
 TRAINING_LOCK_FILE = "training.lock"
 CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
@@ -89,6 +93,9 @@ class SatelliteProcess:
         )
         self.send_frame = self._links.queue_frame
         self._gate: FaultGate | None = None
+        heap_ratio = RELAY_BYTES_PER_PARAMETER if host.workers else TRAINER_BYTES_PER_PARAMETER
+        heap_bytes = len(host.satellites) * job.trainer.parameter_count * heap_ratio
+        self._trims_heap = heap_bytes > MAX_UNTRIMMED_BYTES
         self._armed_tag = Tag(0, 0, 0)
 
     def _recover_store(self, is_fresh: bool) -> tuple[DirectoryDisk, TileStore]:
@@ -131,7 +138,8 @@ class SatelliteProcess:
         self._executor.train()
         self._host.counters.failures[self._satellite] = 0
         self._flush_buffers()
-        trim_heap()
+        if self._trims_heap:
+            trim_heap()
 
     def _compute_update_locally(self, *arguments: Any) -> ClientResult:
         """After a worker's failure. The lock bounds the host's memory if all requests fail."""
@@ -189,7 +197,7 @@ class SatelliteProcess:
         was_executing = self._executor.machine.is_executing
         self._executor.handle_event(event)
         self._flush_buffers()
-        if was_executing and not self._executor.machine.is_executing:
+        if self._trims_heap and was_executing and not self._executor.machine.is_executing:
             trim_heap()
 
     def _flush_buffers(self) -> None:

@@ -15,11 +15,14 @@ class OneGradient(ClientAlgorithm):
     """Returns the negative mean gradient. batch_size only bounds the tiles of one pass."""
 
     def train(self, task: LocalTask) -> Float32Array:
-        change = np.zeros(self.layout.size, np.float32)
-        for batch in task.iterate_batches(self.get_batch_size(len(task.labels))):
-            gradient = self.compute_gradient(task, batch)
-            gradient *= len(batch) / len(task.labels)
-            change -= gradient
+        batches = task.iterate_batches(self.get_batch_size(len(task.labels)))
+        terms = (
+            self.compute_gradient(task, batch) * np.float32(-len(batch) / len(task.labels))
+            for batch in batches
+        )
+        change = next(terms)
+        for term in terms:
+            change += term
         return change
 
     def get_batch_size(self, sample_count: int) -> int:
