@@ -29,7 +29,7 @@ each hop's own range per tensor. Its errors do not average out over the satellit
 bits than one rounding does, and gains only 9%. That does not pay for losing the checksum. It was a
 throwaway script and is not in the repository.
 
-## The range
+## The range, first version (biased)
 
 The server cannot know a round's magnitudes in advance, and in round 1 it knows nothing.
 
@@ -52,3 +52,58 @@ more, so `kfac` uses 0.95. The other algorithms keep 2, which leaves the baselin
 A sum of rounded factors has negative eigenvalues. The most negative one measures the noise, so the
 server damps by at least its size. At 9 bits and headroom 2, multiples of 0.3, 1 and 2 of it took 43.1,
 37.5 and 38.2 s.
+
+## The range, second version (unbiased)
+
+The first version was measured only on `shards`, where all satellites weigh alike. Where a few satellites
+hold a rare class, their loss weights make their updates ten or more times larger, and scaling them down
+cancels those weights. On such a fleet (`rare_classes`, 600 × 12 samples, target 0.85), `kfac` stayed at 0.82 to
+0.84 for 150 rounds, and took 37 to 46 rounds in fixed point. That handicapped `none`.
+
+The sum must stay exact, and a hop's size is fixed by the plan before any gradient exists.
+
+| Option | Verdict |
+|---|---|
+| A large update counts as several terms and gets wider | Exact, and costs about one bit at the root, but the size is not known when hops are reserved. Not built. |
+| Modular sums, so that only the total must fit | Every leaf needs about 20 bits, and one wraparound ruins a round. Not built. |
+| An exponent per tensor, aligned at each relay | The sum depends on the order, and the checksum is not linear. Not built. |
+| Carrying the excess into the next round | A tile's gradient would enter a round in which the satellite may not own it. Not built. |
+| **Ranges that follow the largest satellite, and a count sketch of any excess** | Chosen. |
+
+- The sketch makes the mean unbiased for any range. It has one 64-bit bucket per 128 values, which is half a bit
+  a value, and new random signs in each round. Its noise has 127 times the energy of the excess, so an excess
+  must be rare.
+- The server sees only sums, so each satellite adds its peak to the tenth power, in ten words. The tenth root of
+  the sum is between one and two times the largest peak.
+- The plan gives the weights in advance. Updates are divided by the largest planned weighted sample count, so a
+  rare class that joins does not overflow.
+- Kronecker factors are still scaled down as a whole beyond their range, which is now the largest peak. So they are
+  not unbiased. They only precondition, and sketch noise would make them indefinite. Eight times the headroom
+  for them changed nothing (41.4 against 39.5 rounds, at 22 bits).
+
+Being unbiased was not enough: a grid that holds the largest update is coarse for the others. These are mean
+rounds over three to twelve seeds; differences below about 10% are noise.
+
+| Job | Fixed point | 9 bits | 10 | 11 | 12 | 14 | 16 |
+|---|---|---|---|---|---|---|---|
+| `kfac`, `lab.toml`'s skew, 300 × 14 | 13.0 | 14.4 | 13.6 | 13.2 | 12.7 | 12.7 | |
+| `soap`, the same | 28.9 | 30.4 | 29.1 | | | | |
+| `kfac`, `rare_classes` | 40.6 | 124 | | | 54.6 | 46.9 | 48.4 |
+| `soap`, `rare_classes`, target 0.80 | 31.9 | 48.6 | 41.6 | | 37.9 | | |
+| `soap`, 20 × 1 sample, target 0.70 | 119 to 127 | 181 | 159 | 155 | 138 | | |
+
+So the base width is 10 bits, or 14 for `shampoo` with its single samples, and `widen_updates` adds 1.75 bits for each
+doubling of the largest class weight. The guess that the last row suffered from sketch noise was wrong: at 20 bits,
+headroom 2 took 125 rounds and headroom 16 took 118.
+
+## What quantization costs now
+
+Both directions at their defaults, against no quantization, with unmoved tiles and the `pooled` sampler:
+
+| Job | Seeds | Exact | Default | Cost |
+|---|---|---|---|---|
+| `shampoo`, 100 × 1, to 0.86 | 10 | 175.3 | 174.2 | none |
+| `shampoo`, `rare_classes`, 600 × 1, to 0.85 | 6 | 77.5 | 82.5 | 6% |
+| `fedavgm`, 60 × 256, to 0.70 | 6 | 35.8 | 35.3 | none |
+| `local_soap`, 60 × 64, to 0.80 | 6 | 18.7 | 18.7 | none |
+| `kfac`, `rare_classes`, 600 × 12, to 0.85 | 9 | 22.7 | 26.8 | 18% |
