@@ -336,8 +336,8 @@ def main() -> None:
             audit.add_entry(payload)
         else:  # a restarted observer has read it again
             audit.require_valid(audit.payloads[index] == payload, "P2 entry is unchanged", index)
-    if summary := read_file(directory / "summary.json"):
-        audit.audit_finished_job(json.loads(summary))
+    if (directory / "commit-log.sqlite").exists():
+        audit.audit_finished_job(json.loads((directory / "summary.json").read_bytes()))
     else:
         audit.audit_stopped_job()
     counts = Counter(violation.partition(":")[0] for violation in audit.violations)

@@ -16,7 +16,7 @@ STATES = {
 }
 
 
-def run_watchdog(codes, duration_s, is_leader_stopped=False):
+def build_watchdog(codes, is_leader_stopped=False):
     """Each code is the state in which a satellite stays inside a handler, or "." if idle."""
     counters, restarted = SharedCounters(len(codes), 1), []
     host = mock.Mock(satellites=range(len(codes)), coordinators=[], counters=counters, workers=None)
@@ -40,7 +40,24 @@ def run_watchdog(codes, duration_s, is_leader_stopped=False):
     if is_leader_stopped:
         host.coordinators = [len(codes)]
         supervisor.children[len(codes)] = mock.Mock(read_state=lambda: ProcessState.STOPPED)
-    watchdog = Watchdog(host, supervisor)
+    return Watchdog(host, supervisor), restarted
+
+
+@pytest.mark.parametrize(
+    ("codes", "is_led_by_ground", "expected_s"),
+    [("R..", True, 1), ("R..", False, 0), ("RR.", False, 1)],
+)
+def test_work_of_a_leading_satellite_does_not_count_for_its_host(
+    codes, is_led_by_ground, expected_s
+):
+    watchdog, _ = build_watchdog(codes)
+    watchdog.is_led_by_ground = is_led_by_ground
+    watchdog.inspect_processes(1.0)
+    assert watchdog.busy_s == expected_s
+
+
+def run_watchdog(codes, duration_s, is_leader_stopped=False):
+    watchdog, restarted = build_watchdog(codes, is_leader_stopped)
     for _ in range(4 * duration_s):
         watchdog.inspect_processes(0.25)
     return restarted, watchdog.suspended, watchdog.is_busy

@@ -327,6 +327,7 @@ class Launcher:
             # An isolated host never learns that it was left out, but its connections are as stale.
             counters.exclusions[own_index] += 2
             self._heartbeats.has_peer_returned = False
+        self._watchdog.is_led_by_ground = begin.is_led_by_ground
         self._self_test_limit_s = begin.self_test_limits_s.get(own_index)
         for endpoint in (
             self._host.coordinators if begin.progress.epoch > self._progress.epoch else ()

@@ -56,7 +56,11 @@ class Watchdog:
         self.is_busy = True
         """Whether a satellite made progress in the last tick, or waited for the CPU or disk."""
         self.busy_s = 0.0
-        """The total time in which at least one satellite had work."""
+        """The total time in which satellites had work.
+
+        Under a lease, one alone does not count: leading and relaying do not make its host slow.
+        """
+        self.is_led_by_ground = True
         self.blocked_s = 0.0
         """The part of busy_s in which no satellite ran or waited for the CPU."""
         self.suspended: list[int] = []
@@ -73,8 +77,9 @@ class Watchdog:
             has_progressed |= self._host.workers.poll_activity() and not self._is_frozen()
         self._is_probed &= increments == 0
         pending = self._list_running(self._is_probed | (self._counts % 2 == 1))
-        self.busy_s += elapsed_s if pending else 0.0
-        if pending and self._host.topology.host_count > 1 and self._are_blocked(pending):
+        has_work = len(pending) > (0 if self.is_led_by_ground else 1)
+        self.busy_s += elapsed_s if has_work else 0.0
+        if has_work and self._host.topology.host_count > 1 and self._are_blocked(pending):
             self.blocked_s += elapsed_s
         self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
