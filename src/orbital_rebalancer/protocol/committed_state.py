@@ -152,6 +152,7 @@ class CommittedState:
         state = replace(self, time_s=record.time_s, levels_wh=record.levels_wh, successor=None)
         if isinstance(record, Lease):
             state = replace(state, lease=record.number, lease_holder=record.holder)
+            state = replace(state, spent_wh=self.spent_wh + record.bundle_energy_wh)
         elif record.cause == "handover":
             return state
         return replace(state, ledger=TransferLedger())

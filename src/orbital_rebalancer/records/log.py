@@ -206,6 +206,8 @@ class Lease(msgspec.Struct, frozen=True, kw_only=True, tag="lease"):
     levels_wh: FloatArray
     """The ground's estimate at time_s."""
     reason: str
+    bundle_energy_wh: float = 0.0
+    """What the bundles of the ending lease cost, as far as no Commit has counted it."""
 
 
 class Succession(msgspec.Struct, frozen=True, kw_only=True, tag="succession"):

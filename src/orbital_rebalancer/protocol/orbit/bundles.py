@@ -81,6 +81,8 @@ class Report(Bundle, frozen=True, kw_only=True):
     is_expired: bool = False
     stop: Stop | None = None
     """Why a final report ends the job."""
+    energy_wh: float = 0.0
+    """Of this bundle and the others since the last commit."""
 
     @property
     def head_hash(self) -> bytes:

@@ -65,6 +65,8 @@ class LeaseState(msgspec.Struct):
     keepers: list[tuple[str, int, int]] = []
     """(bundle, satellite, version) for the next leases: relays that have the newest checkpoint."""
     notice_energy_wh: float = 0.0
+    bundle_energy_wh: float = 0.0
+    """See Lease."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -201,6 +203,7 @@ class LeaseManager:
                 ]
             if report.is_final:
                 state.is_returned, state.stop = True, report.stop
+                state.bundle_energy_wh += report.energy_wh
                 state.due_s = self._courier.time_s
                 state.keepers = state.keepers if report.is_expired else []
         state.waiting = [
@@ -266,6 +269,7 @@ class LeaseManager:
             expiry_s=time_s if holder is None else self._compute_expiry_s(time_s),
             levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
             reason=reason,
+            bundle_energy_wh=self._state.bundle_energy_wh if holder is None else 0.0,
         )
         yield from self._log.append_record(lease)
 
@@ -292,6 +296,7 @@ class LeaseManager:
         if energy_wh > NOTICE_BUDGET_SHARE * (self._training.energy_budget_wh or math.inf):
             return math.inf
         self._state.notice_energy_wh = energy_wh
+        self._state.bundle_energy_wh += routing.energy_wh
         self._courier.post_bundle(leader, notice, routing)
         return routing.arrival_s
 

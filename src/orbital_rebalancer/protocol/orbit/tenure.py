@@ -164,6 +164,7 @@ class LeaderOutbox:
             unloaded: Routing = yield AskService(replace(request, free_s={}))
             if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
                 return
+        report = replace(report, energy_wh=self._tenure.bundle_energy_wh + routing.energy_wh)
         if self._post_bundle(self._ground, report, routing) < math.inf:
             downlink.in_flight.append((replica.head_hash, routing.arrival_s))
             if downlink.has_lost_report:
