@@ -12,13 +12,14 @@ from orbital_rebalancer.protocol.messages import LeaseHeader, PlanHeader, Tag
 from orbital_rebalancer.protocol.plan_parts import Hop
 from orbital_rebalancer.records.arrays import LOAD, HopKind
 from orbital_rebalancer.records.log import Admission
-from orbital_rebalancer.records.store import Account, Gauge, Reservation
+from orbital_rebalancer.records.store import Account, Gauge, Reservation, Rival
 
 Load = tuple[float, float, float]
 """(start_s, end_s, power_w)"""
 
 
 EMPTY_ACCOUNT = Account(0, 0, b"", 0.0, 0.0, {})
+RIVAL_TIMEOUT_S = 10.0
 MAX_LOAD_KEY_COUNT = 12
 """More than the debits of one call of the time service."""
 
@@ -147,6 +148,23 @@ def _apply_lease_header(account: Account, lease: LeaseHeader, satellite: int) ->
         takeover_s=lease.takeovers_s.get(satellite, math.inf),
         pins={epoch: tiles for epoch, tiles in account.pins.items() if epoch > delivered_epoch},
     )
+
+
+def find_rival(account: Account | None, time_s: float) -> Rival | None:
+    rival = account.rival if account else None
+    return rival if rival and time_s < rival.deadline_s + RIVAL_TIMEOUT_S else None
+
+
+def note_refusal(account: Account, header: PlanHeader) -> Account:
+    """Remember a refused plan, so that the occupying fork cannot starve its fork for ever."""
+    if (lease := header.lease) is None:
+        return account
+    rival = find_rival(account, header.start_s)
+    if lease.leader is not None and account.time_s > header.start_s:
+        rank = lease.number, lease.delivered_epoch, header.model_version, lease.leader
+        if rival is None or rank >= rival.rank:
+            rival = Rival(rank, header.plan_id, header.deadline_s)
+    return msgspec.structs.replace(account, lease=max(account.lease, lease.number), rival=rival)
 
 
 def apply_gauge(

@@ -9,7 +9,7 @@ from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.log import Admission, MissedHop
 from orbital_rebalancer.records.recipe import Recipe
-from orbital_rebalancer.records.store import Fragments
+from orbital_rebalancer.records.store import Fragments, Rival
 from orbital_rebalancer.records.updates import PackedUpdate
 
 HASH_PREFIX_BYTES = 8
@@ -150,6 +150,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """Its intact copies of tiles that their owners have lost."""
     has_more_losses: bool = False
     """Whether lost was truncated."""
+    rival: Rival | None = None
 
 
 class ReportMessage(LinkMessage, frozen=True):

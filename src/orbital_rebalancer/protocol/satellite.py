@@ -19,7 +19,9 @@ from orbital_rebalancer.protocol.admission import (
     admit_actions,
     admit_loads,
     apply_gauge,
+    find_rival,
     get_start_level_wh,
+    note_refusal,
 )
 from orbital_rebalancer.protocol.effects import (
     AdvanceTime,
@@ -370,9 +372,8 @@ class SatelliteMachine:
             config.energy, previous_account, satellite, tag, plan.header, bound_wh, hops, training
         )
         if debit is None:
-            if lease and previous_account and lease.number > previous_account.lease:
-                # Otherwise the revoked fork would occupy it again before each plan of this one.
-                account = replace(previous_account, lease=lease.number)
+            if lease and previous_account:
+                account = note_refusal(previous_account, plan.header)
                 yield from self._save_account(account, plan.time_s)
             return None
         account, level_wh, admission, loads = debit
@@ -515,6 +516,7 @@ class SatelliteMachine:
             shortfall_wh=execution.shortfall_wh,
             lacks_replica=bool(lease and satellite in lease.takeovers_s and not self.has_replica),
             reclaimed=reclaimed,
+            rival=find_rival(self._account, execution.plan.header.start_s),
         )
 
     def _pin_tiles(self, execution: Execution) -> Effects[bool]:

@@ -95,6 +95,15 @@ class TransferBuffer(msgspec.Struct, frozen=True, tag="buffer"):
     """(epoch of the plan, row, fragments) that the satellite relays in a later epoch."""
 
 
+class Rival(NamedTuple):
+    """A plan that a satellite has refused, because another fork occupied it."""
+
+    rank: tuple[int, int, int, int]
+    """Its lease, delivered epoch, round count and leader."""
+    plan_id: bytes
+    deadline_s: float
+
+
 class Account(msgspec.Struct, frozen=True, tag="account"):
     """The fencing state and energy account. The last one in the journal is current."""
 
@@ -127,6 +136,7 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     """By epoch, the tiles with a receipt. They are kept until the ground has decided the epoch."""
     clock_s: float = 0.0
     """The time of the last debit outside a plan."""
+    rival: Rival | None = None
 
 
 class Gauge(NamedTuple):

@@ -67,6 +67,8 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     leader: int | None
     """The satellite to answer. None confirms that training has stopped."""
     next_arrival_s: float
+    withdrawn: list[bytes] = []
+    """The head_hash of each report that is not to be committed, because its fork has conceded."""
 
 
 class Report(Bundle, frozen=True, kw_only=True):

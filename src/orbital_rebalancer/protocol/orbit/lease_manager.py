@@ -62,6 +62,8 @@ class LeaseState(msgspec.Struct):
     unanswered: list[int] = []
     waiting: list[tuple[str, tuple[int, ...]]] = []
     """(bundle, keepers) of each uncommitted report. It may have overtaken another."""
+    withdrawn: list[bytes] = []
+    """See Heartbeat."""
     keepers: list[tuple[str, int, int]] = []
     """(bundle, satellite, version) for the next leases: relays that have the newest checkpoint."""
     notice_energy_wh: float = 0.0
@@ -142,6 +144,11 @@ class LeaseManager:
         state, bundle = self._state, join_fragments(fragments)
         assert isinstance(bundle, Heartbeat | Report), "the ground receives no other bundles"
         is_current = self.is_leased and bundle.lease == self._log.committed.lease
+        if isinstance(bundle, Heartbeat):
+            state.withdrawn += bundle.withdrawn
+        elif bundle.head_hash in state.withdrawn:
+            state.withdrawn.remove(bundle.head_hash)
+            return
         if bundle.leader is None:
             state.due_s = self._courier.time_s if is_current and state.is_stopping else state.due_s
             return

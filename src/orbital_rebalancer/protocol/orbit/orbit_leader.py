@@ -43,6 +43,9 @@ from orbital_rebalancer.records.log import Commit, LogRecord, Plan, Succession, 
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.tensor_files import convert_update_to_tensors, encode_tensors
 
+CONCESSION_DELAY_S = 15.0
+"""An outranked leader gives the ground this long to commit its fork, and then steps down."""
+
 
 class OrbitLeader:
     """Changes replica, tenure, server and courier in memory. The caller then saves them together.
@@ -88,6 +91,11 @@ class OrbitLeader:
         is_rewound = plan is not None and plan.schedule.start_s == time_s
         account = yield from self._member.read_account(time_s)
         if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
+            return False
+        epoch, first_s, last_s = tenure.outranked or (0, 0.0, 0.0)
+        if epoch == replica.notice.epoch and last_s >= first_s + CONCESSION_DELAY_S:
+            yield from self._outbox.dismiss_standbys(replica.state.epoch)
+            yield from self._outbox.withdraw_reports()
             return False
         if plan is not None and not is_rewound:
             if plan.previous_hash == replica.head_hash:
@@ -264,7 +272,21 @@ class OrbitLeader:
             wall_s = journaled[-1].wall_s  # so that an equal commit is not journaled twice
         yield from self._append_record(replace(commit, wall_s=wall_s))
         self._note_reports(outcome, shortfalls_wh)
+        self._note_rivals(outcome, state.round_count)
         return ("diverged", DIVERGENCE_REASON.format(diverged_count)) if diverged_count else None
+
+    def _note_rivals(self, outcome: EpochOutcome, round_count: int) -> None:
+        """Forks that meet starve each other. A leader's rank never falls, so one of them stays."""
+        tenure, notice = self._tenure, self._replica.notice
+        rank = notice.lease, notice.epoch, round_count, self._satellite
+        rivals = {report.rival for report in outcome.total.reports.values() if report.rival}
+        plan_ids = {rival.plan_id for rival in rivals if rival.rank > rank}
+        if not plan_ids - {digest[:HASH_PREFIX_BYTES] for digest, _ in self._replica.tail}:
+            return
+        if tenure.outranked is None or tenure.outranked[0] != notice.epoch:
+            tenure.outranked = notice.epoch, self._time_s, self._time_s
+            tenure.downlink.next_heartbeat = None  # the next epoch asks for a notice
+        tenure.outranked = *tenure.outranked[:2], self._time_s
 
     def _note_reports(self, outcome: EpochOutcome, shortfalls_wh: dict[int, float]) -> None:
         tenure = self._tenure

@@ -53,6 +53,8 @@ class Tenure(msgspec.Struct, kw_only=True):
     """By standby, the last entry sent to it and the planned arrival of the server's state."""
     takeover_s: float = math.inf
     """If this leader is down beyond that time, a standby has replaced it."""
+    outranked: tuple[int, float, float] | None = None
+    """The delivered epoch, and the first and last time since at which a rival had a higher rank."""
     shortfalls_wh: dict[int, float] = {}
     """What the last reports say is missing from the estimated levels."""
     bundle_energy_wh: float = 0.0
@@ -103,6 +105,11 @@ class LeaderOutbox:
 
     def confirm_stop(self) -> Effects[None]:
         heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0)
+        yield from self._send_bundle(self._ground, heartbeat)
+
+    def withdraw_reports(self) -> Effects[None]:
+        digests = [digest for digest, _ in self._tenure.downlink.in_flight]
+        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, withdrawn=digests)
         yield from self._send_bundle(self._ground, heartbeat)
 
     def report_progress(self, deadline_s: float) -> Effects[None]:
