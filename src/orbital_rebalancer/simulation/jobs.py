@@ -34,6 +34,7 @@ _COMMON: dict[str, Any] = {
     "links.terminal_count": 3,
     "ground.stations": [[46.0, -119.0], [26.0, 50.5], [-33.9, 151.2]],
     "ground.terminal_count": 1,
+    "ground.rate_bps": 1e9,
     "ground.uplink_rate_bps": 1e9,
     "data.tile_size": 4,
     "data.tiles_per_satellite": 300,

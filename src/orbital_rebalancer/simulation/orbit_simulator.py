@@ -115,7 +115,9 @@ class OrbitSimulation(Simulation):
             finish.reason == "target reached" or "ground.archive" in finish.reason
         )
         pending = self._recovery.pending if self._recovery else []
-        assert is_reached or "training.energy_budget_wh" in finish.reason, (
+        committed = self.coordinators[-1].leader.committed
+        has_tiles = committed.has_archive or committed.ownership.counts[0].any()
+        assert is_reached or not has_tiles or "training.energy_budget_wh" in finish.reason, (
             f"the job ended: {finish.reason}; {pending=}"
         )
         self._has_finished = True

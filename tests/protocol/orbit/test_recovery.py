@@ -22,12 +22,12 @@ from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import sum_relay
 from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
 from orbital_rebalancer.protocol.messages import ReportMessage
-from orbital_rebalancer.protocol.orbit import courier
+from orbital_rebalancer.protocol.orbit import courier, orbit_leader
 from orbital_rebalancer.protocol.orbit.bundles import Replication
 from orbital_rebalancer.protocol.orbit.calls import Parcel
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.history import ParcelSent
+from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
 from orbital_rebalancer.storage.part_store import PartStore
 
@@ -146,6 +146,29 @@ def test_revoked_fork_does_not_keep_its_satellites_occupied(job):
     commit = list_records(cluster, Commit)[-1]
     assert commit.leader != 0
     assert commit.reported.all()
+
+
+def test_outranked_leader_steps_down_without_the_ground(job, monkeypatch):
+    def count_final_leaders():
+        faults = [
+            build_fault("partition", (4, 5), 5, 1000),
+            build_fault("partition", (0, 2), 15, 40),
+        ]
+        cluster = run_job(job, faults, standbys=(1,))
+        assert get_violation_codes(cluster) == set()
+        return len({plan.schedule.leader for plan in list_records(cluster, Plan)[-4:]})
+
+    assert count_final_leaders() == 1
+    monkeypatch.setattr(orbit_leader, "CONCESSION_DELAY_S", math.inf)
+    assert count_final_leaders() == 2
+
+
+def test_ground_counts_the_last_report_of_a_lease(job):
+    cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, successors={2: 4}))
+    run_until(cluster, lambda: cluster.leader.committed.lease == 2)
+    debits = [event for event in cluster.events if isinstance(event, Debited | LoadDebited)]
+    debited_j = sum((end - start) * power for debit in debits for start, end, power in debit.loads)
+    assert cluster.leader.committed.spent_wh == pytest.approx(debited_j / 3600, abs=1e-4)
 
 
 def test_relays_without_a_gauge_or_account_recharge(job):
