@@ -28,7 +28,7 @@ from orbital_rebalancer.protocol.orbit.calls import Parcel
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
-from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
+from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
 from orbital_rebalancer.storage.part_store import PartStore
 
 
