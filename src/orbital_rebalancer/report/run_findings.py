@@ -188,10 +188,11 @@ def list_caveats(
         if check and check["promises"][key] == "violated":
             caveats.append(f"The checker found violations in {subject}. Do not use this result.")
     if missing_count := _count_missing_tiles(run, check):
-        caveats.append(
-            f"The satellites lack {format_count(missing_count, 'tile')} that they own. "
-            "Use resume to restore them."
-        )
+        advice = "Use resume to restore them."
+        if not scenario.ground.archive:
+            advice = "They cannot be restored, because ground.archive is false."
+        tiles = format_count(missing_count, "tile")
+        caveats.append(f"The satellites lack {tiles} that they own. {advice}")
     if check and check["unverified_count"]:
         caveats.append(f"Evidence for {format_count(check['unverified_count'], 'check')} is lost.")
     if fault_count := summary.get("unscheduled_fault_count"):
