@@ -164,3 +164,9 @@ def test_tiles_that_travel_with_the_leader_count_for_its_lease():
 def test_a_few_selected_trainers_hold_every_class():
     counts = build_shard_counts(60)
     assert counts[select_trainers(counts, 1 / 4)].any(0).all()
+
+
+def test_time_before_the_first_contact_is_reported_as_waiting():
+    scenario, world = build_table_world(1, connect_pairs([(1, 0)], 5000), GROUND)
+    forecast = forecast_case(scenario, world, np.full((1, 10), 2000))
+    assert forecast.time_use.contact_wait_s == pytest.approx(5000, rel=0.01)
