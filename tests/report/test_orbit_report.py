@@ -1,11 +1,15 @@
 from types import SimpleNamespace
 
 import pytest
+from cli_runner import QUICK_OPTIONS, run_command
 from msgspec.structs import replace
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.checker.run_files import read_world
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.fault_effects import list_fault_effects
+from orbital_rebalancer.report.run_data import read_run
+from orbital_rebalancer.report.run_findings import list_caveats
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
 from orbital_rebalancer.runs.forks import list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LogReader
@@ -42,6 +46,24 @@ def test_only_the_rounds_of_other_forks_are_abandoned(orbit_run):
     assert [row.epoch for row in rows if row.is_abandoned] == [7, 8]
     assert [row.has_round for row in rows] == [True, True, True, False]
     assert [row.energy_wh for row in rows] == pytest.approx([epoch.commit.energy_wh] * 4)
+
+
+def test_fault_costs_agree_with_the_summary_after_a_failover_and_a_lost_disk(tmp_path):
+    schedule = tmp_path / "faults.csv"
+    schedule.write_text("time_s,kind,target,duration_s\n2,wipe_disk,sat7,0\n15,crash,leader,30\n")
+    settings = "training.aggregator=orbit ground.archive=false planner.policy=none"
+    settings += f" training.tiles_per_s=10 training.samples_per_round=30 faults.schedule={schedule}"
+    options = [f"--set={setting}" for setting in settings.split()]
+    run_command("run", *QUICK_OPTIONS, *options, "--output", tmp_path / "run", exit_status=4)
+    run = read_run(RunDirectory(tmp_path / "run"))
+    wipe, crash = effects = list_fault_effects(run)
+    assert wipe.lost_tile_count == run.summary["missing_tile_counts"]["sat7"] == 500
+    assert run.summary["failed_round_count"] > 0
+    assert wipe.added_s + crash.added_s == pytest.approx(run.summary["recovery_s"])
+    assert run.end_s == pytest.approx(sum(run.summary[key] for key in TIME_CAUSES))
+    (epoch,) = (epoch for epoch in run.epochs if epoch.start_s <= crash.time_s < epoch.end_s)
+    assert run.node_names[epoch.leader] == crash.target
+    assert "cannot be restored" in list_caveats(run, None, effects)[0]
 
 
 def test_the_page_names_the_leader(open_report, orbit_run):

@@ -36,7 +36,7 @@ class EpochData(NamedTuple):
     start_s: float
     end_s: float
     leader: int | None
-    """The satellite that led, or None for the ground."""
+    """The satellite that planned the epoch, or None for the ground."""
     phases_s: FloatArray
     """The epoch's duration, split by PHASE_NAMES."""
     levels_wh: FloatArray
@@ -160,7 +160,7 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
     return EpochData(
         start_s=epoch.previous.time_s,
         end_s=commit.time_s,
-        leader=commit.leader,
+        leader=epoch.plans[0].schedule.leader,
         phases_s=_split_duration(epoch),
         levels_wh=commit.levels_wh.copy(),  # a view would keep the whole log entry in memory
         min_levels_wh=commit.min_levels_wh.copy(),
@@ -169,11 +169,18 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
         trainer_count=len(epoch.plans[0].schedule.training),
         contributor_count=len(outcome.contributions) if outcome else 0,
         missed_update_count=count_missed_updates(epoch),
-        lost_tile_count=int((commit.lost["stop"] - commit.lost["first"]).sum()),
+        lost_tile_count=_count_new_losses(epoch),
         moved_tile_count=epoch.committed.moved_tile_count,
         flows=LinkColumns._make(column[links.tile_count > 0] for column in links),
         busy_s=np.append(times_s @ ~is_ground, times_s[:, is_ground].sum()),
     )
+
+
+def _count_new_losses(epoch: LoggedEpoch) -> int:
+    """A satellite repeats a loss in every report until the tile is restored."""
+    before, lost = epoch.previous.ownership, epoch.commit.lost
+    after = before.assign_ranges(lost, lost["satellite"], True)
+    return int(after.counts[1].sum() - before.counts[1].sum())
 
 
 def _split_duration(epoch: LoggedEpoch) -> FloatArray:

@@ -62,8 +62,9 @@ SECTION_TEXTS = {
     "round-time": (
         "Rounds",
         "The duration of each round, its causes, and the satellites whose updates each "
-        "round contains. Recovery is repeated collection and coordinator outage. An epoch is one "
-        "plan and its commit; one without a round waits, only moves tiles, or fails.",
+        "round contains. A round's recovery is repeated collection and coordinator outage. An "
+        "epoch is one plan and its commit; one without a round waits, only moves tiles, or fails. "
+        "The total for fault recovery includes the epochs that failed.",
     ),
     "leaders": (
         "Leaders",
@@ -92,8 +93,8 @@ SECTION_TEXTS = {
     ),
     "faults": (
         "Faults",
-        "A fault affects the rounds from its start until it has ended and its targets answer "
-        "again. added_s is those rounds' repeated collection, outage and failed attempts; it omits "
+        "A fault affects the rounds from its start until it has ended and its targets can "
+        "train. added_s is those rounds' repeated collection, outage and failed attempts; it omits "
         "any further rounds that missed updates made necessary. Faults that overlap share a cost "
         "equally. A silent satellite is one that missed its last plan.",
     ),

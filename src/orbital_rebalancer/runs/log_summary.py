@@ -103,9 +103,11 @@ class LogSummary:
         if (outcome := commit.get_round()) is not None:
             self._last_round = epoch
             totals["trained_sample_count"] += int(outcome.contributions["sample_count"].sum())
+        has_failed = outcome is None and len(schedule.training) > 0
+        time_use = TimeUse() if has_failed else split_epoch_time(schedule, schedule.deadline_s)
         increments = {
-            **split_epoch_time(schedule, schedule.deadline_s)._asdict(),
-            "recovery_s": commit.time_s - schedule.deadline_s,
+            **time_use._asdict(),
+            "recovery_s": commit.time_s - (schedule.start_s if has_failed else schedule.deadline_s),
             "round_count": int(outcome is not None),
             "epoch_count": 1,
             "missed_update_count": count_missed_updates(epoch),
@@ -116,7 +118,7 @@ class LogSummary:
             "refused_action_count": len(commit.refusals),
             "amendment_count": len(plans) - 1,
             "moved_after_first_round_tile_count": moved_tile_count if totals["round_count"] else 0,
-            "failed_round_count": int(outcome is None and len(schedule.training) > 0),
+            "failed_round_count": int(has_failed),
             "silenced_count": int((commit.silent & ~previous.silent).sum()),
         }
         for name, increment in increments.items():
