@@ -31,6 +31,8 @@ class Boundary(NamedTuple):
     leader_fault: Fault | None
     outage_s: float
     """The coordinator outage of the epoch so far."""
+    next_fault_s: float = math.inf
+    """A boundary before this time would change nothing."""
 
 
 class FaultCheckpoint(msgspec.Struct, frozen=True):
@@ -124,7 +126,13 @@ class FaultSchedule:
             or fault.end_s > self._epoch_start_s
             or self._is_leader_fault(key)
         }
+        times_s = [_get_activation_s(self._rows[index]) for index in indices[-1:]]
+        times_s += [
+            fault.end_s if key in self._fired_ids else fault.time_s
+            for key, fault in self._active.items()
+        ]
         return boundary._replace(
+            next_fault_s=min(times_s, default=math.inf),
             paused=boundary.paused - boundary.dead,
             leader_fault=leader_fault,
             outage_s=self._outages_s.get(epoch, 0.0),

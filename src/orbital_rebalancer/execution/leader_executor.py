@@ -1,5 +1,6 @@
 """Executes a leader's effects. The real process, the simulator and the driver all use it."""
 
+import math
 from collections import deque
 
 from orbital_rebalancer.execution.fault_gate import FaultGate
@@ -50,8 +51,9 @@ class LeaderExecutor:
         self.begin_attempt(Tag(term, 0, 0))
 
     def begin_attempt(self, tag: Tag) -> None:
-        """Discard the previous attempt. The caller then sets down_satellites and gate."""
+        """Discard the previous attempt. The caller then sets the public attributes."""
         self.tag = tag
+        self.next_fault_s = -math.inf if self._has_barrier else math.inf
         self.down_satellites: set[int] = set()
         self.gate = FaultGate((), None, self._satellite_count)
         self._events: deque[HarnessEvent] = deque()
@@ -84,7 +86,7 @@ class LeaderExecutor:
                 )
             case effects.InspectCluster():
                 queries = self.gate.is_parcel_blocked, self.gate.get_recovery_s
-                return effects.ClusterState(self._has_barrier, self.down_satellites, *queries)
+                return effects.ClusterState(self.next_fault_s, self.down_satellites, *queries)
             case _:
                 raise TypeError(f"a coordinator cannot execute {type(effect).__name__}")
         return None

@@ -16,6 +16,8 @@ MAX_FRAGMENT_S = 30.0
 MAX_FRAGMENT_COUNT = 256
 RECHARGE_S = 300.0
 """A hop that one of its ends cannot afford now is assumed to be affordable after this time."""
+SUSPECT_DELAY_S = 30.0
+"""A suspect relays a bundle only if that is sooner even when it waits for this long."""
 FIRST_WINDOW_S = 60.0
 MAX_WINDOW_S = 2 * 86400.0
 
@@ -90,6 +92,8 @@ def _search_contacts(
             costs_wh = durations_s * powers_w.take(nodes, mode="clip") / HOUR_S
             is_drained = (nodes < ground) & (request.spare_wh.take(nodes, mode="clip") < costs_wh)
             starts_s[is_drained] = np.maximum(starts_s[is_drained], request.ready_s + RECHARGE_S)
+    is_suspect = np.isin(targets, request.suspects) & (targets != request.destination)
+    starts_s[is_suspect] = np.maximum(starts_s[is_suspect], request.ready_s + SUSPECT_DELAY_S)
     is_usable = ~np.isin(targets, request.avoided_nodes)
     is_usable &= ~np.isin(indices, request.avoided_contacts)
     is_usable &= (targets != ground) | (request.destination == ground)

@@ -201,7 +201,8 @@ class InspectCluster(Effect, frozen=True):
 class ClusterState(NamedTuple):
     """What the harness knows since the last BeginAttempt or AdvanceClock."""
 
-    has_faults: bool
+    next_fault_s: float
+    """No scheduled fault begins or ends before this time."""
     down_satellites: set[int]
     is_link_cut: Callable[[int, int, float], bool]
     get_recovery_s: Callable[[int], float]

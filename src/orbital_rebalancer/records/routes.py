@@ -19,6 +19,7 @@ class RouteRequest(msgspec.Struct, frozen=True, tag=True):
     is_divisible: bool = True
     spare_wh: FloatArray | None = None
     """What the sender believes that each satellite can spend now."""
+    suspects: tuple[int, ...] = ()
 
 
 class Routing(msgspec.Struct, frozen=True, tag=True):

@@ -4,6 +4,7 @@ They belong to the simulation harness: they detect failures, inject faults, gath
 replicate the ground segment's files. They carry nothing to a satellite that a link would.
 """
 
+import math
 from typing import Literal
 
 import msgspec
@@ -66,6 +67,7 @@ class EpochReady(msgspec.Struct, frozen=True, tag=True):
     armed_faults: list[Fault] = []
     leader_fault: Fault | None = None
     outage_s: float = 0.0
+    next_fault_s: float = math.inf
 
 
 class HostStatus(msgspec.Struct, frozen=True, tag=True):

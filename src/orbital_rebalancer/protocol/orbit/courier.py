@@ -6,6 +6,7 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import replace
 
+from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effect, Effects, Record
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.bundles import (
@@ -65,6 +66,7 @@ class Courier:
         self, config: LeaderConfig, node: int, mailbox: Mailbox, parts: dict[str, bytes]
     ) -> None:
         self.node, self.mailbox = node, mailbox
+        self._energy = config.energy
         self._ground = len(config.genesis.levels_wh)
         self._nominal_ratio = compute_nominal_ratio(config.model.layout, config.scenario)
         self.may_retry = config.scenario.training.energy_budget_wh is None
@@ -79,13 +81,24 @@ class Courier:
         """Return the nominal size of a parcel whose byte_count includes tensor_byte_count."""
         return 8 * (HEADER_BYTES + byte_count + (self._nominal_ratio - 1) * tensor_byte_count)
 
-    def build_request(self, destination: int, bundle: Bundle) -> RouteRequest:
+    def build_request(
+        self, destination: int, bundle: Bundle, state: CommittedState | None = None
+    ) -> RouteRequest:
+        """state tells which relays are suspects or drained."""
         bits = self.count_bits(len(encode(bundle)), len(bundle.tensors))
         free_s = self.mailbox.free_s if bundle.tensors else {}
-        return RouteRequest(self.node, destination, self.time_s, bits, free_s)
+        request = RouteRequest(self.node, destination, self.time_s, bits, free_s)
+        if state is None:
+            return request
+        spare_wh = state.levels_wh - self._energy.get_floors(state.time_s)
+        suspects = tuple(state.suspects.nonzero()[0].tolist())
+        is_checkpoint = destination == self._ground and bundle.tensors
+        return replace(request, spare_wh=spare_wh if is_checkpoint else None, suspects=suspects)
 
-    def route_bundle(self, destination: int, bundle: Bundle) -> Effects[Routing]:
-        routing: Routing = yield AskService(self.build_request(destination, bundle))
+    def route_bundle(
+        self, destination: int, bundle: Bundle, state: CommittedState | None = None
+    ) -> Effects[Routing]:
+        routing: Routing = yield AskService(self.build_request(destination, bundle, state))
         return routing
 
     def predict_arrival_s(self, source: int, destination: int, time_s: float) -> Effects[float]:

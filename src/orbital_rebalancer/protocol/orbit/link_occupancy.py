@@ -31,6 +31,7 @@ class LinkOccupancy:
 
     def __init__(self) -> None:
         self._epochs: list[_EpochHops] = []
+        self._start_s = 0.0
         self._reserved: RecordArray = np.zeros(0, HOP)
 
     def add_schedule(self, schedule: Schedule) -> None:
@@ -42,15 +43,21 @@ class LinkOccupancy:
         intervals_s = intervals_s.clip(schedule.start_s, schedule.deadline_s)
         self._epochs.append(_EpochHops(schedule.deadline_s, hops["contact"].copy(), intervals_s))
 
+    def add_transmission(self, contact: int, segments: Segments) -> None:
+        """The sender's parcels record this too, but an old disk can undo that."""
+        contacts = np.full(len(segments), contact)
+        self._epochs.append(_EpochHops(segments[-1][1], contacts, np.array(segments)))
+
     def discard_before(self, time_s: float) -> None:
         """Forget the epochs that no parcel with a ready_s from time_s on can overlap."""
+        self._start_s = max(self._start_s, time_s)
         self._epochs = [epoch for epoch in self._epochs if epoch.deadline_s > time_s]
 
     def find_transmission(self, parcel: Parcel, row: RecordArray) -> Transmission:
         """Return the hop on the CONTACT row. A later plan can only delay it."""
         contact = parcel.route[0]
         source, target, start_s, end_s, rate_bps, light_s = row.item()
-        time_s, remaining_s = max(parcel.ready_s, start_s), parcel.bits / rate_bps
+        time_s, remaining_s = max(parcel.ready_s, start_s, self._start_s), parcel.bits / rate_bps
         if time_s + remaining_s > end_s:
             return Transmission(parcel.ready_s, source, target, [], False)
         busy = [

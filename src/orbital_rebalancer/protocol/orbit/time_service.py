@@ -108,7 +108,8 @@ class TimeService:
         state: effects.ClusterState = yield effects.InspectCluster()
         epoch = self._log.begun_epoch
         has_begun = (epoch, self._clock_tag.attempt) != (0, 0)
-        if has_begun and not state.has_faults and state.down_satellites.isdisjoint(nodes):
+        recoveries_s = map(state.get_recovery_s, state.down_satellites.intersection(nodes))
+        if has_begun and self._time_s < min([state.next_fault_s, *recoveries_s]):
             return state
         if (self._clock_tag.epoch, self._boundary_s) != (epoch, self._time_s):
             attempt = self._clock_tag.attempt if self._clock_tag.epoch == epoch else 0
@@ -270,6 +271,7 @@ class TimeService:
             link = hop.source, hop.target, hop.segments
             call = calls.Transmit(parcel.key, *link, is_complete, is_delivered)
             status = yield from self._call_node(node, call)
+            self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
             if status is None:
                 if is_delivered and target != self._ground:
                     yield from self._note_failure(target)  # it may have the parcel
