@@ -31,8 +31,6 @@ class Boundary(NamedTuple):
     leader_fault: Fault | None
     outage_s: float
     """The coordinator outage of the epoch so far."""
-    next_fault_s: float = math.inf
-    """A boundary before this time would change nothing."""
 
 
 class FaultCheckpoint(msgspec.Struct, frozen=True):
@@ -126,17 +124,20 @@ class FaultSchedule:
             or fault.end_s > self._epoch_start_s
             or self._is_leader_fault(key)
         }
-        times_s = [_get_activation_s(self._rows[index]) for index in indices[-1:]]
-        times_s += [
-            fault.end_s if key in self._fired_ids else fault.time_s
-            for key, fault in self._active.items()
-        ]
         return boundary._replace(
-            next_fault_s=min(times_s, default=math.inf),
             paused=boundary.paused - boundary.dead,
             leader_fault=leader_fault,
             outage_s=self._outages_s.get(epoch, 0.0),
         )
+
+    def find_next_fault_s(self) -> float:
+        """Return the time before which another boundary would change nothing."""
+        times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
+        times_s += [
+            fault.end_s if key in self._fired_ids else fault.time_s
+            for key, fault in self._active.items()
+        ]
+        return min(times_s, default=math.inf)
 
     def _skip_earlier_faults(self, faults: dict[str, Fault], start_s: float) -> None:
         """A restarted host does not repeat faults, but keeps their targets down."""

@@ -59,7 +59,7 @@ class Injector:
         with suppress(FileNotFoundError, msgspec.DecodeError):  # it is not synced
             data = self._checkpoint_path.read_bytes()
             checkpoint = msgspec.msgpack.decode(data, type=FaultCheckpoint)
-        self._schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint)
+        self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint)
         self.paused: set[int] = set()
         self._paused_term: int | None = None
         host.fault_directory.mkdir(exist_ok=True)
@@ -89,7 +89,7 @@ class Injector:
         """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
         if self._paused_term is not None and begin.tag.term > self._paused_term:
             self.resume_coordinators()
-        boundary = self._schedule.begin_attempt(
+        boundary = self.schedule.begin_attempt(
             begin.tag.epoch,
             begin.start_s,
             begin.deadline_s,
@@ -103,7 +103,7 @@ class Injector:
                 copy_directory(self._host.directory.get_satellite_directory(satellite), copy_path)
         for key, fault, satellite in boundary.fired:
             self._apply_fault(key, fault, satellite)
-        _write_struct(self._checkpoint_path, self._schedule.checkpoint)
+        _write_struct(self._checkpoint_path, self.schedule.checkpoint)
         _write_struct(self._host.armed_faults_path, ArmedFaults(begin.tag, boundary.armed))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":

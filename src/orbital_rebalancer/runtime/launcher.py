@@ -346,12 +346,12 @@ class Launcher:
         paused = injector.paused if injector else ()
         down = [node for node in self._host.satellites if not is_running(node) or node in paused]
         _, epoch, attempt = begin.tag
-        faults = (
-            (boundary.armed, boundary.leader_fault, boundary.outage_s, boundary.next_fault_s)
-            if boundary
-            else ()
-        )
+        faults = (boundary.armed, boundary.leader_fault, boundary.outage_s) if boundary else ()
         ready = EpochReady(begin.tag, down, (epoch, attempt) in self._begun_plans, *faults)
+        if injector:
+            ready = msgspec.structs.replace(
+                ready, next_fault_s=injector.schedule.find_next_fault_s()
+            )
         self._begun_plans.update((epoch, earlier) for earlier in range(attempt + 1))
         connection.send_frame(encode(ready))
         self._progress, self._warnings = begin.progress, list(begin.progress.warnings)

@@ -211,7 +211,7 @@ class InProcessCluster:
             node.gate = FaultGate(boundary.armed, satellite, count)
         self._executor.begin_attempt(effect.tag)
         self._executor.gate = FaultGate(boundary.armed, None, count)
-        self._executor.next_fault_s = boundary.next_fault_s
+        self._executor.next_fault_s = self._schedule.find_next_fault_s()
         self._executor.down_satellites = boundary.dead | boundary.paused
         self._leader_fault, is_repeat = boundary.leader_fault, (epoch, attempt) in self._begun_plans
         self._begun_plans.add((epoch, attempt))

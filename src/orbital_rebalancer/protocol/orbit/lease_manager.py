@@ -298,7 +298,7 @@ class LeaseManager:
     def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:
         """Return the planned arrival, or infinity."""
         notice = replace(self._build_notice(), needs_reply=needs_reply)
-        routing = yield from self._courier.route_bundle(leader, notice)
+        routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
         energy_wh = self._state.notice_energy_wh + routing.energy_wh
         if energy_wh > NOTICE_BUDGET_SHARE * (self._training.energy_budget_wh or math.inf):
             return math.inf
@@ -340,7 +340,7 @@ class LeaseManager:
         )
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
         state.notice_energy_wh, state.keepers = previous.notice_energy_wh, previous.keepers[1:]
-        routing = yield from courier.route_bundle(state.leader, grant)
+        routing = yield from courier.route_bundle(state.leader, grant, committed)
         budget_wh = (1 - NOTICE_BUDGET_SHARE) * (self._training.energy_budget_wh or math.inf)
         if not routing.routes or committed.spent_wh + routing.energy_wh > budget_wh:
             cause = "training.energy_budget_wh" if routing.routes else "the contacts"

@@ -31,6 +31,7 @@ CHECKPOINT_SHARE = 0.02
 
 It is left out if earlier ones would delay it by more than this share of the mission time.
 """
+MAX_REPEATED_SHARE = 0.1
 RESEND_DELAY_S = 5.0
 """A report counts as lost if the ground lacks it this long after its planned arrival."""
 MIN_TAKEOVER_DELAY_S = 1.5
@@ -74,7 +75,6 @@ class LeaderOutbox:
     ) -> None:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
-        self._energy = config.energy
         budget_wh = config.scenario.training.energy_budget_wh or math.inf
         self._allowance_wh = (1 - NOTICE_BUDGET_SHARE) * budget_wh
 
@@ -92,7 +92,7 @@ class LeaderOutbox:
         return routing.arrival_s
 
     def _send_bundle(self, destination: int, bundle: Bundle) -> Effects[float]:
-        routing = yield from self._courier.route_bundle(destination, bundle)
+        routing = yield from self._courier.route_bundle(destination, bundle, self._replica.state)
         return self._post_bundle(destination, bundle, routing)
 
     def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
@@ -164,8 +164,12 @@ class LeaderOutbox:
             is_expired=courier.time_s >= replica.notice.expiry_s,
             stop=stop,
         )
-        spare_wh = replica.state.levels_wh - self._energy.get_floors(courier.time_s)
-        request = replace(courier.build_request(self._ground, report), spare_wh=spare_wh)
+        if downlink.pause_end_s or replica.state.suspects.any():
+            # After failures, a report that is not much larger for it depends on no earlier one.
+            tensor_bits = courier.count_bits(len(report.tensors), len(report.tensors))
+            if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
+                report = replace(report, parent_hash=replica.notice.head_hash, entries=replica.tail)
+        request = courier.build_request(self._ground, report, replica.state)
         routing: Routing = yield AskService(request)
         if downlink.in_flight and has_checkpoint:
             unloaded: Routing = yield AskService(replace(request, free_s={}))
@@ -191,7 +195,7 @@ class LeaderOutbox:
             replica=replica,
             downlink=tenure.downlink,
         )
-        routing = yield from self._courier.route_bundle(successor, bundle)
+        routing = yield from self._courier.route_bundle(successor, bundle, replica.state)
         if routing.arrival_s == math.inf:
             return False
         yield from self.send_heartbeat(successor, routing.arrival_s)
@@ -221,7 +225,7 @@ class LeaderOutbox:
             else:
                 bundle = replace(bundle, tensors=last_sum, parent_hash=parent_hash, entries=entries)
                 bundle = replace(bundle, notice=replica.notice)
-            routing = yield from self._courier.route_bundle(standby, bundle)
+            routing = yield from self._courier.route_bundle(standby, bundle, replica.state)
             latency_s = routing.arrival_s - self._courier.time_s
             delay_s = MIN_TAKEOVER_DELAY_S + TAKEOVER_LATENCY_FACTOR * latency_s
             bundle = replace(bundle, takeover_s=takeover_s + delay_s)
