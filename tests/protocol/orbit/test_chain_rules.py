@@ -15,8 +15,10 @@ from orbit_support import (
     wrap_function,
 )
 
+from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import admission, committed_state, satellite
 from orbital_rebalancer.protocol.attempt import ConflictError
+from orbital_rebalancer.protocol.messages import ReportMessage
 from orbital_rebalancer.protocol.orbit import lease_manager
 from orbital_rebalancer.protocol.orbit.bundles import Heartbeat, Report
 from orbital_rebalancer.protocol.orbit.courier import Courier
@@ -98,6 +100,23 @@ def test_new_lease_follows_when_only_the_losing_fork_survives(job, monkeypatch):
     assert max(list_version_times_s(cluster)) > 60
     monkeypatch.setattr(lease_manager, "HEARTBEAT_SLACK_S", math.inf)
     assert max(list_version_times_s(run_job(job, faults, standbys=(1,)))) < 60
+
+
+def test_report_of_another_plan_is_not_counted(job, monkeypatch):
+    @wrap_function(monkeypatch, RoleExecutor, "add_report")
+    def replace_third_report_by_second(original, self, message):
+        messages.append(message)
+        if message.tag.epoch != 3:
+            original(self, message)
+        elif isinstance(message, ReportMessage):
+            for earlier in messages:
+                if earlier.tag.epoch == 2:
+                    original(self, replace(earlier, tag=message.tag) if ignores_epoch else earlier)
+
+    messages, ignores_epoch = [], False
+    assert get_violation_codes(run_job(job)) == set()
+    messages, ignores_epoch = [], True
+    assert "update-sum-mismatch" in get_violation_codes(run_job(job))
 
 
 def test_satellite_serves_one_fork_after_another(job, monkeypatch):

@@ -18,10 +18,8 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
-from orbital_rebalancer.execution.role_executor import RoleExecutor
 from orbital_rebalancer.protocol import sum_relay
 from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
-from orbital_rebalancer.protocol.messages import ReportMessage
 from orbital_rebalancer.protocol.orbit import courier, orbit_leader
 from orbital_rebalancer.protocol.orbit.bundles import Replication
 from orbital_rebalancer.protocol.orbit.calls import Parcel
@@ -85,20 +83,6 @@ def test_failed_urgent_parcel_restarts_the_others_on_its_contact():
     urgent = Parcel("a", "Heartbeat", 0, 1, 4, 1e4, 0, (7,), 1.0, 1)
     waiting = replace(urgent, bundle="b", tensor_byte_count=100)
     assert courier._yield_link(waiting, urgent, [], 2.0).ready_s == 2.0
-
-
-def test_leader_ignores_a_report_of_an_earlier_plan(job, monkeypatch):
-    @wrap_function(monkeypatch, RoleExecutor, "add_report")
-    def add_earlier_reports_first(original, self, message):
-        for earlier in messages if isinstance(message, ReportMessage) else ():
-            original(self, earlier)
-        messages.extend([message] * isinstance(message, ReportMessage))
-        original(self, message)
-
-    messages = []
-    cluster = run_job(job)
-    assert len(list_version_times_s(cluster)) > 5
-    assert get_violation_codes(cluster) == set()
 
 
 def test_mailbox_that_lacks_a_debited_hop_restarts_its_parcels(job):

@@ -1,0 +1,100 @@
+# Testing the lease protocol
+
+The lease protocol was designed from a model-checked study with 23 counterexamples, but the code differs from that
+model in three ways. Epochs are unique over all forks. Pins and the highest delivered epoch replace per-tile stamps.
+The battery gauge and one plan at a time replace energy allowances. The study therefore proves nothing about the
+code, which had only run without faults. Three kinds of test now cover it: a directed test for each counterexample,
+a restart after every step, and simulator seeds.
+
+## The counterexamples
+
+Each test passes its scenario with the production code, patches one rule out, and requires the failure. They are in
+`tests/protocol/orbit/test_chain_rules.py` and `test_satellite_rules.py`; the table omits the prefix `test_`.
+
+| Counterexample | Our rule | Test |
+|---|---|---|
+| `extends_head` | The ground commits only the part of a report that follows its head. | `duplicate_report_is_not_applied_twice` |
+| `parent_hash` | The same; entries are matched by hash. | `ground_does_not_join_two_forks` |
+| `lease_entry` | The same; a Lease is a link of the chain. The test disables the comparison of lease numbers. | `lease_entry_keeps_a_revoked_fork_from_committing` |
+| `checkpoint` | One Delivery commits the rounds and their stored checkpoint. | `rounds_commit_only_with_their_checkpoint` |
+| `new_term` | A notice ends the losing fork, and the ground revokes a lease without heartbeats. | `new_lease_follows_when_only_the_losing_fork_survives` |
+| `plan_hash` | An epoch identifies one plan, and a leader takes only the reports of its epoch. | `report_of_another_plan_is_not_counted` |
+| `fork_switch` | Epochs increase with time over all forks, so the surviving fork never has a lower one. | `satellite_serves_one_fork_after_another` |
+| `plan_ownership` | A plan marks each range as owned or retained. | `former_owner_does_not_train_on_its_retained_copy` |
+| `receipt_sync` | As under a ground leader. | `issue_receipt_before_sync` in `tests/simulation/test_seeded_bugs.py` |
+| `receipt_stamp` | A durable pin precedes each receipt, also for a copy that was already held. | `other_fork_does_not_delete_a_tile_with_a_receipt` |
+| `monotonic_stamp` | A satellite refuses an earlier plan, also after a restart. | `delayed_plan_does_not_shorten_a_pin` |
+| `term_stamp` | A pin ends once the ground has decided its epoch. | `copy_of_an_abandoned_fork_is_freed` |
+| `committed_release` | A copy is retained until its handoff is delivered. | `former_owner_waits_for_the_ground_to_commit` |
+| `verified_release` | And until the owner has then reported the tile intact. | `former_owner_waits_for_the_owner_to_verify` |
+| `release_stamp` | The owner saves the delivered epoch before that report. | `fork_with_an_older_notice_does_not_delete_a_verified_tile[True]` |
+| `stamp_comparison` | A plan with an older delivered epoch deletes nothing. | The same, `[False]` |
+| `satellite_allowance` | A satellite admits from the lesser of its own level and the plan's. A job with a budget has no standbys. | `satellite_counts_the_debits_of_every_fork`, `budget_allows_no_second_fork` |
+| `expiry` | A leader stops at the expiry. No energy depends on that. | `leader_stops_when_its_lease_expires` |
+| `statement_refund` | Nothing is refunded. With a budget, an unreachable leader ends the job. | `budget_of_an_unreachable_leader_is_not_granted_again` |
+| `expired_refund` | Does not apply: there are no refunds. | |
+| `restart_level` | The gauge survives the disk. Without one, the satellite assumes that it has no spare energy. | `wiped_satellite_reads_its_gauge` |
+| `restart_allowance` | Does not apply: satellites make no statements of their spending. | |
+| `link_arbitration` | A satellite admits one plan at a time. The gauge keeps its deadline. | `link_serves_one_plan_at_a_time` |
+
+## Resuming
+
+`test_resume.py` kills every node after one step, restarts them as `resume` does, and requires the same log bytes
+and tensor files as the uninterrupted run. Its three jobs have a handover, a takeover with a fork, and a revocation.
+Steps that change nothing durable give the same restart, so only one of them is tried. The test takes every seventh
+of the rest; `RESUME_STEP_STRIDE=1` takes all. A step is one effect of the coordinator or one delivered message.
+Crashes inside a satellite's handler are left to the simulator, which does not compare logs.
+
+## Bugs
+
+All of these are fixed, and `tests/protocol/orbit` has a directed test for each unless the table says otherwise.
+Seeds are pinned too, but that is worth little: one change of the planner or of a store reordered every
+interleaving, and five failing seeds then passed with their bugs still present.
+
+| Effect | Cause | Fix | Found by |
+|---|---|---|---|
+| Wrong sum or crash | A leading satellite took a late report of the plan that it had executed before. | Reports are matched by epoch. | A seed |
+| The committed owner deleted its tile | It had lost the tile, got a copy from an abandoned fork, and a provisional return took the tile away. | A return retains the owner's copy, as a handoff does. | 3000771 |
+| Energy refunded | A stale disk after a lost gauge brought back an old account. | No account is trusted without a gauge. | 3000292 |
+| Budget exceeded | The final report and the notices of a lease were in no commit, so the ground spent that energy again. | `Lease.bundle_energy_wh` | 3000190 |
+| Budget granted twice | Why a revocation ends the job was only in the coordinator's memory. | It follows from the log. | Resuming |
+| A fault fired twice | A new time service advances the clock in epoch 0, which the fault schedule took for its own start. | An explicit flag. | Resuming |
+| Another log after `resume` | A repeated call appended an empty Delivery. | It is left out. | Resuming |
+| Traffic across a partition | A new time service went back to a time whose faults the hosts had discarded. | Faults are kept for their epoch, and a Succession advances the journal's time. | 3000135 |
+| Parcels overlapped | A stale disk brought sent parcels back. | Overdue hops restart, and the gauge has a clock. | 3000107 |
+| Parcels overlapped | A lost reply hid that an urgent parcel had used the link. | A failure restarts the contact's queue. | 3000192 |
+| Parcels overlapped | A damaged manifest rolled the mailbox back. | A mailbox that is older than the last debit restarts its parcels. | 3000740 |
+| Handoffs that `check` could not attribute | A leader that had lost its commit closed the plan again, and kept its transfers open. | It writes a Succession. | 3000195 |
+| Livelock | Forks starved each other. See below. | The outranked leader steps down. | 3000353 |
+| Endless takeovers | A dismissal overtook the state, which then made the satellite a standby again. | A dismissal is the last bundle of its epoch. | 3000183 |
+| Satellites unavailable | Those of a revoked fork refused the new lease's plans without learning of it. | A refused plan raises the account's lease. | A directed test |
+| A relay refused all parcels | Without a gauge and an account, it assumed an empty battery anew at each call. | It saves the assumption. | 3000144 |
+| No revocation | Only the newest probe counted, and it was always still queued. No directed test. | Every probe counts. | Reading that trace |
+| Copies never freed | An owner with any lost tile verified none. | Tiles are verified one by one. | 3000009 |
+| Copies never freed | Each receipt extended all pins. | Pins expire by epoch. | 3000035 |
+| The planner raised | The ground recorded an accuracy again after a lease. Only the seed is pinned. | The count never falls. | 3000021 |
+| The planner raised | No satellite held a tile. Fixed in the leader's path. | It waits or gives the lease back. | 3000071 |
+
+The first fix for the owner with a lost tile was wrong. A report's list of losses can be truncated to fit its hop,
+so a tile that was absent from it need not be intact, and its last copy could have been released. No seed showed
+that, because six satellites never fill a report. `Commit.truncated_reports` now names such owners.
+
+The seeds also found eight false alarms of the checker.
+
+### Forks that meet
+
+At first only the ground resolved forks, when a checkpoint of one committed. That is prompt on fast downlinks. By
+accident, all jobs once inherited 5 Mbit/s downlinks, where a checkpoint takes 43 s. Up to five connected forks then
+took each other's satellites and standbys, which caused further takeovers without any fault, and their checkpoints
+filled the downlinks. Seed 3000353 still had four leaders after 1,000 s.
+
+A satellite now remembers a plan that it refused because it was occupied, and reports it to its own leader. A leader
+whose (lease, delivered epoch, rounds, satellite) stays lower for 15 s, without a new commit on the ground, steps
+down and withdraws its reports. A leader's rank never falls, so two cannot concede to each other. On the 13 slowest
+seeds, this change alone reduced the epochs from 1,080 to 520 and the failures from 2 to 0. Seeds with a revocation
+rose from 2 to 5: the ground sometimes commits the fork that has conceded. Letting the ground choose a fork from
+the heartbeats was not built, because it does nothing out of ground reach.
+
+The first limit on recovery was 60 epochs. It counted the epochs of all forks, and so shrank with their number. It
+is now the job's horizon: 1,200 s, or 2,400 s on slow links, where faults begin in the first 300 s at most. The
+livelock exceeded both limits.
