@@ -90,11 +90,11 @@ filled the downlinks. Seed 3000353 still had four leaders after 1,000 s.
 
 A satellite now remembers a plan that it refused because it was occupied, and reports it to its own leader. A leader
 whose (lease, delivered epoch, rounds, satellite) stays lower for 15 s, without a new commit on the ground, steps
-down and withdraws its reports. A leader's rank never falls, so two cannot concede to each other. On the 13 slowest
-seeds, this change alone reduced the epochs from 1,080 to 520 and the failures from 2 to 0. Seeds with a revocation
+down and withdraws its reports. A leader's rank never falls, so two cannot concede to each other. On 13 seeds that had
+failed, this change alone reduced the epochs from 1,080 to 520 and the failures from 2 to 0. Seeds with a revocation
 rose from 2 to 5: the ground sometimes commits the fork that has conceded. Letting the ground choose a fork from
 the heartbeats was not built, because it does nothing out of ground reach.
 
 The first limit on recovery was 60 epochs. It counted the epochs of all forks, and so shrank with their number. It
 is now the job's horizon: 1,200 s, or 2,400 s on slow links, where faults begin in the first 300 s at most. The
-livelock exceeded both limits.
+livelock failed under both limits.

@@ -116,7 +116,7 @@ def test_report_of_another_plan_is_not_counted(job, monkeypatch):
     messages, ignores_epoch = [], False
     assert get_violation_codes(run_job(job)) == set()
     messages, ignores_epoch = [], True
-    assert "update-sum-mismatch" in get_violation_codes(run_job(job))
+    assert "contribution-not-trained" in get_violation_codes(run_job(job))
 
 
 def test_satellite_serves_one_fork_after_another(job, monkeypatch):
