@@ -40,6 +40,7 @@ def test_orbit_seeds_pass_and_cover_every_fault_and_feature():
         pytest.param(3000192, id="parcels overlap after a lost reply"),
         pytest.param(3000195, id="leader loses its commit"),
         pytest.param(3000292, id="stale account without a gauge"),
+        pytest.param(3000604, id="mailbox rolled back to another route"),
         pytest.param(3000740, id="mailbox rolled back"),
         pytest.param(3000771, id="owner deletes after a provisional return"),
     ],
