@@ -75,3 +75,12 @@ def test_leader_collects_classes_only_if_tiles_may_move(tile_bits, is_finished):
     contacts += connect_station(range(SATELLITE_COUNT))
     path = search_path(contacts, None, held_counts=held_counts, tile_bits=tile_bits)
     assert (path.finish_s < 2000) == is_finished
+
+
+def test_stock_is_not_discarded_for_a_small_lead_in_progress():
+    contacts = connect_pairs([(0, 1), (2, 3), (3, 4), (4, 5)], 0, 300)
+    contacts += connect_pairs([(0, 2)], 320, 600) + connect_station(range(SATELLITE_COUNT))
+    held_counts = 10**5 * np.array([[1, 0, 0], [0, 1, 0]] + [[1, 0, 1]] * 4)
+    path = search_path(contacts, None, held_counts=held_counts, tile_bits=TILE_BITS)
+    assert path.leaders[0] in (0, 1)
+    assert path.finish_s < 2000

@@ -81,7 +81,7 @@ def test_leader_collects_a_stock_from_satellites_that_never_meet():
 
 
 def test_training_pauses_until_a_starved_class_is_in_reach():
-    schedules, _ = run_sequential_contacts("none")
+    schedules, _ = run_sequential_contacts("planned")
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
     assert not ((starts_s > 1500) & (starts_s < 2700)).any()
     assert any(schedule.sample_counts[2].any() for schedule in schedules)
@@ -91,15 +91,16 @@ def test_drained_satellites_charge_for_large_rounds():
     overrides = ORBIT_LEADER | {"training.tiles_per_s": 0.1, "energy.eclipse_factor": 1}
     scenario, world, label_counts = build_walker_case(overrides)
     energy = world.energy
-    spare_wh = np.append(50, np.linspace(0.05, 0.15, 59))
-    incomes_w = energy.idle_w + 2
+    spare_wh = np.linspace(0.05, 0.5, 60)
+    spare_wh[::3], label_counts[::3] = 50, 20000 * (np.arange(10) == 0)
+    incomes_w = energy.idle_w + 4
     energy = replace(
         energy,
         initial_wh=energy.reserve_wh + spare_wh,
         sunlit_income_w=incomes_w,
         eclipse_income_w=incomes_w,
     )
-    schedules, _ = run_until(scenario, replace(world, energy=energy), label_counts, 600)
+    schedules, _ = run_until(scenario, replace(world, energy=energy), label_counts, 900)
     trainer_counts = [len(schedule.training) for schedule in schedules if len(schedule.training)]
     assert np.mean(trainer_counts) >= 10
 

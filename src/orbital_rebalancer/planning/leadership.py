@@ -164,7 +164,8 @@ class LeaderPlanner:
         if snapshot.leader is not None:
             end_s = path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         target = self._scenario.training.target_accuracy
-        classes = find_required_classes(class_recency, snapshot, target)
+        has_stock = snapshot.leader is not None and path.stock_count > 0
+        classes = find_required_classes(class_recency, snapshot, target, has_stock)
         return demand._replace(end_s=end_s, required_classes=classes)
 
     def choose_successor(

@@ -53,6 +53,10 @@ WAIT_RATIO = 4
 LOOKAHEAD_ROUND_COUNT = 3
 """The model is first offered the contacts of this many rounds, and later ones only if needed."""
 
+PARCEL_HOP_COUNT = 2
+MAX_PARCEL_WH = 0.2
+"""A leading satellite does not know of recent parcels, and allows for that many model hops."""
+
 DRAINED_SAMPLE_COUNT = 3
 MAX_RADIO_RATIO = 0.25
 """Satellites without the energy for that many samples spend at most this ratio on links."""
@@ -112,7 +116,10 @@ def draft_round(
         role_wh = compute_role_energy(scenario, world, budget, cost)
         can_afford = spare_wh >= role_wh
         standbys = choose_standbys(world, snapshot, deadline_s, can_afford)
-        levels_wh, held_counts = snapshot.levels_wh.copy(), snapshot.held_counts.copy()
+        levels_wh = snapshot.levels_wh - np.minimum(
+            PARCEL_HOP_COUNT * budget.leaf_wh, MAX_PARCEL_WH
+        )
+        held_counts = snapshot.held_counts.copy()
         levels_wh[snapshot.leader] -= step_s * world.energy.compute_w[snapshot.leader] / HOUR_S
         held_counts[list(standbys)] = 0
         # A large cohort can spare its leader's samples, but not the energy for its next steps.

@@ -11,6 +11,13 @@ from orbital_rebalancer.records.schedule import PlannerInput
 MAX_ROUND_PROGRESS = 0.03
 """A class starves only after several rounds, however short the job is."""
 
+MIN_STARVED_SHARE = 0.75
+MIN_STOCK_STARVED_SHARE = 0.15
+"""Training waits only from that share of starved classes on, or from this one with a stock.
+
+A stock will complete the classes for good. Without one, the rounds in between are needed too.
+"""
+
 INITIAL_RECENCY = 0.3
 MIN_RECENCY = 0.25
 """A class with a lower recency is starved."""
@@ -30,9 +37,12 @@ def record_classes(
 
 
 def find_required_classes(
-    recency: tuple[float, ...], snapshot: PlannerInput, target_accuracy: float
+    recency: tuple[float, ...], snapshot: PlannerInput, target_accuracy: float, has_stock: bool
 ) -> tuple[int, ...]:
     """Return the starved classes, if the others cannot reach target_accuracy without them."""
     is_starved = (np.array(recency or 1.0) < MIN_RECENCY) & snapshot.held_counts.any(0)
     is_required = is_starved & (MAX_RECALL * (1 - is_starved.mean()) < target_accuracy)
+    is_required &= is_starved.mean() >= (
+        MIN_STOCK_STARVED_SHARE if has_stock else MIN_STARVED_SHARE
+    )
     return tuple(np.flatnonzero(is_required).tolist())
