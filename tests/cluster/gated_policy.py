@@ -10,6 +10,7 @@ import msgspec
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.protocol.effects import AppendEntry
+from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.simulation.jobs import DeliveryPolicy, ShuttlePolicy
 
 ROUND_S = 34
@@ -40,6 +41,16 @@ def execute_gated_effect(self, effect):
     return _execute_effect(self, effect)
 
 
+def execute_effect_before_commit(self, effect):
+    """The commit of $BLOCKED_COMMIT_EPOCH is never appended."""
+    record = decode_log_record(effect.payload) if isinstance(effect, AppendEntry) else None
+    while isinstance(record, Commit) and record.epoch == int(os.environ["BLOCKED_COMMIT_EPOCH"]):
+        time.sleep(0.5)
+    return _execute_effect(self, effect)
+
+
+if "BLOCKED_COMMIT_EPOCH" in os.environ:
+    LeaderExecutor.execute_effect = execute_effect_before_commit
 if "LOG_OUTAGE_FILE" in os.environ:
     LeaderExecutor.execute_effect = execute_gated_effect
 if "GATE_FILE" in os.environ:

@@ -1,11 +1,13 @@
 """Faults on real processes. Every run must reach the target and pass `check`."""
 
 import json
+import shutil
 import signal
 from pathlib import Path
 
 import msgspec
 import pytest
+from cli_runner import wait_until
 from cluster_support import (
     SATELLITE_COUNT,
     SCENARIO,
@@ -21,7 +23,11 @@ from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.scenario.faults import FAULT_KINDS, LIVE_DISK_FAULT_KINDS
+from orbital_rebalancer.scenario.faults import (
+    FAULT_KINDS,
+    LIVE_DISK_FAULT_KINDS,
+    OLD_COPY_FAULT_KINDS,
+)
 
 SATELLITES = [f"sat{index}" for index in range(SATELLITE_COUNT)]
 FAULT_ROWS = {
@@ -52,7 +58,15 @@ def test_cluster_recovers_from_fault(start_run, tmp_path, kind):
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
 
 
-@pytest.mark.parametrize("kind", LOSSY_KINDS)
+@pytest.mark.parametrize("kind", OLD_COPY_FAULT_KINDS)
+def test_former_owners_replace_new_tiles_without_an_archive(start_run, tmp_path, kind):
+    settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind]) | {"ground.archive": "false"}
+    summary = start_run(settings).wait()
+    assert (summary["missing_tile_counts"], summary["restored_tile_count"]) == ({}, 0)
+    assert any(epoch.commit.returns for epoch in read_epochs(summary["directory"]))
+
+
+@pytest.mark.parametrize("kind", sorted(set(LOSSY_KINDS) - set(OLD_COPY_FAULT_KINDS)))
 def test_lost_tiles_stay_missing_without_an_archive(start_run, tmp_path, kind):
     settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind]) | {"ground.archive": "false"}
     summary = start_run(settings).wait(exit_status=4)
@@ -111,6 +125,17 @@ def test_runs_with_all_fault_kinds_commit_the_same_despite_a_resume(
     first = uninterrupted.wait()
     assert first["fault_count"] >= 2 * len(FAULT_KINDS)
     assert list_commits(first) == list_commits(second)
+
+
+def test_resume_in_an_amendment_does_not_damage_a_disk_twice(start_run, start_launcher, tmp_path):
+    rows = ["50,corrupt_disk,sat8,", "60,crash,coordinator,0"]
+    settings = write_faults(tmp_path / "faults.csv", rows)
+    expected = list_commits(start_run(settings).wait())
+    shutil.rmtree(directory := tmp_path / "run")
+    launcher = start_run(settings, environment={"BLOCKED_COMMIT_EPOCH": "2"})
+    wait_until(lambda: list_events({"directory": directory}, "DiskDamaged"))
+    launcher.stop(signal.SIGINT)
+    assert list_commits(start_launcher(directory, "resume", directory).wait()) == expected
 
 
 def test_endless_coordinator_outage_ends_at_the_horizon(start_run, tmp_path):

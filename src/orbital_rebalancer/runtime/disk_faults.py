@@ -38,14 +38,17 @@ _ACCOUNT_DECODER = msgspec.msgpack.Decoder(_AccountDebits)
 
 def copy_directory(directory: Path, destination: Path) -> None:
     """Copy directory as it is now. The initial segment never changes, so it is linked."""
-    shutil.rmtree(destination, ignore_errors=True)
-    destination.mkdir(parents=True)
+    temporary_directory = destination.with_name("partial-copy")
+    for path in destination, temporary_directory:
+        shutil.rmtree(path, ignore_errors=True)
+    temporary_directory.mkdir(parents=True)
     for path in directory.iterdir():
         try:
             copy_file = os.link if path.name == get_segment_name(0) else shutil.copyfile
-            copy_file(path, destination / path.name)
+            copy_file(path, temporary_directory / path.name)
         except FileNotFoundError:
             continue  # the running satellite has just deleted it
+    temporary_directory.rename(destination)
 
 
 def replace_directory(directory: Path, old_copy: Path | None) -> None:

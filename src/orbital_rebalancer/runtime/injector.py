@@ -1,6 +1,7 @@
 """Applies faults to a host's real processes and directories."""
 
 import asyncio
+import shutil
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -61,12 +62,29 @@ class Injector:
             checkpoint = msgspec.msgpack.decode(data, type=FaultCheckpoint)
         self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint)
         self.paused: set[int] = set()
+        self._is_first_attempt = True
         self._paused_term: int | None = None
         host.fault_directory.mkdir(exist_ok=True)
         _write_struct(host.armed_faults_path, ArmedFaults(Tag(0, 0, 0), []))
 
     def _get_copy_path(self, fault_id: str, satellite: int) -> Path:
         return self._host.fault_directory / f"{fault_id}-{satellite}"
+
+    def _copy_once(self, key: str, satellite: int) -> None:
+        if not (copy_path := self._get_copy_path(key, satellite)).exists():  # kept on resume
+            copy_directory(self._host.directory.get_satellite_directory(satellite), copy_path)
+
+    def _undo_rewound_damage(self, begin: BeginEpoch) -> None:
+        """A resume repeats the open epoch and its faults, so it needs the undamaged disks."""
+        for path in sorted(self._host.fault_directory.glob("undo-*")):
+            epoch, satellite = map(int, path.name.split("-")[1:])
+            if epoch < begin.tag.epoch:
+                shutil.rmtree(path)
+            elif self._is_first_attempt and begin.tag.attempt == 0:
+                self._supervisor.kill_child(satellite)
+                self._history.write(DiskDamaged(satellite, "replaced"))
+                replace_directory(self._host.directory.get_satellite_directory(satellite), path)
+        self._is_first_attempt = False
 
     def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
         if fault.kind in PROCESS_FAULT_KINDS:
@@ -99,9 +117,11 @@ class Injector:
         for event in boundary.begun:
             self._history.write(event)
         for key, satellite in boundary.snapshots:
-            if not (copy_path := self._get_copy_path(key, satellite)).exists():  # kept on resume
-                copy_directory(self._host.directory.get_satellite_directory(satellite), copy_path)
+            self._copy_once(key, satellite)
+        self._undo_rewound_damage(begin)
         for key, fault, satellite in boundary.fired:
+            if fault.kind in DISK_FAULT_KINDS and begin.is_led_by_ground and begin.tag.attempt:
+                self._copy_once(f"undo-{begin.tag.epoch}", satellite)
             self._apply_fault(key, fault, satellite)
         _write_struct(self._checkpoint_path, self.schedule.checkpoint)
         _write_struct(self._host.armed_faults_path, ArmedFaults(begin.tag, boundary.armed))
