@@ -123,3 +123,12 @@ def test_gate_admits_an_earlier_effect_after_a_later_one():
         True,
         False,
     ]
+
+
+def test_resumed_time_service_does_not_fire_a_fault_again():
+    fault = Fault(15, "corrupt_disk", (1,), False, 0)
+    schedule = start_schedule(fault)
+    assert schedule.begin_attempt(2, 16, 16, {}, is_led_by_ground=False).fired
+    resumed = FaultSchedule([fault], LOCAL_SATELLITES, schedule.checkpoint)
+    for time_s in 14, 17:
+        assert not resumed.begin_attempt(0, time_s, time_s, {}, is_led_by_ground=False).fired

@@ -79,6 +79,8 @@ class FaultSchedule:
 
         Unless is_led_by_ground, the coordinator's process is the time service, and is spared.
         """
+        if not is_led_by_ground and start_s == deadline_s < self.checkpoint.start_s < math.inf:
+            start_s = deadline_s = self.checkpoint.start_s  # a new time service lags behind
         random_faults = self.checkpoint.random_faults | random_faults
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
