@@ -79,10 +79,14 @@ def _print_plan(report: dict[str, Any]) -> None:
     )
     _print_time_use(report)
     if report["algorithms"]:
+        best_s = min(row.mission_time_s for row in report["algorithms"])
         print("\nA rough estimate for each algorithm, if the whole job trained on one placement:")
         print_table(
-            ("algorithm", "placement", "samples", "rounds", "round (s)", "time (s)"),
-            map(msgspec.structs.astuple, report["algorithms"]),
+            ("algorithm", "placement", "samples", "rounds", "round (s)", "relative time"),
+            (
+                (*msgspec.structs.astuple(row)[:-1], row.mission_time_s / best_s)
+                for row in report["algorithms"]
+            ),
         )
     print("\nPredicted time against the moved share:")
     print_table(
@@ -102,7 +106,7 @@ def _print_plan(report: dict[str, Any]) -> None:
         (
             (
                 point.energy_budget_wh,
-                point.energy_wh,
+                point.energy_wh if point.reaches_target else None,
                 _format_time(point.mission_time_s, True) if point.reaches_target else "not reached",
             )
             for point in report["energy_curve"]

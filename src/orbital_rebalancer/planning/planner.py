@@ -50,7 +50,6 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
 from orbital_rebalancer.prediction.predictor import bind_held_counts
-from orbital_rebalancer.prediction.progress import limit_progress
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import RoundCost
@@ -154,9 +153,8 @@ class Planner:
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
         state.record_draft(draft, snapshot.time_s)
         if len(draft.training):
-            state.predicted_rounds, state.missed_progress = self._assess_round(
-                snapshot, state, draft
-            )
+            is_absent = draft.sample_totals @ snapshot.held_counts == 0
+            state.record_absent_classes(is_absent, self._training.target_accuracy)
         state.silent_count = int(snapshot.silent.sum())
 
         probe_hops = build_probe_hops(self.world, snapshot, draft.forest, draft.margins_wh)
@@ -287,36 +285,15 @@ class Planner:
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
         has_stock = snapshot.leader is not None and state.path.stock_count
-        may_skip = not has_stock and self._training.min_participation == "auto"
-        if draft and not (may_skip and self._should_skip(snapshot, state, draft)):
+        if draft:
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)
         if snapshot.leader is not None:
             wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
             wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
-        state.skipped_s += wait_s if draft else 0
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
-
-    def _assess_round(
-        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
-    ) -> tuple[float, tuple[float, ...]]:
-        """Return the draft's rounds to target after the earlier rounds, and missed_progress."""
-        is_absent = draft.sample_totals @ snapshot.held_counts == 0
-        missed, target = np.array(state.missed_progress), self._training.target_accuracy
-        progress, missed = limit_progress(1 / draft.predicted_rounds, missed, is_absent, target)
-        return 1 / progress, tuple(missed.tolist())
-
-    def _should_skip(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
-        """Return whether to wait for better rounds. All such waits together last under one job."""
-        outcome, share = state.decision.outcome, state.decision.remaining_progress
-        round_count = share * self._assess_round(snapshot, state, draft)[0] / TUNING.max_round_ratio
-        return (
-            round_count > outcome.round_count
-            and round_count * (draft.forest.deadline_s - snapshot.time_s) > outcome.time_s
-            and share * state.skipped_s < outcome.time_s
-        )
 
     def _draft_around_faults(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation

@@ -3,7 +3,9 @@
 import math
 
 import msgspec
+import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -14,6 +16,7 @@ from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.prediction.progress import (
     ProgressState,
     estimate_remaining_progress,
+    limit_progress,
     record_accuracy,
     record_progress,
     scale_progress,
@@ -79,8 +82,6 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """When pending_decision applies or, without one, when the next search is due."""
     round_scales: dict[int, float] = {}
     """Per option that has trained: the factor on its predicted rounds."""
-    skipped_s: float = 0.0
-    """Time spent waiting for better rounds."""
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars
@@ -98,6 +99,13 @@ class PlannerState(msgspec.Struct, kw_only=True):
         sample_total = float(totals @ totals) / float(totals.sum())
         self.mean_round_s += weight * (self.round_s - self.mean_round_s)
         self.mean_sample_total += weight * (sample_total - self.mean_sample_total)
+
+    def record_absent_classes(self, is_absent: BoolArray, target_accuracy: float) -> None:
+        """Discount the last recorded round if needed classes have been absent for too long."""
+        progress, missed = limit_progress(
+            1 / self.predicted_rounds, np.array(self.missed_progress), is_absent, target_accuracy
+        )
+        self.predicted_rounds, self.missed_progress = 1 / progress, tuple(missed.tolist())
 
     def get_remaining_progress(self, option_index: int) -> float:
         """Return the option's remaining rounds, as a share of those predicted for a whole job."""

@@ -97,8 +97,10 @@ class Redistributor:
             budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
         routing = self._build_state(snapshot, draft, work, budgets_wh, energy.prices_s_per_wh)
         routing = msgspec.structs.replace(routing, waits_for_contacts=not state.is_training)
+        if not (hop_cost_s := self.router.estimate_hop_cost(routing)) and state.is_training:
+            return None  # The epoch has no inter-satellite link.
         demand = self._strategy.compute_demand(
-            snapshot, state, start_s - snapshot.time_s, self.router.estimate_hop_cost(routing)
+            snapshot, state, start_s - snapshot.time_s, hop_cost_s
         )
         plan = self._fit_energy_budget(
             self.router.solve(demand, routing, start_s, end_s), snapshot, state

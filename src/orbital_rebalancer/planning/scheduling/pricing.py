@@ -39,12 +39,8 @@ class TransferEnergy(NamedTuple):
 
     surplus_wh: FloatArray
     """Not needed for training, up to the target or through the next eclipse."""
-    budgets_wh: FloatArray
-    """The surplus, or everything above the relay reserve on a satellite that has none."""
     prices_s_per_wh: FloatArray
-    """Mission time that the job loses per watt-hour of budgets_wh."""
-    training_price_s_per_wh: float
-    """The price on a satellite without a surplus."""
+    """Mission time that the job loses per watt-hour."""
 
 
 def price_transfer_energy(
@@ -82,10 +78,5 @@ def price_transfer_energy(
     price_s_per_wh = TIME_ELASTICITY * remaining_work.remaining_s / max(fleet_wh, 1e-3)
 
     has_surplus = surplus_wh > MIN_SURPLUS_SHARE * training_wh
-    spare_wh = np.maximum(budget.compute_spare_energy(snapshot, end_s), 0)
-    return TransferEnergy(
-        surplus_wh,
-        np.where(has_surplus, surplus_wh, spare_wh),
-        price_s_per_wh * np.where(has_surplus, SURPLUS_PRICE_SHARE, 1.0),
-        price_s_per_wh,
-    )
+    shares = np.where(has_surplus, SURPLUS_PRICE_SHARE, 1.0)
+    return TransferEnergy(surplus_wh, price_s_per_wh * shares)
