@@ -169,3 +169,12 @@ def test_time_before_the_first_contact_is_reported_as_waiting():
     scenario, world = build_table_world(1, connect_pairs([(1, 0)], 5000), GROUND)
     forecast = forecast_case(scenario, world, np.full((1, 10), 2000))
     assert forecast.time_use.contact_wait_s == pytest.approx(5000, rel=0.01)
+
+
+def test_trainers_that_have_exhausted_their_tiles_wait_for_others():
+    contacts = connect_pairs([(3, 0)]) + connect_pairs([(3, 1), (3, 2)], 9000)
+    overrides = GROUND | {"training.algorithm": "shampoo", "training.max_contact_wait_s": 10}
+    schedules, _ = run_epochs(*build_table_world(3, contacts, overrides), np.full((3, 10), 2), 140)
+    trainer_counts = [len(schedule.training) for schedule in schedules]
+    assert 60 <= trainer_counts.count(1) < 70
+    assert trainer_counts[-1] == 3

@@ -153,8 +153,9 @@ class Planner:
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
         state.record_draft(draft, snapshot.time_s)
         if len(draft.training):
-            is_absent = draft.sample_totals @ snapshot.held_counts == 0
-            state.record_absent_classes(is_absent, self._training.target_accuracy)
+            state.record_trainers(draft, snapshot.held_counts, self._training.target_accuracy)
+        elif state.pass_count > TUNING.max_pass_count:
+            needs_ground |= start_s - state.busy_until_s > self._training.contact_wait_s
         state.silent_count = int(snapshot.silent.sum())
 
         probe_hops = build_probe_hops(self.world, snapshot, draft.forest, draft.margins_wh)
@@ -284,8 +285,7 @@ class Planner:
         draft = (
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
-        has_stock = snapshot.leader is not None and state.path.stock_count
-        if draft:
+        if draft and not state.has_exhausted_tiles(draft, snapshot.held_counts):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)

@@ -4,8 +4,9 @@ import math
 
 import msgspec
 import numpy as np
+from xxhash import xxh32_intdigest
 
-from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -52,6 +53,9 @@ class PlannerState(msgspec.Struct, kw_only=True):
     remaining_progress: float = 1.0
     missed_progress: tuple[float, ...] = (0.0,)
     """Per class: the progress since a trainer last held it."""
+    trainers_hash: int = 0
+    pass_count: float = 0.0
+    """How often the last round's trainers have drawn each tile of their median class."""
     accuracy_count: int = 0
     """Accuracies recorded in progress."""
     predicted_rounds: float = 1e6
@@ -100,8 +104,24 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.mean_round_s += weight * (self.round_s - self.mean_round_s)
         self.mean_sample_total += weight * (sample_total - self.mean_sample_total)
 
-    def record_absent_classes(self, is_absent: BoolArray, target_accuracy: float) -> None:
-        """Discount the last recorded round if needed classes have been absent for too long."""
+    def has_exhausted_tiles(self, draft: RoundDraft, held_counts: IntArray) -> bool:
+        """Return whether the draft's trainers would only overfit, while others hold more tiles."""
+        return (
+            self.pass_count > TUNING.max_pass_count
+            and _hash_trainers(draft, held_counts) == self.trainers_hash
+            and 2 * held_counts[draft.sample_totals > 0].sum() < held_counts.sum()
+        )
+
+    def record_trainers(
+        self, draft: RoundDraft, held_counts: IntArray, target_accuracy: float
+    ) -> None:
+        """Count the passes over their tiles, and discount a round that lacks needed classes."""
+        class_counts = (draft.sample_totals > 0) @ held_counts
+        is_absent, trainers_hash = class_counts == 0, _hash_trainers(draft, held_counts)
+        tile_count = np.median(class_counts[~is_absent]) * np.count_nonzero(class_counts)
+        self.pass_count *= trainers_hash == self.trainers_hash
+        self.pass_count += min(float(draft.sample_totals.sum() / tile_count), 1)
+        self.trainers_hash = trainers_hash
         progress, missed = limit_progress(
             1 / self.predicted_rounds, np.array(self.missed_progress), is_absent, target_accuracy
         )
@@ -155,6 +175,10 @@ class PlannerState(msgspec.Struct, kw_only=True):
     def _estimate_scale(self, option_index: int) -> float:
         scale = self.round_scales.get(self.decision.action.option_index, 1.0) * self._final_progress
         return self.round_scales.get(option_index, min(scale, math.pow(scale, TUNING.switch_share)))
+
+
+def _hash_trainers(draft: RoundDraft, held_counts: IntArray) -> int:
+    return xxh32_intdigest((held_counts.sum(1) * (draft.sample_totals > 0)).tobytes())
 
 
 def decode_state(snapshot: PlannerInput) -> PlannerState:

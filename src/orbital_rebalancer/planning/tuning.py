@@ -30,6 +30,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """A search rolls that many periods forward, over this multiple of the remaining time."""
     supply_lookahead_s: float = 480.0
     """A satellite's floor follows the samples that it will draw within this time."""
+    max_pass_count: float = 60.0
+    """After that many passes over their tiles, the same trainers wait for others."""
     review_share: float = 0.2
     """Share of the job after which the search runs again."""
     budget_margin: float = 1.25
