@@ -80,7 +80,7 @@ def limit_progress(
     """
     missed = missed * is_absent
     if is_absent.any() and (1 - is_absent.mean()) * MAX_RECALL < target_accuracy:
-        progress = min(progress, max(MAX_MISSED_PROGRESS - missed.max(), progress / 100))
+        progress = min(progress, max(MAX_MISSED_PROGRESS - missed.max(), progress / 1e4))
     return progress, missed + progress * is_absent
 
 
