@@ -53,9 +53,12 @@ WAIT_RATIO = 4
 LOOKAHEAD_ROUND_COUNT = 3
 """The model is first offered the contacts of this many rounds, and later ones only if needed."""
 
-PARCEL_HOP_COUNT = 2
+PARCEL_HOP_COUNT = 5
 MAX_PARCEL_WH = 0.2
 """A leading satellite does not know of recent parcels, and allows for that many model hops."""
+
+STANDBY_ROUND_COUNT = 15
+"""Standbys and their relays have the energy for this many rounds in that role."""
 
 DRAINED_SAMPLE_COUNT = 3
 MAX_RADIO_RATIO = 0.25

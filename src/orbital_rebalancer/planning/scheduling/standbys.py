@@ -50,12 +50,15 @@ def choose_standbys(
     is_open = (links.start_s <= deadline_s) & (links.end_s >= end_s)
     links = links.select(is_open & ~snapshot.silent[links.target])
     mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
-    hop_counts = dijkstra(mesh, indices=[snapshot.leader], unweighted=True)[0]
-    is_peer = np.isfinite(hop_counts)
+    is_peer = np.isfinite(dijkstra(mesh, indices=[snapshot.leader], unweighted=True)[0])
     if is_peer.sum() < min(MIN_COHORT_COUNT, max(count // 2, MIN_SMALL_COHORT_COUNT)):
         return ()
     is_redundant = (4 * snapshot.held_counts <= snapshot.held_counts[is_peer].sum(0)).all(1)
-    is_candidate = is_peer & (hop_counts > 0) & can_afford & is_redundant
+    # A drained relay would refuse the sums, and the standby would take over without a failure.
+    links = links.select(can_afford[links.target])
+    mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
+    hop_counts = dijkstra(mesh, indices=[snapshot.leader], unweighted=True)[0]
+    is_candidate = np.isfinite(hop_counts) & (hop_counts > 0) & is_redundant
     is_candidate[list(snapshot.unconfirmed)] = False
     hop_counts[list(snapshot.standbys)] -= INCUMBENT_HOP_COUNT + 0.5
     order = hop_counts.argsort(kind="stable")

@@ -32,6 +32,8 @@ CHECKPOINT_SHARE = 0.02
 It is left out if earlier ones would delay it by more than this share of the mission time.
 """
 MAX_REPEATED_SHARE = 0.1
+CHECKPOINTS_PER_PASS = 5
+"""It is also left out if one that follows this many intervals later would arrive about as soon."""
 RESEND_DELAY_S = 5.0
 """A report counts as lost if the ground lacks it this long after its planned arrival."""
 MIN_TAKEOVER_DELAY_S = 1.5
@@ -175,6 +177,13 @@ class LeaderOutbox:
             unloaded: Routing = yield AskService(replace(request, free_s={}))
             if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
                 return
+        if has_checkpoint and not is_final:
+            interval_s = courier.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
+            later_s = courier.time_s + CHECKPOINTS_PER_PASS * interval_s
+            if later_s < routing.arrival_s < math.inf:
+                later: Routing = yield AskService(replace(request, ready_s=later_s))
+                if later.arrival_s < routing.arrival_s + interval_s:
+                    return
         report = replace(report, energy_wh=self._tenure.bundle_energy_wh + routing.energy_wh)
         if self._post_bundle(self._ground, report, routing) < math.inf:
             downlink.in_flight.append((replica.head_hash, routing.arrival_s))
