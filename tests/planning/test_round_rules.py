@@ -2,10 +2,20 @@
 
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
+from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 
+from orbital_rebalancer.planning.actions import Action
+from orbital_rebalancer.planning.scheduling.epoch import (
+    TransferReservation,
+    _wastes_energy,
+    draft_round,
+)
 from orbital_rebalancer.planning.scheduling.recency import find_required_classes, record_classes
 from orbital_rebalancer.planning.scheduling.round_shape import RoundShape
+from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
+from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 
 
 def compute_cost(duration_s, sample_count, predicted_rounds):
@@ -25,9 +35,38 @@ def test_class_starves_only_after_several_rounds_and_only_if_the_target_needs_it
     predictor = SimpleNamespace(predict_rounds=lambda sample_counts: 4.0)
     snapshot = SimpleNamespace(held_counts=np.ones((1, 4), int))
     recency, required = (1.0,) * 4, []
-    for _ in range(10):
+    for _ in range(25):
         recency = record_classes(recency, np.array([[9, 9, 9, 0]]), predictor)
         required.append(find_required_classes(recency, snapshot, 0.8, has_stock=True))
     assert (required[2], required[-1]) == ((), (3,))
     assert find_required_classes(recency, snapshot, 0.6, has_stock=True) == ()
     assert find_required_classes(recency, snapshot, 0.8, has_stock=False) == ()
+
+
+def test_round_waits_if_drained_relays_would_spend_more_than_drained_trainers():
+    contacts = connect_pairs([(8, 0), *((index, index + 1) for index in range(7))], rate_bps=1e8)
+    overrides = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+    scenario, world = build_table_world(8, contacts, overrides | {"training.tiles_per_s": 0.1})
+    label_counts = 1000 * np.array([[1, 0]] + [[0, 1]] * 7)
+    planner = build_planner(scenario, world, label_counts)
+    snapshot, budget = planner.build_initial_snapshot(), planner.budget
+    _, predictor, demand = planner.strategy.get_option(Action())
+    draft = draft_round(
+        scenario, world, predictor, budget, snapshot, demand, 0.0, TransferReservation()
+    )
+    reserves_wh = np.add(*budget.get_relay_reserves(0.0))
+    drained = msgspec.structs.replace(snapshot, levels_wh=reserves_wh + 10 * (np.arange(8) == 0))
+    small = draft._replace(
+        sample_totals=np.array([1, 0, 0, 0, 0, 0, 0, 1]), forest=draft.forest._replace(deadline_s=1)
+    )
+    assert _wastes_energy(world, budget, drained, small)
+    assert not _wastes_energy(world, budget, snapshot, small)
+    assert not _wastes_energy(world, budget, drained, small._replace(sample_totals=np.full(8, 9)))
+
+
+def test_standbys_are_not_reached_through_drained_relays():
+    contacts = connect_pairs([(index, (index + 1) % 12) for index in range(12)])
+    _, world = build_table_world(12, contacts)
+    snapshot = build_initial_snapshot(world, np.full((12, 2), 100))
+    snapshot = msgspec.structs.replace(snapshot, leader=0)
+    assert choose_standbys(world, snapshot, 0.0, np.arange(12) != 1) == (11, 10)

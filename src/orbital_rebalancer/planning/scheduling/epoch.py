@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
-from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import (
     EnergyBudget,
@@ -28,9 +27,8 @@ from orbital_rebalancer.planning.scheduling.links import get_leader_links
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
 from orbital_rebalancer.planning.scheduling.round_shape import DeadlineSearch, RoundShape
 from orbital_rebalancer.planning.scheduling.standbys import (
-    choose_standbys,
-    compute_role_energy,
     compute_step_duration,
+    reserve_roles,
 )
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -52,13 +50,6 @@ MIN_LOOKAHEAD_S = 10.0
 WAIT_RATIO = 4
 LOOKAHEAD_ROUND_COUNT = 3
 """The model is first offered the contacts of this many rounds, and later ones only if needed."""
-
-PARCEL_HOP_COUNT = 5
-MAX_PARCEL_WH = 0.2
-"""A leading satellite does not know of recent parcels, and allows for that many model hops."""
-
-STANDBY_ROUND_COUNT = 15
-"""Standbys and their relays have the energy for this many rounds in that role."""
 
 DRAINED_SAMPLE_COUNT = 3
 MAX_RADIO_RATIO = 0.25
@@ -114,22 +105,7 @@ def draft_round(
     if snapshot.leader is not None:
         step_s = compute_step_duration(scenario, cost)
         demand = demand._replace(ground_s=step_s)
-        deadline_s = snapshot.time_s + previous_s
-        spare_wh = budget.compute_spare_energy(snapshot, min(deadline_s, world.energy.end_s))
-        role_wh = compute_role_energy(scenario, world, budget, cost)
-        can_afford = spare_wh >= role_wh
-        standbys = choose_standbys(world, snapshot, deadline_s, can_afford)
-        levels_wh = snapshot.levels_wh - np.minimum(
-            PARCEL_HOP_COUNT * budget.leaf_wh, MAX_PARCEL_WH
-        )
-        held_counts = snapshot.held_counts.copy()
-        levels_wh[snapshot.leader] -= step_s * world.energy.compute_w[snapshot.leader] / HOUR_S
-        held_counts[list(standbys)] = 0
-        # A large cohort can spare its leader's samples, but not the energy for its next steps.
-        held_counts[snapshot.leader] *= (
-            not standbys or spare_wh[snapshot.leader] > 8 * role_wh[snapshot.leader]
-        )
-        snapshot = msgspec.structs.replace(snapshot, levels_wh=levels_wh, held_counts=held_counts)
+        snapshot, standbys = reserve_roles(scenario, world, budget, snapshot, cost, previous_s)
     waits_s = _list_waits(training, world, snapshot, previous_s)
     best, best_time_s, reached_count = None, math.inf, 0
     is_auto = training.min_participation == "auto"

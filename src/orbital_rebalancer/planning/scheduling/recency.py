@@ -12,10 +12,11 @@ MAX_ROUND_PROGRESS = 0.03
 """A class starves only after several rounds, however short the job is."""
 
 MIN_STARVED_SHARE = 0.75
-MIN_STOCK_STARVED_SHARE = 0.15
+MIN_STOCK_STARVED_SHARE = 0.35
 """Training waits only from that share of starved classes on, or from this one with a stock.
 
-A stock will complete the classes for good. Without one, the rounds in between are needed too.
+A stock will complete the classes permanently, so it also waits for any class that has long been
+starved. Without one, the rounds between two contacts are needed too.
 """
 
 INITIAL_RECENCY = 0.3
@@ -40,9 +41,10 @@ def find_required_classes(
     recency: tuple[float, ...], snapshot: PlannerInput, target_accuracy: float, has_stock: bool
 ) -> tuple[int, ...]:
     """Return the starved classes, if the others cannot reach target_accuracy without them."""
-    is_starved = (np.array(recency or 1.0) < MIN_RECENCY) & snapshot.held_counts.any(0)
-    is_required = is_starved & (MAX_RECALL * (1 - is_starved.mean()) < target_accuracy)
-    is_required &= is_starved.mean() >= (
-        MIN_STOCK_STARVED_SHARE if has_stock else MIN_STARVED_SHARE
-    )
-    return tuple(np.flatnonzero(is_required).tolist())
+    values = np.where(snapshot.held_counts.any(0), recency or 1.0, 1.0)
+    is_starved, min_share = values < MIN_RECENCY, MIN_STARVED_SHARE
+    if has_stock:
+        min_share = MIN_STOCK_STARVED_SHARE * bool(values.min() > MIN_RECENCY / 10)
+    share = is_starved.mean()
+    is_required = share >= min_share and MAX_RECALL * (1 - share) < target_accuracy
+    return tuple(np.flatnonzero(is_starved & is_required).tolist())

@@ -1,5 +1,6 @@
 """What the server's step costs a satellite, and the standbys that repeat it."""
 
+import msgspec
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
@@ -22,6 +23,13 @@ MIN_COHORT_COUNT = 40
 MIN_SMALL_COHORT_COUNT = 10
 """Standbys do not train, so they need that many peers, or half of the fleet and this many."""
 
+PARCEL_HOP_COUNT = 5
+MAX_PARCEL_WH = 0.2
+"""A leading satellite does not know of recent parcels, and allows for that many model hops."""
+
+STANDBY_ROUND_COUNT = 15
+"""Standbys and their relays have the energy for this many rounds in that role."""
+
 INCUMBENT_HOP_COUNT = 3
 """A standby keeps its role unless another satellite is over this many hops nearer."""
 
@@ -37,6 +45,30 @@ def compute_role_energy(
     """Return the watt-hours that a round would cost each satellite as the leader or a standby."""
     step_wh = compute_step_duration(scenario, cost) * world.energy.compute_w / HOUR_S
     return np.asarray(step_wh + budget.leaf_wh)
+
+
+def reserve_roles(
+    scenario: Scenario,
+    world: World,
+    budget: EnergyBudget,
+    snapshot: PlannerInput,
+    cost: RoundCost,
+    round_s: float,
+) -> tuple[PlannerInput, tuple[int, ...]]:
+    """Return snapshot without the energy and the trainers that leading takes, and the standbys."""
+    leader, deadline_s = snapshot.leader, snapshot.time_s + round_s
+    spare_wh = budget.compute_spare_energy(snapshot, min(deadline_s, world.energy.end_s))
+    can_afford = spare_wh >= STANDBY_ROUND_COUNT * compute_role_energy(
+        scenario, world, budget, cost
+    )
+    standbys = choose_standbys(world, snapshot, deadline_s, can_afford)
+    levels_wh = snapshot.levels_wh - np.minimum(PARCEL_HOP_COUNT * budget.leaf_wh, MAX_PARCEL_WH)
+    step_s, held_counts = compute_step_duration(scenario, cost), snapshot.held_counts.copy()
+    levels_wh[leader] -= step_s * world.energy.compute_w[leader] / HOUR_S
+    held_counts[list(standbys)] = 0
+    # A large cohort can spare its leader's samples, but not the energy for its next steps.
+    held_counts[leader] *= not standbys or can_afford[leader]
+    return msgspec.structs.replace(snapshot, levels_wh=levels_wh, held_counts=held_counts), standbys
 
 
 def choose_standbys(
