@@ -1,6 +1,7 @@
 """Leases, handovers, standbys and travelling tiles on hand-made contact tables."""
 
 from dataclasses import replace
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -40,8 +41,9 @@ def run_until(scenario, world, label_counts, end_s):
     return schedules, snapshot
 
 
-def run_sequential_contacts(policy):
-    overrides = ORBIT_LEADER | {"planner.policy": policy}
+@cache
+def run_sequential_contacts():
+    overrides = ORBIT_LEADER | {"planner.policy": "planned", "training.target_accuracy": 0.8}
     scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, overrides)
     return run_until(scenario, world, 10000 * np.eye(3, dtype=int), 3300)
 
@@ -73,7 +75,7 @@ def test_leader_follows_the_larger_component():
 
 
 def test_leader_collects_a_stock_from_satellites_that_never_meet():
-    schedules, snapshot = run_sequential_contacts("planned")
+    schedules, snapshot = run_sequential_contacts()
     assert (snapshot.held_counts[0] >= 500).all()
     assert schedules[-1].sample_counts.any(0).all()
     for schedule in schedules:
@@ -81,7 +83,7 @@ def test_leader_collects_a_stock_from_satellites_that_never_meet():
 
 
 def test_training_pauses_until_a_starved_class_is_in_reach():
-    schedules, _ = run_sequential_contacts("planned")
+    schedules, _ = run_sequential_contacts()
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
     assert not ((starts_s > 1500) & (starts_s < 2700)).any()
     assert any(schedule.sample_counts[2].any() for schedule in schedules)

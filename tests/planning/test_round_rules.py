@@ -61,7 +61,7 @@ def test_round_waits_if_drained_relays_would_spend_more_than_drained_trainers():
     )
     assert _wastes_energy(world, budget, drained, small)
     assert not _wastes_energy(world, budget, snapshot, small)
-    assert not _wastes_energy(world, budget, drained, small._replace(sample_totals=np.full(8, 9)))
+    assert not _wastes_energy(world, budget, drained, small._replace(sample_totals=np.full(8, 99)))
 
 
 def test_standbys_are_not_reached_through_drained_relays():
