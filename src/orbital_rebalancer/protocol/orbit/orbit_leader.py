@@ -88,7 +88,11 @@ class OrbitLeader:
         replica, tenure, time_s = self._replica, self._tenure, self._time_s
         journaled = list(map(decode_log_record, call.entries))
         plan = journaled[0] if journaled and isinstance(journaled[0], Plan) else None
-        is_rewound = plan is not None and plan.schedule.start_s == time_s
+        # Satellites refuse a plan once another leader has begun a later epoch at the same time.
+        is_rewound = plan is not None and (plan.schedule.start_s, plan.epoch + 1) == (
+            time_s,
+            call.epoch,
+        )
         account = yield from self._member.read_account(time_s)
         if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
             return False
