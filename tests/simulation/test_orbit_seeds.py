@@ -43,6 +43,8 @@ def test_orbit_seeds_pass_and_cover_every_fault_and_feature():
         pytest.param(3000604, id="mailbox rolled back to another route"),
         pytest.param(3000740, id="mailbox rolled back"),
         pytest.param(3000771, id="owner deletes after a provisional return"),
+        pytest.param(3001145, id="rewind after another leader's epoch"),
+        pytest.param(3106491, id="stale leader wakes at its last debit"),
     ],
 )
 def test_seed_that_once_failed_passes(seed):
