@@ -94,8 +94,8 @@ class OrbitRole:
         account = yield from self._member.read_account(time_s)
         if isinstance(call, Poll):
             return replace(self._build_status(), clock_s=max(courier.time_s, account.clock_s))
-        is_unsent = isinstance(call, Acknowledge) and not call.segments
-        if courier.time_s < account.clock_s and (account.clock_s < time_s or is_unsent):
+        is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
+        if courier.time_s < account.clock_s and not is_repeated_hop:
             courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         if isinstance(call, Transmit):
