@@ -6,11 +6,13 @@ from cluster_support import (
     HOST_COUNT,
     assert_only_amendments_differ,
     get_outcome,
+    read_epochs,
     stop_launchers,
     write_faults,
 )
 from etcd_support import SECRET
 
+from orbital_rebalancer.checker.run_files import read_contacts
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.writer import write_report
 
@@ -61,8 +63,11 @@ def test_host_zero_writes_the_results_if_it_returns_after_the_end(start_host):
     assert summary["missing_tile_counts"] == {}
     assert summary["reached_target"]
     assert summary["silent_satellites"]
-    # The planner looks ahead, so either file can be the longer. `check` needs every used row.
+    # The planner looks ahead, so either file can be the longer.
     shorter, longer = sorted((known_contacts, contacts_path.read_bytes()), key=len)
     assert shorter
     assert longer.startswith(shorter)
+    row_count = len(read_contacts(RunDirectory(launchers[0].directory)))
+    for epoch in read_epochs(launchers[0].directory):
+        assert all((plan.schedule.hops["contact"] < row_count).all() for plan in epoch.plans)
     assert write_report(launchers[0].directory).exists()
