@@ -1,5 +1,6 @@
 """A leader in orbit on real processes. Every run must reach the target and pass `check`."""
 
+import shutil
 import signal
 
 import pytest
@@ -13,7 +14,7 @@ from cluster_support import (
     write_faults,
 )
 
-from orbital_rebalancer.records.log import Commit, Lease, Plan, Succession
+from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, Succession
 
 BLOCKED_EPOCH = 3
 SETTINGS = ORBIT_SETTINGS | {"cluster.failure_timeout_s": 60}
@@ -86,3 +87,18 @@ def test_forked_chain_loses_no_tile(start_run, tmp_path):
     assert "takeover" in {entry.cause for entry in read_records(tmp_path / "run", Succession)}
     assert summary["abandoned_round_count"] > 0
     assert summary["missing_tile_counts"] == {}
+
+
+def test_resume_while_relays_are_paused_gives_the_same_result(start_run, start_launcher, tmp_path):
+    """The pause begins and ends within the downlink of one checkpoint."""
+    relays = ";".join(f"sat{index}" for index in range(1, 24))
+    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", [f"50,pause,{relays},30"])
+    settings |= {"ground.rate_bps": 3e5, "training.target_accuracy": 0.2}
+    expected = get_outcome(start_run(settings).wait())
+    expected_times_s = [entry.time_s for entry in read_records(tmp_path / "run", Delivery)]
+    shutil.rmtree(directory := tmp_path / "run")
+    launcher = start_run(settings, environment={"BLOCKED_COMMIT_EPOCH": "4"})
+    wait_until(lambda: launcher.read_progress()["epoch"] >= 3)
+    launcher.stop(signal.SIGKILL)
+    assert get_outcome(start_launcher(directory, "resume", directory).wait()) == expected
+    assert [entry.time_s for entry in read_records(directory, Delivery)] == expected_times_s

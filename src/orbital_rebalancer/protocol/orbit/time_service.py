@@ -64,6 +64,10 @@ class TimeService:
             self._needs_poll = False
             yield from self._poll_satellites(range(self._ground))
         while True:
+            if self.manager.is_leased:  # a new coordinator's poll would find these failures too
+                state: effects.ClusterState = yield effects.InspectCluster()
+                for satellite in sorted(state.down_satellites - self._failures.keys()):
+                    yield from self._note_failure(satellite)
             self._statuses[self._ground] = self.manager.build_status()
             due_s, kind, node, index = self._find_next_event()
             if not self.manager.is_leased and due_s > self._log.committed.time_s:
