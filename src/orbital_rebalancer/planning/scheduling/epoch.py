@@ -152,16 +152,18 @@ def draft_round(
 def _wastes_energy(
     world: World, budget: EnergyBudget, snapshot: PlannerInput, draft: RoundDraft
 ) -> bool:
-    """Return whether drained satellites that the job needs should charge for a larger round."""
+    """Return whether drained satellites that most classes need should charge first."""
     cost, totals = draft.forest.sizes.cost, draft.sample_totals
     training_wh = compute_work(cost, totals) * budget.sample_wh
     spare_wh = budget.compute_spare_energy(snapshot, draft.forest.deadline_s)
     is_drained = spare_wh < DRAINED_SAMPLE_COUNT * budget.sample_wh
     is_drained &= (budget.mean_income_w > 0) & (snapshot.levels_wh < world.energy.battery_wh)
-    if np.array_equal(snapshot.held_counts[~is_drained].any(0), snapshot.held_counts.any(0)):
+    holds_class = snapshot.held_counts > 0
+    needs_drained = (totals * is_drained) @ holds_class >= (totals * ~is_drained) @ holds_class
+    if (needs_drained & (is_drained @ holds_class)).mean() < 0.5:
         return False
     radio_wh = compute_radio_energy(world, draft.hops) @ is_drained
-    return bool(radio_wh > MAX_RADIO_RATIO * (training_wh @ is_drained) > 0)
+    return bool(radio_wh > MAX_RADIO_RATIO * (training_wh @ is_drained))
 
 
 def _draft_from_search(

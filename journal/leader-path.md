@@ -1,0 +1,112 @@
+# The leader's path, and tiles that travel with it
+
+All times are mission seconds on `examples/orbit.toml` at 600 satellites. *Link-free* means the real planner and real
+training with tracked tile identities, but no protocol, so the way of the last checkpoints to the ground is missing.
+*Real* means `run --check` with 1,000 to 2,000 tiles a satellite. Seeds are below 200, and single runs vary by 20% or
+more. The trainer and the predictor changed during these measurements, so compare only figures within one row or table.
+
+## A virtual station
+A leading satellite is node `satellite_count`, joined to its host by a loopback link. The forests, probes and the router
+therefore needed no second implementation. The step takes the place of the ground's round overhead.
+
+## The path
+`planning/leader_path.py` runs a dynamic program over at most 250 slots, with one label per satellite. A label holds the
+progress, a moving average of each class's presence, and the leader's stock of tiles. One label cannot represent the
+trade between progress and stock, so labels are ranked by progress + 2 × the filled share of the stock.
+
+Its model comes from link-free trials of `shampoo` to 0.85 with two trainers (one seed):
+
+| Change from 200 samples a round, all classes, 10,000 tiles a class | Samples to the target |
+|---|---|
+| None | 20,000 |
+| 60; 600 samples a round | 16,200; 30,000 |
+| 1,000; 500; 250; 120 tiles a class | 18,000; 26,000; 30,000; stalls at 0.82 |
+| 8; 6; 4 random classes a round | 22,000; 32,000; 66,000 |
+| 4 classes that change every fourth round | 118,000 |
+
+So a class counts as n² / (n² + 150²) present, and absent classes cost little while they rotate. The first guess, the
+cube of the coverage, was far too harsh.
+
+| Option | Result |
+|---|---|
+| No handover; the path (`sparse`, link-free, four seeds) | 1,460; 1,310. Most of the value is in choosing the first holder well. |
+| Rounds may overrun a planned handover; they end in time for it (`sparse`, predicted) | 4,411; 2,300 |
+| A stock is worth 0.5; 2; 6 jobs (`rings`, predicted, five seeds) | Within 1% on four seeds. On the fifth, 4,261; 3,768; 3,768. |
+| 120; 250; 500 slots | No consistent order. The search takes 0.3; 0.4; 1.2 s of CPU time. |
+| Handover to a neighbour; to any member | One of five seeds gains 14%, the others nothing. |
+| A successor inherits 90% of the stock over 16 slots; all of it over 32 (`rings`, link-free, six seeds) | 3,522; 3,202 |
+
+A satellite that sees no station within the look-ahead was first assumed to reach one at its end. Paths then ended in
+planes that had none for hours. It now counts as twice the look-ahead.
+
+## The stock
+Per-satellite floors with the flow solver were tried first. `rings` then peaked at 0.63 within 4,800 s. The
+leader took too few tiles from passing sources, and members left with the tiles that they had been given.
+
+`planning/supply.py` instead divides each class among the satellites in proportion to the samples that they will draw
+along the path. The demand of a later member is assigned to the leader that will meet it. A greedy search then serves the
+request with the fewest tiles per draw from the nearest member that has clearly more.
+
+- A stock sized from the predicted samples alone was 257 tiles a class, and `rings` stalled near 0.83 until 5,340 s.
+  With at least 750, and a third kept for an overrun, that seed took 2,380 s. Twice the stock gained nothing
+  (`rings` 3,151 against 3,193; `pairwise` 5,300 against 5,775).
+- Epochs of at most 15 s instead of 40 s: 2,996 against 3,674 (six seeds). Filling 95% instead of 80% of a link: 1%.
+- The first version routed within the epoch that it served, which the checker rightly reported as uncharged planning.
+  Routes are now solved one epoch ahead and charged in full. `rings` then measured 3,563 instead of 2,996, though
+  the predictor changed in the same step.
+- Passing members hold few tiles, so the predictor took their rounds for heavy reuse, with up to 80 times the rounds.
+  They are now rated with the leader's stock.
+
+Tiles do not travel ahead of the leader through satellites that it cannot reach. Every satellite that acts must report
+within its epoch, so that would need epochs of half an hour. `rings` is therefore bound by the cross-plane contacts of
+one path, and some seeds offer no path under 3,500 s. The prototype floods its plan, and takes 2,700 s.
+
+## Waiting for starved classes
+Training pauses if the classes that recent rounds lacked make up a given share. The first version used a low share for
+every policy. It helped `planned` a little and made `none` up to five times slower, which would have faked a gain.
+
+| Share (link-free) | `pairwise`, `none` | `rings`, `none` | `rings`, `planned` (rounds) |
+|---|---|---|---|
+| Any | 103,000 | 47,400 | 3,307 (219) |
+| 15% | 39,800 | 32,500 | |
+| 35% | 27,600 | 11,700 | 2,883 (356) |
+| 55% | 23,700 | 13,300 | |
+| 75% | | 11,700 | |
+| Never | 20,300 | over 14,100 | 3,156 (512) |
+
+`none` has two seeds and `planned` six. The share is now 75%, or 35% with a stock. With a stock, one class that has been
+absent for about 40% of the job also suffices: a small fleet with fast processors otherwise ran hundreds of useless rounds.
+
+## Reaching the ground
+In a real `pairwise` run, the pass at 6,000 s carried 23 checkpoints that were thousands of seconds old, and the good
+ones arrived at 8,176 s. Leaving out a checkpoint that a later one would overtake gave 6,702 s.
+
+## Energy
+- In `mixed_incomes`, satellites with little income spent much of it on relaying small rounds. Waiting until their
+  links cost at most a quarter of their training gives `none` 10,500 s in 106 rounds (link-free, two seeds). A tenth was
+  no better. A version that stopped waiting once any charged satellite held each class took 15,500 s in 368 rounds.
+- A real run under `free` lost 1,000 s and its optimizer state to a takeover and a revocation without any fault, most
+  likely because drained relays refused parcels. A margin of five model hops, and standbys that need no drained relay,
+  gave 3,142 s. The earlier run was at 0.86 by then.
+
+## Rounds
+- A deadline is compared after its slack is removed, and is searched in steps of at least one sample. In `ocean`, up to
+  a fifth of the satellites had been left out of a round.
+- Reports on links that open late stretched some rounds from 14.9 to 17.7 s. A second, tight deadline removes them.
+- The predictor is not monotone below ten samples, and `pairwise` ran over 1,200 rounds of as little as one sample.
+  Rounds under 48 samples are now penalized.
+- Without inter-satellite links and with a 250 kbit/s uplink, a limit of 300 s admitted one satellite of 192 to a round.
+  With a limit that follows the uplink, 4 to 12 train, and the job takes 11,400 to 13,900 s (link-free). A limit of one
+  orbit for every uplink was wrong: a 10 Mbit/s job then waited 1,000 s a round and took three times as long.
+
+## Planning time
+CPU time per epoch, on a busy host:
+
+| Scenario | Median | 99th percentile | Slowest |
+|---|---|---|---|
+| `fast` | 24 ms | 0.13 s | 0.15 s |
+| `sparse` | 37 ms | 0.4 s | 1.0 s |
+| `pairwise` | 30 ms | 0.2 to 0.3 s | 1.9 to 3.9 s |
+| `rings` | 30 ms | 0.2 to 0.3 s | 2 to 3 s |
+| `mixed_incomes` | 30 ms | 0.2 to 0.3 s | 2 s |
+| `fast` with 10,476 satellites | 0.22 s | 1.2 s | 1.3 s |
