@@ -16,7 +16,7 @@ from orbital_rebalancer.prediction import defaults
 from orbital_rebalancer.prediction.builtin import build_builtin_predictor
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.fitting import Effect, Observation, fit_effects
-from orbital_rebalancer.prediction.trials import count_rounds_to_target
+from orbital_rebalancer.prediction.trials import count_rounds_to_target, extrapolate_curve
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.recipes import list_recipes
@@ -51,7 +51,12 @@ ALGORITHM_PRIORS = {
     "batch": {"1": (0, 1)},
 }
 ONE_GRADIENT_PRIORS = {"batch_power": {"1": (0, 0.3)}, "reuse": {"1": (0, 0.5)}}
-LOCAL_STEP_PRIORS = {"reuse": {"1": (0.3, 0.3)}, "serial": {"1": (0, 1.5)}, "skew": {"1": (0, 1)}}
+LOCAL_STEP_PRIORS = {
+    "skew_power": {"1": (0, 0.2)},
+    "reuse": {"1": (0.3, 0.3)},
+    "serial": {"1": (0, 1.5)},
+    "skew": {"1": (0, 1), "target": (0, 0.3)},
+}
 SGD_TERMS = {
     "level": {"momentum": -0.8, "rate": -0.44, "batch": -0.33},
     "skew": {"unadjusted": 0.2},
@@ -82,8 +87,14 @@ def list_observations(trial):
         predictor = build_builtin_predictor(scenario, JobProfile(layout), recipe)
         summary = msgspec.structs.replace(predictor, held_counts=held_counts).summarize(samples)
         count = count_rounds_to_target(accuracies, target)
+        round_count = rounds[(count or 0) - 1]
+        if not count:  # A curve that is flat below the target would stay there for longer.
+            curve = np.interp(np.arange(1, round_count + 1), rounds, accuracies).tolist()
+            round_count = np.clip(
+                extrapolate_curve(curve, target)[1] / 2, round_count, 3 * round_count
+            )
         yield (
-            Observation(summary, predictor.constants, rounds[(count or 0) - 1], not count, 0.3),
+            Observation(summary, predictor.constants, round_count, not count, 0.3),
             defaults.compute_covariates(scenario, recipe, layout),
         )
 

@@ -126,7 +126,7 @@ def build_late_class_case():
 
 def test_no_target_is_predicted_before_a_needed_class_comes_into_reach():
     forecast = forecast_case(*build_late_class_case())
-    assert 600 < forecast.mission_time_s < 800
+    assert 550 < forecast.mission_time_s < 800
     assert sum(forecast.time_use) == pytest.approx(forecast.mission_time_s)
 
 

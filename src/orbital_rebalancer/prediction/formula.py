@@ -103,5 +103,5 @@ def compute_rounds(summary: Summary, constants: Constants) -> Value:
     log_scale = constants["level"] + constants["level_power"] * log_difficulty
     # A round teaches only the pairs of classes that it has.
     log_scale -= 2 * np.log1p(_TINY - summary.absent_share)
-    rounds: Value = MIN_ROUNDS + work * exp(log_scale - np.expm1(-summary.log_steps) * drift)
+    rounds: Value = MIN_ROUNDS + work * exp(log_scale + drift)
     return rounds
