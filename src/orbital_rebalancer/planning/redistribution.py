@@ -102,6 +102,11 @@ class Redistributor:
         demand = self._strategy.compute_demand(
             snapshot, state, start_s - snapshot.time_s, hop_cost_s
         )
+        floor_count = int(state.decision.action.floor_count)
+        if floor_count and np.median(budgets_wh - 2 * energy.surplus_wh) > 0:
+            limits = np.maximum(floor_count - snapshot.held_counts, 0)[..., None]
+            counts = np.diff(np.minimum(demand.request_counts.cumsum(2), limits), prepend=0)
+            demand = msgspec.structs.replace(demand, request_counts=counts)
         plan = self._fit_energy_budget(
             self.router.solve(demand, routing, start_s, end_s), snapshot, state
         )
