@@ -88,13 +88,14 @@ class Redistributor:
         end_s, flows = start_s + interval_s, None
         snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         energy = price_transfer_energy(self._world, self._budget, snapshot, work, end_s)
-        budgets_wh = energy.surplus_wh
+        budgets_wh, floor_count = energy.surplus_wh, 0
         # Only the part of a demand that saves time may take energy from training.
         reason, is_planned = state.decision.reason, self._scenario.planner.policy == "planned"
         if reason and (
             is_planned or start_s < reason.time_s + reason.delivery_s + 2 * work.round_s
         ):
             budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
+            floor_count = int(state.decision.action.floor_count)
         routing = self._build_state(snapshot, draft, work, budgets_wh, energy.prices_s_per_wh)
         routing = msgspec.structs.replace(routing, waits_for_contacts=not state.is_training)
         if not (hop_cost_s := self.router.estimate_hop_cost(routing)) and state.is_training:
@@ -102,8 +103,7 @@ class Redistributor:
         demand = self._strategy.compute_demand(
             snapshot, state, start_s - snapshot.time_s, hop_cost_s
         )
-        floor_count = int(state.decision.action.floor_count)
-        if floor_count and np.median(budgets_wh - 2 * energy.surplus_wh) > 0:
+        if floor_count and not is_planned and state.is_training:
             limits = np.maximum(floor_count - snapshot.held_counts, 0)[..., None]
             counts = np.diff(np.minimum(demand.request_counts.cumsum(2), limits), prepend=0)
             demand = msgspec.structs.replace(demand, request_counts=counts)
