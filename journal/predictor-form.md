@@ -1,6 +1,6 @@
 # The predictor's form
 
-Measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
+[The present formula](#the-present-formula) is at the end. The rest was measured on FedAvgM with the scripts of commit 4d6373f. The other algorithms are in
 [predictor-per-algorithm.md](predictor-per-algorithm.md).
 
 ## Problem
@@ -129,7 +129,7 @@ because one satellite can be the only one to cover a pair. Exact evaluation took
 satellites against 9 ms (both on a loaded machine). So it is exact up to 100 satellites of 10
 classes, and linearized above.
 
-## The present formula
+## The first formula
 
     rounds = 3 + (A · work^-γ · exp(penalty) + B · exp(κ · penalty)) · (1 + r / distinct)^ρ
 
@@ -152,3 +152,42 @@ algorithm without its own. Each round adds `1 / rounds` of progress, and the run
 at progress 1.
 
 A round that lacks classes is predicted to add little; in fact it can undo progress.
+
+## The present formula
+
+The first formula had 540 coefficients, was fitted to the biased codecs, and ignored `target_class_recall`. The present one
+has 113 for eight algorithms:
+
+    rounds = 3 + A · d^p · (s + (1 - s) · steps^-γ + B · d^q · e^(k · imbalance) / samples) · e^drift / (1 - absent)²
+    d = 0.08 / gap · (1 + (lost / gap)³)
+
+`gap` is the model's ceiling minus the target. `lost` is the accuracy that absent classes and few distinct tiles cost. `B · d^q`
+is the critical batch. `drift` is zero for one gradient a round. For local steps it grows with the pairs of classes that no
+satellite samples together. A recall target r counts as an accuracy of 1 - (1 - r) / 2, because the worst class's error was 1.78 to
+2.0 times the mean (quartiles, `shampoo` on EuroSAT).
+
+It was fitted to 1,167 link-free trials, each observed at eight targets. These errors are from four folds. "Missed" counts
+targets that were predicted well before a lower bound on their rounds.
+
+| Algorithm | Targets reached | Median error | 90th percentile | Missed |
+|---|---|---|---|---|
+| `fedadam` | 218 | 20% | 68% | 19 |
+| `fedavgm` | 233 | 24% | 100% | 12 |
+| `kfac` | 941 | 16% | 54% | 124 |
+| `local_kfac` | 287 | 21% | 95% | 49 |
+| `local_muon` | 50 | 22% | 53% | 7 |
+| `local_soap` | 476 | 12% | 54% | 24 |
+| `shampoo` | 3606 | 11% | 46% | 230 |
+| `soap` | 492 | 15% | 57% | 47 |
+
+- **Few tiles are a wall, not a slope.** With 150 tiles a class, `shampoo` reaches 0.795 as soon as with all, and did not reach 0.845.
+  The first form, 1 + x + x², predicted 56 rounds for that. The cube, a flatter curve of tiles and three more terms lowered
+  the 90th percentile of the error from 52% to 41%, on the first 462 trials.
+- **Classes that are absent in turn cost little:** about 1 / (1 - absent)². Fitted alone, that predicted 120 rounds for a ring that
+  only ever has two classes. Lasting absence is therefore a separate rule, `limit_progress`.
+- **A trial that was cut off says more than "longer than this".** Every skewed `fedavgm` trial was cut off, so the fit predicted
+  630 short rounds for a job that was still at 0.78 after 1,787. Flat curves now count as up to three times their length.
+- `batch_norm`, `pretrained` and the slopes for local SGD's settings are carried over, not refitted.
+
+Ground training needed 135 tiles a class for 0.85, 300 for 0.88, and 560 for `conv_net` to 0.90. The three constants of
+`prediction/ground_training.py` reproduce these three points, and nothing else tests them.
