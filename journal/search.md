@@ -55,6 +55,9 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
   changed to `local_kfac`: 1,240 s instead of about 420 s.
 - **Ranking trainers by tiles relative to each class's mean.** It chose the holders of the same classes, and half of a fleet
   predicted 23 times the rounds. Equal satellites now alternate by their dominant class.
+- **Reserving a checkpoint's downlink energy on every satellite near a station.** In `mixed_incomes`, relays that checkpoints had
+  drained refused their plans: 29 rounds failed, and the run took 5,497 s. A margin of two model hops alone gave 3,594 and
+  3,292 s on two seeds. With my reserve as well it took 3,239 and 3,545 s, so that was dropped.
 - **A relay factor of 1/sqrt(trainer share).** It made every energy budget look infeasible. The measured factor is 1.2 for an eighth.
 - **A built-in scenario with a connected mesh.** `full` serves the rarest class first and then uses only spare energy, so it tied
   with `planned`. In a split mesh, three seeds took 704, 663 and 840 s, against 1,432, 1,381 and 3,505 s for `full` and
@@ -64,6 +67,7 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
 | Job | Result |
 |---|---|
 | `water_only`, seed 0 | 1,373 s; `none` 2,228 s |
+| `mixed_incomes`, seeds 0 and 1 | 3,594 and 3,292 s |
 | A flock of 96 satellites, seeds 1 to 3 | 1,055, 1,110, 1,127 s; `full` 734, 1,002, 1,363 s |
 | `lab.toml`, its `sparse` and `low_energy`, with 1,000 tiles | 21.2, 27.0 and 26.9 s |
 | The slowest of seven plans at 10,476 satellites, without moves | 1.2 s for `lab.toml`, 2.8 s for `orbit.toml`, after 1.4 s of set-up |

@@ -178,16 +178,3 @@ def test_trainers_that_have_exhausted_their_tiles_wait_for_others():
     trainer_counts = [len(schedule.training) for schedule in schedules]
     assert 60 <= trainer_counts.count(1) < 70
     assert trainer_counts[-1] == 3
-
-
-def test_a_drained_satellite_with_a_slow_downlink_relays_no_round_in_orbit():
-    overrides = SLOW_ARITHMETIC | {"training.aggregator": "orbit", "ground.rate_bps": 20e6}
-    scenario, world, label_counts = build_walker_case(overrides | {"energy.eclipse_factor": 1})
-    indices = world.contacts.get_overlapping(0, 1)
-    rows = world.contacts.rows[indices]
-    drained = rows["source"][rows["target"] >= 60][:2]
-    levels_wh = np.where(np.isin(np.arange(60), drained), 48.3, 66.0)
-    world = replace(world, energy=replace(world.energy, initial_wh=levels_wh))
-    (_, first_round), _ = run_epochs(scenario, world, label_counts, 2)
-    assert len(first_round.training) > 50
-    assert not np.isin(drained, first_round.hops["source"]).any()

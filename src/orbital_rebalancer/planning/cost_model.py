@@ -178,7 +178,7 @@ class CostModel:
         downlink. A job that the ground has begun needs a clear reason to change.
         """
         isolation = 1 - self._cohort_size / self.world.satellite_count
-        return TUNING.lease_tolerance * max(isolation, 0.6 if self.snapshot.round_count else 0.1)
+        return TUNING.lease_tolerance * max(isolation, 0.6 if self.snapshot.round_count else 0.3)
 
     @cached_property
     def max_floor_counts(self) -> FloatArray:

@@ -40,7 +40,6 @@ from orbital_rebalancer.planning.snapshots import (
     apply_transfers,
     build_initial_snapshot,
     delay_snapshot,
-    reserve_checkpoint_energy,
 )
 from orbital_rebalancer.planning.spending import (
     is_within_budget,
@@ -333,7 +332,6 @@ class Planner:
         if training.energy_budget_wh:
             total = min(round(action.sample_total), training.max_samples_per_round)
             training = replace(training, max_samples_per_round=total)
-        snapshot = reserve_checkpoint_energy(self._scenario, self.world, snapshot)
         for share in sorted({action.trainer_share, 1.0}):
             held_counts = (
                 snapshot.held_counts * select_trainers(snapshot.held_counts, share)[:, None]

@@ -4,19 +4,14 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
-from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.cost_model import count_final_bits
 from orbital_rebalancer.planning.leadership import estimate_handover_arrival
 from orbital_rebalancer.planning.planner_state import decode_state
-from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, LOAD
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import count_transferred
-from orbital_rebalancer.scenario.schema import Scenario
 
-CHECKPOINT_WINDOW_S = 30.0
 LEASE_BITS = 8 * 20e3
 
 
@@ -42,26 +37,6 @@ def delay_snapshot(snapshot: PlannerInput, world: World, delay_s: float) -> Plan
     time_s = snapshot.time_s + delay_s
     idle = world.energy.integrate(snapshot.levels_wh, snapshot.time_s, time_s, np.zeros(0, LOAD))
     return msgspec.structs.replace(snapshot, time_s=time_s, levels_wh=idle.end_levels_wh)
-
-
-def reserve_checkpoint_energy(
-    scenario: Scenario, world: World, snapshot: PlannerInput
-) -> PlannerInput:
-    """Return the state as if each satellite had just sent two checkpoints on its slowest link.
-
-    A leader in orbit only estimates the levels, and a relay that refuses loses its whole subtree.
-    """
-    if snapshot.leader is None:
-        return snapshot
-    links = get_links(world, snapshot.time_s - CHECKPOINT_WINDOW_S, snapshot.time_s)
-    durations_s = np.zeros(len(world.node_names))
-    np.maximum.at(durations_s, links.source, count_final_bits(scenario) / links.rate_bps)
-    durations_s[snapshot.leader] = 0
-    durations_s = np.minimum(durations_s[: world.satellite_count], CHECKPOINT_WINDOW_S)
-    radio_w = world.energy.transmit_w + world.energy.receive_w
-    return msgspec.structs.replace(
-        snapshot, levels_wh=snapshot.levels_wh - radio_w * durations_s / HOUR_S
-    )
 
 
 def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerInput:
