@@ -163,6 +163,17 @@ def test_relays_without_a_gauge_or_account_recharge(job):
     assert list_version_times_s(cluster)
 
 
+def test_satellite_without_a_gauge_stays_idle_during_the_plans_that_have_begun(job):
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
+    cluster.disks[1].replace_files({})
+    cluster._nodes[1].gauge = None
+    cluster.restart_job()
+    run_until(cluster, lambda: cluster._nodes[1].gauge)
+    deadline_s = list_records(cluster, Plan)[-1].schedule.deadline_s
+    assert cluster._nodes[1].gauge.time_s == cluster._nodes[1].gauge.compute_end_s == deadline_s
+
+
 def test_account_without_a_gauge_is_not_trusted(job):
     energy = job.get_energy_model(0)
     account = apply_gauge(energy, replace(EMPTY_ACCOUNT, level_wh=66.0), None, 50.0)
@@ -219,4 +230,4 @@ def test_fault_is_armed_again_if_a_new_time_service_goes_back():
     schedule = FaultSchedule([build_fault("pause", (0,), 5, 50)], range(1))
     schedule.begin_attempt(1, 0, 10, {})
     assert schedule.begin_attempt(1, 60, 60, {}).paused == set()
-    assert schedule.begin_attempt(0, 10, 10, {}).paused == {0}
+    assert schedule.begin_attempt(0, 10, 10, {}, is_led_by_ground=False).paused == {0}
