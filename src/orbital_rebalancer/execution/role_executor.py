@@ -45,6 +45,7 @@ class RoleExecutor:
         if self._role is None or self._handler is not None:  # an unfinished call is undone
             self._role = OrbitRole(self._config, self._machine, self._store.load_parts())
         self._reports.clear()
+        self._machine.earlier_deadline_s = message.earlier_deadline_s
         self._handler = self._role.handle_call(call, message.tag.term, message.slot, message.time_s)
         self._resume_handler(None)
 

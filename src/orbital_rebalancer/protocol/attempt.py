@@ -41,6 +41,7 @@ def build_header(
     slot: int,
     round_header: RoundHeader,
     takeovers_s: dict[int, float],
+    earlier_deadline_s: float,
 ) -> PlanHeader:
     """Return the header of plan, which follows state."""
     schedule, lease = plan.schedule, None
@@ -52,6 +53,7 @@ def build_header(
             delivered_epoch=plan.get_delivered_epoch(),
             reserved_epochs=list_reserved_epochs(state.ledger.transfers),
             takeovers_s=takeovers_s,
+            earlier_deadline_s=earlier_deadline_s,
         )
     interval_s = schedule.start_s, schedule.deadline_s
     return PlanHeader(plan_id, base_hash, *interval_s, state.round_count, slot, round_header, lease)

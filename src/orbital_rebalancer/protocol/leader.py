@@ -262,7 +262,11 @@ class Leader:
             yield Record(Rewound(*tag))
         round_header = self.server.build_round_header(outcome.plans[0].schedule, config.scenario)
         base_hash = self._log.base_hashes[plan.epoch]
-        header = build_header(plan_id, base_hash, plan, committed, config.slot, round_header, {})
+        is_rewound = plan_id in self._inherited_plan_ids
+        earlier_s = self.journal.deadline_s if is_rewound else self.journal.earlier_deadline_s
+        header = build_header(
+            plan_id, base_hash, plan, committed, config.slot, round_header, {}, earlier_s
+        )
         yield from publish_plan(self.server, tag, plan, header, parts)
         yield from self._send_restorations(tag, plan, outcome.ledger)
         reserved_hops, ticks = build_ticks(tag, schedule, committed.ledger.transfers)

@@ -58,6 +58,8 @@ class LeaseHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The plans whose reservations this fork executes."""
     takeovers_s: dict[int, float]
     """By standby, when it takes over unless a later plan has arrived."""
+    earlier_deadline_s: float = 0.0
+    """Of all plans that have begun. A satellite without a gauge may have admitted any of them."""
 
 
 class PlanHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -178,6 +180,8 @@ class CallMessage(LinkMessage, frozen=True):
 
     slot: int
     payload: bytes
+    earlier_deadline_s: float = 0.0
+    """See LeaseHeader."""
 
 
 StreamMessage = TileChunk | ModelChunk | SumChunk | ReportMessage | HopTimeout

@@ -134,6 +134,8 @@ class SatelliteMachine:
         """Whether it could take over. The satellite's OrbitRole sets this."""
         self._reserved_epochs: Ranges | None = None
         """See LeaseHeader. None stands for all."""
+        self.earlier_deadline_s = 0.0
+        """Of the last plan or call. See LeaseHeader."""
         self._tick_end_s = 0.0
         self._execution: Execution | None = None
         self._unplanned_relay: TileRelay | None = None
@@ -224,7 +226,8 @@ class SatelliteMachine:
     def read_account(self, time_s: float) -> Effects[Account]:
         """Return the account, corrected by the battery's gauge."""
         gauge = yield ReadGauge()
-        account = apply_gauge(self._config.energy, self._account, gauge, time_s)
+        free_s = max(time_s, self.earlier_deadline_s)
+        account = apply_gauge(self._config.energy, self._account, gauge, free_s)
         if gauge is None:  # income accrues from now on
             yield from self._save_account(account, time_s)
         return account
@@ -367,6 +370,7 @@ class SatelliteMachine:
         if lease is not None:
             if plan.header.start_s < self._tick_end_s:
                 return None  # its links serve the reservations of another fork
+            self.earlier_deadline_s = lease.earlier_deadline_s
             self._account = previous_account = yield from self.read_account(plan.header.start_s)
         debit = admit_actions(
             config.energy, previous_account, satellite, tag, plan.header, bound_wh, hops, training

@@ -10,7 +10,7 @@ class ServiceJournal:
         self.epoch = 0
         self.time_s = 0.0
         """The latest time at which an entry shows that an event has run."""
-        self.earlier_deadline_s = self._deadline_s = -1.0
+        self.earlier_deadline_s = self.deadline_s = -1.0
         """The latest deadline of the plans before the last."""
         self.last_entries: dict[int, list[bytes]] = {}
         """See Wake.entries."""
@@ -30,8 +30,8 @@ class ServiceJournal:
             self._round_counts[entry.digest], self.leader = self.round_count, author
         if isinstance(record, Plan):
             self.epoch, self.time_s = record.epoch, record.schedule.start_s
-            self.earlier_deadline_s = self._deadline_s
-            self._deadline_s = max(self._deadline_s, record.schedule.deadline_s)
+            self.earlier_deadline_s = self.deadline_s
+            self.deadline_s = max(self.deadline_s, record.schedule.deadline_s)
             if self._has_lease:
                 self.occupancy.add_schedule(record.schedule)
             if author is not None:

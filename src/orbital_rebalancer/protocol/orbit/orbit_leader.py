@@ -243,7 +243,9 @@ class OrbitLeader:
         plan_id, base_hash = replica.head_hash, plan.previous_hash
         ids = plan_id[:HASH_PREFIX_BYTES], base_hash[:HASH_PREFIX_BYTES]
         round_header = self._server.build_round_header(schedule, config.scenario)
-        header = build_header(*ids, plan, state, slot, round_header, takeovers_s)
+        header = build_header(
+            *ids, plan, state, slot, round_header, takeovers_s, self._member.earlier_deadline_s
+        )
         ledger = state.ledger.add_plan(plan)
         parts = build_parts(plan, state, ledger, state.levels_wh)
         outcome = EpochOutcome(corrected, config.energy)

@@ -169,7 +169,14 @@ class TimeService:
     def _build_send(
         self, satellite: int, tag: Tag, call: calls.Call | calls.Answer
     ) -> effects.SendCall:
-        message = CallMessage(tag, self._ground, self._time_s, self._config.slot, encode(call))
+        message = CallMessage(
+            tag,
+            self._ground,
+            self._time_s,
+            self._config.slot,
+            encode(call),
+            self._journal.deadline_s,
+        )
         return effects.SendCall(satellite, message)
 
     def _receive_reply(
