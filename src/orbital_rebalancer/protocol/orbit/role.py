@@ -94,6 +94,8 @@ class OrbitRole:
         account = yield from self._member.read_account(time_s)
         if isinstance(call, Poll):
             return replace(self._build_status(), clock_s=max(courier.time_s, account.clock_s))
+        if time_s < account.clock_s:  # a new time service could not poll this satellite
+            return replace(self._build_status(), clock_s=account.clock_s, is_refused=True)
         is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
         if courier.time_s < account.clock_s and not is_repeated_hop:
             courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited

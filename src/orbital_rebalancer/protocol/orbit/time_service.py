@@ -137,6 +137,7 @@ class TimeService:
         if not (isinstance(reply, Status) and reply.is_durable):
             yield from self._note_failure(node)
             return None
+        self._time_s = max(self._time_s, reply.clock_s)
         if self._failures.pop(node, None):
             # Its parcels were not sent while it was down, so they start again.
             for parcel in reply.parcels:
@@ -145,7 +146,6 @@ class TimeService:
                     self._transmissions[node, parcel] = hop._replace(
                         due_s=self._time_s, segments=[]
                     )
-        self._time_s = max(self._time_s, reply.clock_s)
         self._statuses[node] = reply
         if reply.due_s == math.inf and not reply.parcels and node != self._ground:
             del self._statuses[node]
