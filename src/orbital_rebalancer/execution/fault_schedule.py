@@ -79,8 +79,9 @@ class FaultSchedule:
 
         Unless is_led_by_ground, the coordinator's process is the time service, and is spared.
         """
+        reached_s = start_s
         if not is_led_by_ground and start_s == deadline_s < self.checkpoint.start_s < math.inf:
-            start_s = deadline_s = self.checkpoint.start_s  # a new time service lags behind
+            reached_s = deadline_s = self.checkpoint.start_s  # a new time service lags behind
         random_faults = self.checkpoint.random_faults | random_faults
         new = {key: fault for key, fault in random_faults.items() if key not in self._known_ids}
         indices = self._future_indices
@@ -89,11 +90,11 @@ class FaultSchedule:
         self._known_ids.update(new)
         if not self._has_begun:
             self._has_begun = True
-            self._skip_earlier_faults(new, start_s)
+            self._skip_earlier_faults(new, reached_s)
         if epoch not in (0, self._epoch):  # a new time service starts with epoch 0
             self._epoch, self._epoch_start_s = epoch, start_s
         self.checkpoint = FaultCheckpoint(
-            start_s,
+            reached_s,
             {
                 key: fault
                 for key, fault in random_faults.items()
