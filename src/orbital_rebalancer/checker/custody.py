@@ -196,7 +196,7 @@ class Custody:
         self._ever_missing.add(required + later)
         if epoch > self._log.ground_epoch_count:
             self._ever_missing.add(ranges)
-            self._check_release(ranges)
+            self._check_release(ranges, event.base_epoch)
 
     def _can_know_commit(self, commit_epoch: int, durability: Durability) -> bool:
         """A leader in orbit learns of a commit only from a bundle that the ground sent after it."""
@@ -211,7 +211,7 @@ class Custody:
             or self._history.has_gap_between(durability.last_epoch, self._epoch)
         )
 
-    def _check_release(self, ranges: Ranges) -> None:
+    def _check_release(self, ranges: Ranges, base_epoch: int) -> None:
         """After a handoff in orbit is committed, a later owner must still verify its copy."""
         pending, stop_epoch = TileSet(ranges), min(self._epoch, len(self._log.epochs) + 1)
         for epoch, change in reversed(self._committed_changes):
@@ -222,6 +222,8 @@ class Custody:
             for sent, target in zip(change.sent, change.targets, strict=True):
                 if deleted := pending.find_present([sent]):
                     pending.remove(deleted)
+                    if epoch > base_epoch:  # the disk fault has undone the pin of this copy
+                        deleted = self._rolled_back.find_absent(deleted)
                     unreleased = self._ownership.find_unreleased(deleted, target, epoch, epochs)
                     phrase = f"did not wait for satellite {target} to verify its copy, and deleted"
                     self._require_empty(unreleased, "delete-before-release", self._epoch, phrase)
