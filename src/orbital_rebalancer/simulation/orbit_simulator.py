@@ -132,6 +132,9 @@ class OrbitSimulation(Simulation):
             self._gates[satellite] = FaultGate(self._armed, satellite, len(self.satellites))
         return self._gates[satellite]
 
+    def find_next_fault_s(self) -> float:
+        return self._schedule.find_next_fault_s()
+
     def is_obsolete(self, tag: Tag) -> bool:
         return self.has_barrier and tag < self._armed_tag
 

@@ -1,5 +1,6 @@
 """One seeded run: a phase of faults, then a phase in which the cluster must recover."""
 
+import math
 from collections import Counter
 from collections.abc import Hashable
 from dataclasses import replace
@@ -240,6 +241,10 @@ class Simulation:
     def build_gate(self, tag: Tag, satellite: int | None) -> FaultGate:
         """Return the scheduled faults of the attempt tag, for satellite or the leader."""
         return FaultGate(self._scheduled_faults.get(tag, ()), satellite, len(self.satellites))
+
+    def find_next_fault_s(self) -> float:
+        """See FaultSchedule. Here each scheduled fault ends with its attempt."""
+        return math.inf
 
     def is_obsolete(self, tag: Tag) -> bool:
         """Whether a satellite's process discards the events of the attempt tag."""
