@@ -175,7 +175,7 @@ def restart_host(
     for store in job.directories[index].glob("satellites/*") if lost_name == "satellites" else ():
         job.record_destruction(store)
     if lost_name:
-        shutil.rmtree(job.directories[index] / lost_name)
+        shutil.rmtree(job.directories[index] / lost_name, ignore_errors=True)
     job.wait_for_commits(2)
     job.start_host(index)
     stores = job.directories[index] / "satellites"

@@ -1,4 +1,4 @@
-"""A leader in orbit on real processes."""
+"""A leader in orbit on real processes. Every run must reach the target and pass `check`."""
 
 import shutil
 import signal
@@ -92,13 +92,13 @@ def test_forked_chain_loses_no_tile(start_run, tmp_path):
 def test_resume_while_relays_are_paused_gives_the_same_result(start_run, start_launcher, tmp_path):
     """The pause begins and ends within the downlink of one checkpoint."""
     relays = ";".join(f"sat{index}" for index in range(1, 24))
-    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", [f"50,pause,{relays},30"])
-    settings |= {"ground.rate_bps": 3e5, "training.horizon_s": 250}
-    start_run(settings).wait(exit_status=3)
+    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", [f"66,pause,{relays},10"])
+    settings |= {"ground.rate_bps": 1e6, "training.target_accuracy": 0.2}
+    expected = get_outcome(start_run(settings).wait())
     expected_times_s = [entry.time_s for entry in read_records(tmp_path / "run", Delivery)]
     shutil.rmtree(directory := tmp_path / "run")
     launcher = start_run(settings, environment={"BLOCKED_COMMIT_EPOCH": "4"})
     wait_until(lambda: launcher.read_progress()["epoch"] >= 3)
     launcher.stop(signal.SIGKILL)
-    start_launcher(directory, "resume", directory).wait(exit_status=3)
+    assert get_outcome(start_launcher(directory, "resume", directory).wait()) == expected
     assert [entry.time_s for entry in read_records(directory, Delivery)] == expected_times_s
