@@ -140,6 +140,7 @@ class Audit:
 
     def _apply_commit(self, commit: Commit, link: Link) -> Link:
         self.commits.append(commit)
+        self._versions += [commit.model] if commit.model else []
         if outcome := commit.get_round():
             checksum = int(outcome.contributions["checksum"].sum())
             link = link._replace(round_count=link.round_count + 1, checksum=checksum)
