@@ -34,15 +34,17 @@ def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
 
 
 def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
-    """A surplus round continues the last entry that the ground committed under a lease."""
+    """Surplus rounds form the longest chain after the last entry committed under a lease."""
     chain = log.head.list_ancestors()
     leased = [state for state in chain if state.lease and state.record]
-    committed, surplus = set(chain), set(leased[-1:])
+    committed, lengths = set(chain), dict.fromkeys(leased[-1:], 0)
+    for state in log.states.values():
+        if state not in committed and state.parent in lengths:
+            lengths[state] = lengths[state.parent] + 1
+    surplus = set(max(lengths, key=lengths.__getitem__, default=log.head).list_ancestors())
     counts = {"abandoned_round_count": 0.0, "surplus_round_count": 0.0}
     for state in log.states.values():
         if state not in committed and state.parent is not None:
-            if state.parent in surplus:
-                surplus.add(state)
             key = "surplus_round_count" if state in surplus else "abandoned_round_count"
             counts[key] += state.round_count - state.parent.round_count
     return counts
