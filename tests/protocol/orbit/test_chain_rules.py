@@ -20,7 +20,7 @@ from orbital_rebalancer.protocol import admission, committed_state, satellite
 from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.messages import ReportMessage
 from orbital_rebalancer.protocol.orbit import lease_manager
-from orbital_rebalancer.protocol.orbit.bundles import Heartbeat, Report
+from orbital_rebalancer.protocol.orbit.bundles import LEASE_ORBIT_COUNT, Heartbeat, Report
 from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.protocol.orbit.orbit_leader import OrbitLeader
@@ -196,7 +196,7 @@ def test_leader_stops_when_its_lease_expires(tmp_path, monkeypatch):
     def has_plan_after_expiry():
         cluster = run_job(job, ISOLATED_LEADER)
         schedules = [plan.schedule for plan in list_records(cluster, Plan)]
-        expiry_s = ISOLATED_LEADER[0].time_s + lease_manager.LEASE_ORBIT_COUNT * 10
+        expiry_s = ISOLATED_LEADER[0].time_s + LEASE_ORBIT_COUNT * 10
         return any(schedule.leader == 0 and schedule.start_s > expiry_s for schedule in schedules)
 
     assert not has_plan_after_expiry()

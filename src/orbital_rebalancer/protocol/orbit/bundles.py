@@ -4,10 +4,12 @@ import math
 
 import msgspec
 
+from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder
 
+LEASE_ORBIT_COUNT = 4
 MIN_HEARTBEAT_INTERVAL_S = 10.0
 HEARTBEAT_INTERVAL_SHARE = 0.1
 NOTICE_BUDGET_SHARE = 0.01
@@ -17,6 +19,11 @@ NOTICE_BUDGET_SHARE = 0.01
 def compute_heartbeat_interval_s(time_s: float) -> float:
     """Return how long a leader may stay silent at time_s."""
     return max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
+
+
+def compute_expiry_s(energy: EnergyModel, time_s: float) -> float:
+    """Return the end of a lease that is granted or renewed at time_s."""
+    return time_s + LEASE_ORBIT_COUNT * float(energy.period_s.max())
 
 
 def slice_entries(

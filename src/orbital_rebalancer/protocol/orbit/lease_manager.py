@@ -17,6 +17,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Heartbeat,
     Notice,
     Report,
+    compute_expiry_s,
     compute_heartbeat_interval_s,
     slice_entries,
 )
@@ -34,8 +35,6 @@ from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
 
-LEASE_ORBIT_COUNT = 4
-"""A lease expires this many orbits after the ground last renewed it."""
 HEARTBEAT_SLACK_S = 2.0
 PROBE_LATENCY_FACTOR = 1.5
 MAX_WAITING_COUNT = 16
@@ -273,15 +272,12 @@ class LeaseManager:
             number=committed.lease + 1,
             holder=holder,
             time_s=time_s,
-            expiry_s=time_s if holder is None else self._compute_expiry_s(time_s),
+            expiry_s=time_s if holder is None else compute_expiry_s(self._config.energy, time_s),
             levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
             reason=reason,
             bundle_energy_wh=self._state.bundle_energy_wh if holder is None else 0.0,
         )
         yield from self._log.append_record(lease)
-
-    def _compute_expiry_s(self, time_s: float) -> float:
-        return time_s + LEASE_ORBIT_COUNT * float(self._config.energy.period_s.max())
 
     def _build_notice(self) -> Notice:
         committed, time_s = self._log.committed, self._courier.time_s
@@ -290,7 +286,9 @@ class LeaseManager:
             time_s=time_s,
             head_hash=self._log.head_hash,
             epoch=committed.epoch,
-            expiry_s=time_s if self._state.is_stopping else self._compute_expiry_s(time_s),
+            expiry_s=time_s
+            if self._state.is_stopping
+            else compute_expiry_s(self._config.energy, time_s),
             accuracies=committed.accuracies,
             version_rounds=committed.version_rounds,
         )
@@ -336,7 +334,9 @@ class LeaseManager:
             tensors=weights,
             checkpoint=keeper[0] if keeper else "",
             state=zlib.compress(encode(committed)),
-            notice=replace(self._build_notice(), expiry_s=self._compute_expiry_s(courier.time_s)),
+            notice=replace(
+                self._build_notice(), expiry_s=compute_expiry_s(self._config.energy, courier.time_s)
+            ),
         )
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
         state.notice_energy_wh, state.keepers = previous.notice_energy_wh, previous.keepers[1:]
@@ -348,7 +348,9 @@ class LeaseManager:
             state.stop = "infeasible", f"{cause} cannot carry the lease and its model to {name}"
             state.is_returned, state.due_s = True, courier.time_s
             return
-        notice = replace(grant.notice, expiry_s=self._compute_expiry_s(routing.arrival_s))
+        notice = replace(
+            grant.notice, expiry_s=compute_expiry_s(self._config.energy, routing.arrival_s)
+        )
         grant = replace(grant, notice=notice, energy_wh=routing.energy_wh)
         courier.post_bundle(state.leader, grant, routing)
         state.due_s = courier.time_s + (yield from self._compute_reply_timeout_s(routing.arrival_s))

@@ -16,6 +16,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Notice,
     Replica,
     Replication,
+    compute_expiry_s,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
@@ -218,7 +219,9 @@ class OrbitRole:
             self._server.restart_from_checkpoint(report.tensors, committed.round_count)
         else:
             return
-        self._replica = Replica(state=committed, notice=grant.notice)
+        expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
+        notice = replace(grant.notice, expiry_s=min(grant.notice.expiry_s, expiry_s))
+        self._replica = Replica(state=committed, notice=notice)
         self._state.tenure = Tenure(
             due_s=self._courier.time_s, cause="lease", bundle_energy_wh=grant.energy_wh
         )
