@@ -102,3 +102,16 @@ def test_resume_while_relays_are_paused_gives_the_same_result(start_run, start_l
     launcher.stop(signal.SIGKILL)
     assert get_outcome(start_launcher(directory, "resume", directory).wait()) == expected
     assert [entry.time_s for entry in read_records(directory, Delivery)] == expected_times_s
+
+
+def test_returning_host_learns_a_fault_that_was_aimed_at_a_role(start_host, tmp_path):
+    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", ["80,pause,standbys,5000"])
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].advance_to_epoch(1)
+    launchers[2].stop(signal.SIGKILL)
+    launchers[0].advance_to_epoch(4)
+    assert list_events({"directory": launchers[0].directory}, "FaultInjected")
+    returned = start_host(2, settings)
+    wait_until(lambda: not launchers[0].read_progress()["warnings"])
+    launchers[0].wait()
+    assert list_events({"directory": returned.directory}, "FaultInjected")

@@ -15,7 +15,6 @@ import numpy as np
 
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
-from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.committed_state import CommittedState
@@ -36,6 +35,7 @@ from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.runtime.plan_faults import PlanFaults
 from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
 from orbital_rebalancer.runtime.waits import Wait, WaitTracker
 from orbital_rebalancer.scenario.faults import Fault
@@ -81,6 +81,7 @@ class CoordinatorProcess:
         self._leader: Leader | None = None
         self._executor = self._build_executor(0)
         self._fault: Fault | None = None
+        self._plan_faults = PlanFaults(host.job)
 
     def _build_executor(self, term: int) -> LeaderExecutor:
         satellite_count = self._host.topology.satellite_count
@@ -127,7 +128,7 @@ class CoordinatorProcess:
         )
         set_parity(transitions, endpoint, True)
         self._leader = Leader(self._config, term, self._get_first_epoch)
-        handler = self._leader.run(read_payloads(self._log, term))
+        handler = self._leader.run(self._plan_faults.replay_log(read_payloads(self._log, term)))
         result = None
         try:
             while True:
@@ -248,7 +249,7 @@ class CoordinatorProcess:
         self._links.close_idle()
         job.world.contacts.get_overlapping(*effect.interval_s)
         contacts = job.world.contacts.rows
-        faults = list_attempt_faults(job, effect)
+        faults = self._plan_faults.list_faults(effect)
         progress = Progress(
             epoch=journal.epoch - 1,
             mission_time_s=effect.interval_s[0],
