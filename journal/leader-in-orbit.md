@@ -47,6 +47,10 @@ that see a station within 900 s now keep the energy for two checkpoints, and the
 believes drained. A job of that kind then ended at 278 s, with no checkpoint slower than 26 s. The reserve alone gives
 7 versions instead of 2 in a 600 s job of six nearly drained satellites.
 
+Tile traffic also starved the standbys. On five machines under `full`, one took over 14 rounds behind the leader.
+Tiles now leave the links from the leader and to the standbys free for half of each epoch. On 80 satellites under
+`full`, that alone cut the slowest replication from 18 s to 0.9 s, and a checkpoint's median latency from 17 s to 14 s.
+
 ### Checkpoints are not striped
 Four stripes would land a checkpoint in 2.5 s, not 10 s, but then no relay holds the whole model for the next lease,
 and there are four times as many hops to execute. Successive checkpoints use different downlinks instead. Only a

@@ -9,11 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from orbital_rebalancer.constellation.contacts import ContactPlan
+from orbital_rebalancer.planning import redistribution
 from orbital_rebalancer.planning.bundle_routing import route_bundle
 from orbital_rebalancer.planning.scheduling import budget
 from orbital_rebalancer.protocol.orbit.calls import Parcel
 from orbital_rebalancer.protocol.orbit.link_occupancy import LinkOccupancy
 from orbital_rebalancer.records.arrays import CONTACT, HOP
+from orbital_rebalancer.records.history import StepRepeated
+from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.simulation.driver import InProcessCluster
 from orbital_rebalancer.simulation.jobs import build_custom_job, build_small_job
@@ -105,3 +108,25 @@ def test_training_leaves_energy_for_the_downlinks(monkeypatch):
     version_count = count_versions_at_the_reserve()
     monkeypatch.setattr(budget, "RESERVED_CHECKPOINT_COUNT", 0)
     assert version_count >= max(2 * count_versions_at_the_reserve(), 3)
+
+
+def measure_replication_lag_s():
+    settings = {
+        "training.aggregator": "orbit",
+        "constellation.satellites_per_plane": 8,
+        "planner.policy": "full",
+        "data.tile_bytes": 5e7,
+        "training.tiles_per_s": 32,
+    }
+    cluster = InProcessCluster(build_custom_job(settings))
+    cluster.run_until_epoch(12)
+    commits = (record for record in cluster.read_records() if isinstance(record, Commit))
+    times_s = {commit.epoch: commit.time_s for commit in commits}
+    steps = (event for event in cluster.events if isinstance(event, StepRepeated))
+    return max(step.start_s - times_s[step.epoch] for step in steps)
+
+
+def test_tiles_leave_link_time_for_the_standbys(monkeypatch):
+    lag_s = measure_replication_lag_s()
+    monkeypatch.setattr(redistribution, "BUNDLE_DUTY", 0.0)
+    assert 1.5 * lag_s < measure_replication_lag_s()

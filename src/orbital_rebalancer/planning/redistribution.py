@@ -32,6 +32,9 @@ from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 
+BUNDLE_DUTY = 0.5
+"""Share of an epoch in which no tile leaves the leading satellite or enters a standby."""
+
 RESTORATION_DUTY = 0.1
 """Share of an epoch for which a satellite without a surplus still relays restorations."""
 MIN_INTERVAL_TILE_COUNT = 4
@@ -252,6 +255,21 @@ class Redistributor:
         durations_s = tile_counts * 8 * self._scenario.data.tile_bytes / rows["rate_bps"]
         return sum_radio_energy(self._world, rows["source"], rows["target"], durations_s)
 
+    def _reserve_bundle_time(self, snapshot: PlannerInput, draft: RoundDraft) -> RecordArray:
+        """Return HOP rows that keep tiles off the links of replicas and checkpoints for a while."""
+        if not draft.standbys:
+            return draft.hops[:0]
+        contacts, start_s = self._world.contacts, snapshot.time_s
+        end_s = start_s + BUNDLE_DUTY * (draft.forest.deadline_s - start_s)
+        indices = contacts.get_overlapping(start_s, end_s)
+        rows = contacts.rows[indices]
+        indices = indices[
+            (rows["source"] == snapshot.leader) | np.isin(rows["target"], draft.standbys)
+        ]
+        hops = np.zeros(len(indices), draft.hops.dtype)
+        hops["contact"], hops["start_s"], hops["end_s"] = indices, start_s, end_s
+        return hops
+
     def _build_state(
         self,
         snapshot: PlannerInput,
@@ -267,7 +285,7 @@ class Redistributor:
             end_s=forest.deadline_s,
             window_start_s=np.where(is_member, forest.arrivals_s[:count], snapshot.time_s),
             window_end_s=np.where(is_member, forest.deadline_s, snapshot.time_s),
-            reserved_hops=draft.hops,
+            reserved_hops=np.concatenate((draft.hops, self._reserve_bundle_time(snapshot, draft))),
             held_counts=snapshot.held_counts,
             missing_counts=snapshot.missing_counts * (snapshot.leader is None),
             free_tile_counts=self.count_free_tiles(snapshot),
