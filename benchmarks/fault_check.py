@@ -277,7 +277,7 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
     totals = summary["mission_time_s"], summary["energy_wh"], audit.counts["lease_count"]
     outcomes.append((summary["model_sha256"], *totals))
     if case in UNCHANGED_CASES:
-        audit.require_valid(outcomes[-1] == outcomes[0], "same result", outcomes[-1])
+        audit.require_valid(outcomes[-1] == outcomes[0], "same result", (outcomes[-1], outcomes[0]))
     result = {"case": case, "fault_count": job.fault_count} | {
         key: summary[key] for key in SUMMARY_KEYS
     }
