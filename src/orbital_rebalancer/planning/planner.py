@@ -49,6 +49,7 @@ from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
+from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
@@ -285,7 +286,7 @@ class Planner:
         draft = (
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
-        if draft and not state.has_exhausted_tiles(draft, snapshot.held_counts):
+        if draft and not self._is_useless(snapshot, state, draft):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)
@@ -294,6 +295,20 @@ class Planner:
             wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
+
+    def _is_useless(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
+        """Return whether the round would only overfit. In orbit, thousands could follow."""
+        if state.has_exhausted_tiles(draft, snapshot.held_counts):
+            return True
+        has_waited = snapshot.time_s - state.busy_until_s > self.world.energy.period_s.max()
+        if snapshot.leader is None or has_waited or self._training.min_participation != "auto":
+            return False
+        after = msgspec.structs.replace(state, predicted_rounds=draft.predicted_rounds)
+        after.record_trainers(draft, snapshot.held_counts, self._training.target_accuracy)
+        fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
+        predictor = self.strategy.get_option(state.decision.action).predictor
+        rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
+        return bool(fleet_counts.all()) and after.predicted_rounds > TUNING.max_round_ratio * rounds
 
     def _draft_around_faults(
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation

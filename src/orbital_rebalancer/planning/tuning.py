@@ -32,6 +32,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """A satellite's floor follows the samples that it will draw within this time."""
     max_pass_count: float = 60.0
     """After that many passes over their tiles, the same trainers wait for others."""
+    max_round_ratio: float = 10.0
+    """A cohort in orbit waits above this multiple of the rounds of one satellite with all tiles."""
     review_share: float = 0.2
     """Share of the job after which the search runs again."""
     budget_margin: float = 1.25
