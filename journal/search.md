@@ -32,12 +32,13 @@ travel with the leader, and the cost model's time is replaced by the path's.
 | No moves are searched below `min_move_gain` | The same plan for `ocean` | It only saves planning time |
 | A new search after each fifth of the job | Forecasts of #15 and #17: 1,212 and 191 s | 1,189 and 181 s, with a fifth fewer tiles |
 | No progress counts while needed classes stay absent | #22 on the ground: forecast 173 s, run 17,828 s | Forecast 637 s, run 773 s (*) |
-| A lease to a small cohort needs a factor of two | #12: 23,448 s | 3,987 s (*) |
+| A lease to a small cohort needs a factor of two | #12: 23,448 s | 3,987 s (*), but 24,273 s after a refit, when it chose orbit again |
 | A lease in mid-run needs a factor of 1.5 | #11: 7,060 s | 2,802 s (*) |
 | The path's time counts for a lease with travelling tiles | `pairwise` chose the ground, forecast 48,794 s | Forecast 6,004 s |
 | Local steps need 20%, eight trainers, and the job's start | #8: 220 s | 52 s (*) |
 | The scheduler starts from the decided round duration | 16 satellites without links: 14,410, 10,169 and 10,661 s | 5,154, 3,730 and 2,735 s (*) |
 | Trainers wait after 60 passes over their tiles | 100 tiles a satellite, no links: not reached by 8,700 s | 1,948 s |
+| A cohort in orbit waits instead of training at a tenth of the possible progress | Built-in scenario, `none` and `full`: 0.65 and 0.58 after over 1,100 rounds | The target in 62 and 162 rounds |
 | A fixed demand's profitable part may take training energy | `full` moved nothing on low batteries | Predicted 442 s instead of 1,008 s |
 
 (*) These pairs are from commits that also differ in other rules and in the predictor's fit. The trace of each failure led to
@@ -45,7 +46,8 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
 
 ## What failed
 - **Skipping rounds that are four times worse than the decision's.** I kept this from the old planner as the action "wait".
-  The trainer now shortens the step of a poor round, so skipping only lost time, and it was deleted:
+  The trainer now shortens the step of a poor round, so on the ground skipping only lost time. Deleting it in orbit too
+  was wrong, as the table above shows.
 
   | Job | Skipping | Not skipping |
   |---|---|---|
@@ -61,13 +63,14 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
 - **A relay factor of 1/sqrt(trainer share).** It made every energy budget look infeasible. The measured factor is 1.2 for an eighth.
 - **A built-in scenario with a connected mesh.** `full` serves the rarest class first and then uses only spare energy, so it tied
   with `planned`. In a split mesh, three seeds took 704, 663 and 840 s, against 1,432, 1,381 and 3,505 s for `full` and
-  13,105, 4,101 and 4,717 s for `none`.
+  13,105, 4,101 and 4,717 s for `none`. Under the final rules `planned` is unchanged, but `full` takes 5,811 to 6,983 s and
+  `none` 10,051 to 24,280 s. **The earlier figures are the fair baselines.** I did not find which rule weakened them.
 
 ## Results
 | Job | Result |
 |---|---|
-| `water_only`, seed 0 | 1,373 s; `none` 2,228 s |
-| `mixed_incomes`, seeds 0 and 1 | 3,594 and 3,292 s |
+| `water_only`, seed 0 | 1,136 s with 66,384 tiles moved; `none` 2,885 s. Before the last refit: 1,373 s and 2,228 s |
+| `mixed_incomes`, seeds 0 and 1 | 3,594 and 3,292 s; `none` 8,975 s on seed 1 |
 | A flock of 96 satellites, seeds 1 to 3 | 1,055, 1,110, 1,127 s; `full` 734, 1,002, 1,363 s |
 | `lab.toml`, its `sparse` and `low_energy`, with 1,000 tiles | 21.2, 27.0 and 26.9 s |
 | The slowest of seven plans at 10,476 satellites, without moves | 1.2 s for `lab.toml`, 2.8 s for `orbit.toml`, after 1.4 s of set-up |
@@ -76,7 +79,11 @@ An early version ran the 40 random scenarios against `none`, `full`, `kfac` and 
 those on the same seed, which favours them by about that much. Three took over twice as long (#8, #11, #12), three ran out of
 wall-clock time (#6, #22, #27), and the interval covered 26 of 35. The rules marked (*) came from those cases.
 
+A later default took 1.14 times the same alternatives, over 37 scenarios. #4, #10 and #12 took over twice as long, and #6 ran out of
+wall-clock time. The interval covered 32 of 37, and the median error was 7%. The rules were developed on these scenarios.
+
 ## What remains
+- If the trainers or their tiles keep changing, passes over few tiles go uncounted. #5, #6, #25 and #27 train over 2,000 rounds.
 - One scarce class is averaged away by the predictor. #27 took 2,293 s against a forecast of 513 s.
 - A lease returns to the ground only when the cohort's tiles are exhausted or a class is lost.
 - The search plans for the predicted end. It does not see that a slightly longer job would miss a pass.

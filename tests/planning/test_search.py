@@ -178,3 +178,12 @@ def test_trainers_that_have_exhausted_their_tiles_wait_for_others():
     trainer_counts = [len(schedule.training) for schedule in schedules]
     assert 60 <= trainer_counts.count(1) < 70
     assert trainer_counts[-1] == 3
+
+
+def test_a_cohort_in_orbit_waits_for_classes_without_which_it_makes_no_progress():
+    contacts = connect_pairs([(2, 0)]) + connect_pairs([(0, 1)], 4000)
+    overrides = AUTO | {"training.aggregator": "orbit", "planner.policy": "none"}
+    label_counts = np.array([[5000] * 9 + [0], [0] * 9 + [5000]])
+    case = build_table_world(2, contacts, overrides | {"training.target_accuracy": 0.85})
+    schedules, _ = run_epochs(*case, label_counts, 100)
+    assert sum(len(epoch.training) for epoch in schedules if epoch.deadline_s < 4000) < 60

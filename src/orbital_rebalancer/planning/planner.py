@@ -301,7 +301,8 @@ class Planner:
         if state.has_exhausted_tiles(draft, snapshot.held_counts):
             return True
         has_waited = snapshot.time_s - state.busy_until_s > self.world.energy.period_s.max()
-        if snapshot.leader is None or has_waited or self._training.min_participation != "auto":
+        may_wait = snapshot.leader is not None and not (state.path.stock_count or has_waited)
+        if not may_wait or self._training.min_participation != "auto":
             return False
         after = msgspec.structs.replace(state, predicted_rounds=draft.predicted_rounds)
         after.record_trainers(draft, snapshot.held_counts, self._training.target_accuracy)
