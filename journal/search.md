@@ -73,6 +73,9 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
 | `mixed_incomes`, seeds 0 and 1 | 3,594 and 3,292 s; `none` 8,975 s on seed 1 |
 | A flock of 96 satellites, seeds 1 to 3 | 1,055, 1,110, 1,127 s; `full` 734, 1,002, 1,363 s |
 | `lab.toml`, its `sparse` and `low_energy`, with 1,000 tiles | 21.2, 27.0 and 26.9 s |
+| `lab.toml` at full size, against 21 s before | `shards` 24.8 and 23.1 s; `hot_spot` 24.3 and 26.4 s; `iid` 23.1 s. **Over the 10% allowed** |
+| Its other variants | `low_energy` 30.9, 28.8 s; `one_station` 157, 172 s; `slow_uplink` 24 s; `deep` 80 s; `batch_norm` 74 s; `fixed_trainer` 663 s |
+| `plan` on 8 cores, against a goal of 15 s | `water_only` 10 s, `sparse` 12 s, `mixed_incomes` and `rings` 17 s, `pairwise` over 26 s |
 | The slowest of seven plans at 10,476 satellites, without moves | 1.2 s for `lab.toml`, 2.8 s for `orbit.toml`, after 1.4 s of set-up |
 
 An early version ran the 40 random scenarios against `none`, `full`, `kfac` and both aggregators. It took 1.20 times the best of

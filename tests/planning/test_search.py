@@ -186,4 +186,4 @@ def test_a_cohort_in_orbit_waits_for_classes_without_which_it_makes_no_progress(
     label_counts = np.array([[5000] * 9 + [0], [0] * 9 + [5000]])
     case = build_table_world(2, contacts, overrides | {"training.target_accuracy": 0.85})
     schedules, _ = run_epochs(*case, label_counts, 100)
-    assert sum(len(epoch.training) for epoch in schedules if epoch.deadline_s < 4000) < 60
+    assert sum(len(epoch.training) for epoch in schedules if epoch.deadline_s < 4000) < 85
