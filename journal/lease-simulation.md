@@ -67,6 +67,7 @@ interleaving, and five failing seeds then passed with their bugs still present.
 | Handoffs that `check` could not attribute | A leader that had lost its commit closed the plan again, and kept its transfers open. | It writes a Succession. | 3000195 |
 | Parcels overlapped | A new time service could not poll a satellite, and later called it at a time before its last debit. Only the seed is pinned. | The satellite refuses, and gives its clock. | 3006457 |
 | Traffic across a partition | Hosts answered a lagging time service with the faults of their own, later time. | Faults end by the service's time. | 3004919 |
+| Traffic across a partition | After a rewind, the boundary at the start of a fault that had already fired was skipped. | It is due again. | 3001312 |
 | A link or processor used twice | A satellite lost its gauge and disk during a plan, and admitted another. | Without a gauge, it idles until all begun plans have ended. | 3002382 |
 | A plan after the expiry | The lease counted from the Grant's planned arrival, which was 30 s late. Only the seed is pinned. | It counts from the earlier of both arrivals. | 3007585 |
 | Deadlock | A leader executed its interrupted plan again after another leader had begun a later epoch at the same time. Only the seed is pinned. | Only the newest epoch is rewound. | 3001145 |

@@ -44,6 +44,7 @@ def test_orbit_seeds_pass_and_cover_every_fault_and_feature():
         pytest.param(3000740, id="mailbox rolled back"),
         pytest.param(3000771, id="owner deletes after a provisional return"),
         pytest.param(3001145, id="rewind after another leader's epoch"),
+        pytest.param(3001312, id="rewind to before a fault"),
         pytest.param(3002382, id="gauge lost during an admitted plan"),
         pytest.param(3004919, id="time service lags behind the hosts"),
         pytest.param(3006457, id="call from before the last debit"),

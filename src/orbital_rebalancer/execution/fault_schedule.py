@@ -137,7 +137,9 @@ class FaultSchedule:
         """Return the time before which another boundary would change nothing."""
         times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
         times_s += [
-            fault.end_s if key in self._fired_ids else fault.time_s
+            fault.end_s
+            if key in self._fired_ids and fault.time_s < self.checkpoint.start_s
+            else fault.time_s
             for key, fault in self._active.items()
         ]
         return min(times_s, default=math.inf)

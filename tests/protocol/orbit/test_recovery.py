@@ -226,6 +226,13 @@ def test_new_time_service_fires_no_fault_again():
     assert not any(schedule.begin_attempt(0, time_s, time_s, {}).fired for time_s in (11, 12))
 
 
+def test_fault_needs_a_boundary_again_after_a_rewind_to_before_its_start():
+    schedule = FaultSchedule([build_fault("partition", (0,), 5, 50)], range(1))
+    for interval_s in (0, 10), (6, 6), (0, 10), (1, 1):
+        schedule.begin_attempt(1, *interval_s, {}, is_led_by_ground=False)
+    assert schedule.find_next_fault_s() == 5
+
+
 def test_fault_is_armed_again_if_a_new_time_service_goes_back():
     schedule = FaultSchedule([build_fault("pause", (0,), 5, 50)], range(1))
     schedule.begin_attempt(1, 0, 10, {})
