@@ -58,17 +58,19 @@ def test_cluster_recovers_from_fault(start_run, tmp_path, kind):
     assert (summary["silent_satellites"], summary["missing_tile_counts"]) == ([], {})
 
 
-@pytest.mark.parametrize("kind", OLD_COPY_FAULT_KINDS)
-def test_former_owners_replace_new_tiles_without_an_archive(start_run, tmp_path, kind):
-    settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind]) | {"ground.archive": "false"}
+def test_former_owners_replace_new_tiles_without_an_archive(start_run, tmp_path):
+    rows = ["30,stale_live_disk,sat0;sat1,30"]  # undoes the first epoch, whose copies are retained
+    settings = write_faults(tmp_path / "faults.csv", rows) | {"ground.archive": "false"}
     summary = start_run(settings).wait()
     assert (summary["missing_tile_counts"], summary["restored_tile_count"]) == ({}, 0)
     assert any(epoch.commit.returns for epoch in read_epochs(summary["directory"]))
 
 
-@pytest.mark.parametrize("kind", sorted(set(LOSSY_KINDS) - set(OLD_COPY_FAULT_KINDS)))
+@pytest.mark.parametrize("kind", LOSSY_KINDS)
 def test_lost_tiles_stay_missing_without_an_archive(start_run, tmp_path, kind):
-    settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind]) | {"ground.archive": "false"}
+    # An old copy loses tiles only once their former owners have deleted them.
+    rows = [f"150,{kind},sat0;sat1,150"] if kind in OLD_COPY_FAULT_KINDS else FAULT_ROWS[kind]
+    settings = write_faults(tmp_path / "faults.csv", rows) | {"ground.archive": "false"}
     summary = start_run(settings).wait(exit_status=4)
     assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
     missing_count = check_run(summary["directory"]).counts["missing_tile_count"]
@@ -135,6 +137,29 @@ def test_resume_in_an_amendment_does_not_damage_a_disk_twice(start_run, start_la
     launcher = start_run(settings, environment={"BLOCKED_COMMIT_EPOCH": "2"})
     wait_until(lambda: list_events({"directory": directory}, "DiskDamaged"))
     launcher.stop(signal.SIGINT)
+    assert list_commits(start_launcher(directory, "resume", directory).wait()) == expected
+
+
+def test_resume_does_not_train_on_tiles_that_its_own_epoch_restored(
+    start_run, start_launcher, tmp_path
+):
+    settings = write_faults(tmp_path / "faults.csv", ["0,corrupt_disk,sat1,"])
+    summary = start_run(settings).wait()
+    expected, directory = list_commits(summary), tmp_path / "run"
+    number = next(
+        epoch.commit.epoch
+        for epoch in read_epochs(directory)
+        if (epoch.plans[0].schedule.transfers["source"] >= SATELLITE_COUNT).any()
+    )
+    shutil.rmtree(directory)
+    launcher = start_run(settings, environment={"BLOCKED_COMMIT_EPOCH": str(number)})
+    wait_until(
+        lambda: (
+            (1, number)
+            in {(event.satellite, event.epoch) for event in list_events(summary, "Stored")}
+        )
+    )
+    launcher.stop(signal.SIGKILL)
     assert list_commits(start_launcher(directory, "resume", directory).wait()) == expected
 
 

@@ -104,6 +104,8 @@ class Execution:
     plan: PlanMessage
     previous_account: Account | None
     owned: Ranges
+    trainable: Ranges
+    """Without uncommitted restorations, which only a repeated epoch would already hold."""
     reduce_hop: Hop
     is_collected: bool
     training: tuple[float, float] | None
@@ -197,7 +199,7 @@ class SatelliteMachine:
                 config.model,
                 plan.header,
                 broadcast,
-                execution.owned,
+                execution.trainable,
                 config.class_offsets,
                 quotas,
                 rng,
@@ -420,6 +422,7 @@ class SatelliteMachine:
             plan=plan,
             previous_account=previous_account,
             owned=owned,
+            trainable=subtract_ranges(owned, merge_ranges(unsettled)) if unsettled else owned,
             reduce_hop=reduce_hop,
             is_collected=is_collected,
             training=training,
