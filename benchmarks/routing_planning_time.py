@@ -9,10 +9,7 @@ import argparse
 import time
 
 import numpy as np
-from routing_instances import CLASS_NAMES
 
-from orbital_rebalancer.constellation.world import build_world
-from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
@@ -23,9 +20,9 @@ from orbital_rebalancer.scenario.loader import load_scenario
 
 def measure_epochs(scenario, max_epoch_count):
     """Yield each epoch's index, planning time, plan ages, tile hops, tiles and duration."""
-    world = build_world(scenario)
-    label_counts = build_label_counts(scenario, CLASS_NAMES, world)
-    planner = Planner(scenario, world, label_counts, CLASS_NAMES, load_inputs(scenario).profile)
+    inputs = load_inputs(scenario)
+    world = inputs.world
+    planner = Planner(scenario, world, inputs.label_counts, inputs.class_names, inputs.profile)
     snapshot, progress = planner.build_initial_snapshot(), 0.0
     while progress < 1 and snapshot.epoch <= max_epoch_count:
         start_s = time.process_time()
