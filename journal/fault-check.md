@@ -274,3 +274,93 @@ In the second run the newest process was a tensor fetch worker, which no watchdo
 went on with the other hosts' copies, but the end of the run waited for it. A stopped worker is now
 replaced. That fix has a unit test and was not repeated on five machines. The history sync and
 heartbeat services are restarted when they die; stopping them was not tried.
+
+## The check of the leader in orbit
+
+Leases, standbys, forks, parcels and the time service were new, and the author of this check wrote
+none of them. The simulator's orbit seeds already passed. The first real SIGKILL of a leading
+satellite still ended the job.
+
+The audit now keeps an array of owners for each entry of each fork, and resolves the committed chain
+without `records/chain.py`.
+
+| Promise | Compared with |
+|---|---|
+| P1 on every fork | Each handoff starts at that fork's owner. After each kill of the job, the stores hold the tiles of the committed owners and of the newest live fork's. The committed chain loses only tiles that the driver destroyed, and the summary states them. |
+| P2 | Entries read during the run are the final log. A delivery extends the committed head. Each checkpoint encodes the state after its own chain's last round, and its file is intact. |
+| P3 on every fork | The sampled ids against that fork's owners. Each step starts from the result of its parent round, so no abandoned gradient enters a version. Standbys compute the leader's result. |
+| P4 | A battery integral over the hops, parcels, training and steps of all forks. No gauge shows more than that integral. |
+| One result for a seed | Equal model, mission time and energy on three hosts, on one busy core, after freezes, and after a kill of the whole job every 1 to 20 log entries. |
+| Progress | Every run reaches its target, and no process outlives its launcher. |
+
+It reported each of three seeded bugs: a former owner that deletes at once, a standby that skips its
+step, and parcels that are debited at half their power. The second passed twice before that, because
+no standby completed a round after its takeover. `check` caught it in one of those two runs.
+
+All one-machine jobs have 24 satellites with 1,000 tiles each, in `orbit.toml`'s variant `fast`.
+They move 3,000 to 130,000 tiles under `full`, `floor:100`, or a policy that swaps classes every 20 s.
+
+### Findings
+
+No run lost a tile that the driver had not destroyed, rolled a version back, counted a tile twice or
+broke a reserve.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| SIGKILL or SIGSTOP of the leading satellite ended the job with exit status 1. | A leader that restarted before its standbys' takeover sent them a round without its sum. | It keeps the sum. |
+| Two runs of one seed differed by microseconds. | Entries were compressed together with their wall-clock statistics, and a bundle's size sets its duration. | Those fields and the hash stay uncompressed. |
+| A parcel left a relay that had never received it. | The relay was killed after it had synced the parcel, and before it had written the buffered event. | Such events are written at once. |
+| A host's power loss dropped its 120 batteries from 66 Wh to the reserve. | The gauge file was never synced. | It is synced with the history. A sync for each debit would double the syncs, and was not tried. |
+| The time service needed 10.6 s to take over after 585 entries. | Nine tenths of the replay released retained copies in Python loops. Each entry also took its own etcd request, and the solvers were imported only then. | Arrays: 2.56 s became 0.29 s for 375 entries. Requests are concurrent and the import is early; those two were not timed separately. |
+| The leading satellite's host was called slow. | Probably the leader's own work, which counted for its host. Three such rounds would exclude the host. | Under a lease, one busy satellite does not count. |
+| `resume` applied a scheduled `corrupt_disk` twice. | In orbit, the new time service started before the last boundary. On the ground, the epoch of an amendment was repeated. | The boundary never goes back in orbit. On the ground, the disk is restored from a copy first. |
+| `resume` changed the model after a restoration. | The repeated round sampled tiles that its first execution had restored. | Restored tiles are used only after their commit. |
+| `resume` during a scheduled pause changed the result: 244.7 s against 303.3 s. | A new time service polls every satellite, but a running one noticed a failure only at the satellite's next event. | Both note it at once. That job then gave 303.3 s after 23 kills. |
+| Parcels crossed a scheduled partition. | A host that was down when a plan drew the fault never learned it. | The coordinator repeats the active faults, and draws them again from the log. |
+| At the reserve, one checkpoint arrived in 180 rounds. | Plans spent all income, so the downlinking relay refused every parcel. | The planner reserves energy for downlinks. |
+| `check` reported five kinds of false violations. | A refused parcel, a returned tile, the order of events on different hosts, and two counts in the summary. | Each is fixed in the checker. |
+
+These remain:
+
+- With random scheduled faults under a lease, 35 to 53 kills of the job changed the result in three of
+  three runs, in one from 550 s to 650 s. The time service's retry timers exist only in its memory,
+  which is the probable cause. Without scheduled faults, or with only a partition or a ground outage,
+  the results are equal.
+- With a downlink of 300 kbit/s, a checkpoint has 24 fragments. Once the relays were at their reserve,
+  no checkpoint was completed for 6,900 s, because superseded ones shared the income. Doubling the
+  pause after a lost report changed nothing.
+- Without an archive, a job can end with missing tiles of which a former owner still has a copy: 59
+  of 716 in one run. The summary counts them as missing.
+- `check` says `violated` for damage that no satellite noticed before the end. The driver leaves that
+  one code to the audit, which knows the tiles that it damaged.
+
+### Tests that changed
+
+| Change | Judgement |
+|---|---|
+| The cluster tests' policy alternates by round, not by mission time | The test was wrong. An amendment moved epoch 17 from 539.0 s to 540.8 s, so the policy itself asked for other moves. No assertion changed, and a second reader agreed. |
+| Without an archive, the old disk is 150 s old, not 50 s | Former owners now replace the newest tiles, so the old row lost none. A new test requires that replacement. |
+| A rebuilt contact file may be shorter than the original | The planner now looks beyond the job's end. One file must still be a prefix of the other, and `check` must find every used row. |
+
+### Five machines
+
+600 satellites with 1,000 tiles each, `fast`, policy `full`, to 0.89. Five 6-core hosts ran the job, three
+of them with etcd and a coordinator, and a sixth machine recorded the log. In all runs its record equalled
+the final log, no tile was missing, and `check` found no violation.
+
+| Code | Faults | Mission time | Moves | Median round | Longest times between rounds |
+|---|---|---|---|---|---|
+| 4664ec4 | Power loss on each host in turn, and four partitions | 625 s | 193,135 | 0.97 s | 17.3, 14.4 and 8.9 s |
+| fd9d1c4 | None. Three hosts lost power after the end. | 172 s | 436,873 | 1.45 s | 2.5 s |
+| fd9d1c4 | Three power losses, three partial partitions, and a scheduled partition of every second satellite for 120 s | 478 s | 462,537 | 1.41 s | 38.0, 18.3 and 14.1 s |
+
+The last two columns are wall-clock times. In both runs with faults, the first power loss hit the leading
+satellite and the time service together, and the next round followed after 8.9 and 8.3 s. The longer gaps
+had more than one fault, except for the 17.3 s of the slow replay and the 14.1 s of a one-way partition.
+Both runs are `incomplete`, since power losses took the end of a history.
+
+The last run also showed that tile traffic starved the replication. The standby took over from epoch 8
+while the leader was at epoch 22.
+
+Wrong guess: satellites kept missing their hops long after the first run's power losses, which looked like
+stale TCP connections. They were refusing plans, because of the lost gauges.
