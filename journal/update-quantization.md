@@ -79,7 +79,7 @@ The sum must stay exact, and a hop's size is fixed by the plan before any gradie
   rare class that joins does not overflow.
 - Kronecker factors are still scaled down as a whole beyond their range, which is now the largest peak. So they are
   not unbiased. They only precondition, and sketch noise would make them indefinite. Eight times the headroom
-  for them changed nothing (41.4 against 39.5 rounds, at 22 bits).
+  for them alone changed nothing (41.4 against 39.5 rounds, at 22 bits).
 
 Being unbiased was not enough: a grid that holds the largest update is coarse for the others. These are mean
 rounds over three to twelve seeds; differences below about 10% are noise.
@@ -107,3 +107,8 @@ Both directions at their defaults, against no quantization, with unmoved tiles a
 | `fedavgm`, 60 × 256, to 0.70 | 6 | 35.8 | 35.3 | none |
 | `local_soap`, 60 × 64, to 0.80 | 6 | 18.7 | 18.7 | none |
 | `kfac`, `rare_classes`, 600 × 12, to 0.85 | 9 | 22.7 | 26.8 | 18% |
+
+The last row was above the aim of 10%. On 14 seeds it took 26.9 rounds against 23.4, and 19 bits instead of 16 still
+took 26.1. The peak of a few satellites varies up to fivefold between rounds, so ranges were exceeded too often. With
+rare classes, the headroom is now 5 (2.5 for factors) at two more bits, which takes 24.6 rounds: 5% more than exact.
+The `shampoo` rows were measured before this change.

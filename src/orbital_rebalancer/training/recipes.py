@@ -20,6 +20,10 @@ DEFAULT_BITS = 8
 BITS_PER_WEIGHT_OCTAVE = 1.75
 """For each doubling of the largest class weight (journal/update-quantization.md)."""
 MAX_AUTO_UPDATE_BITS = 18
+MIN_RARE_CLASS_BITS = 4
+RARE_CLASS_HEADROOM = 5.0
+"""The peak of a few satellites with a rare class varies severalfold between rounds."""
+RARE_CLASS_HEADROOM_BITS = 2
 AUTO_ALGORITHMS = ("shampoo", "kfac", "local_soap", "local_kfac")
 TALLY_FIELDS = ("has_recovery", "whitening_power", "critical_sample_count")
 """The settings that read the tally."""
@@ -114,6 +118,9 @@ def widen_updates(recipe: Recipe, label_counts: IntArray) -> Recipe:
     if weights is None or recipe.update_bits >= MAX_AUTO_UPDATE_BITS:
         return recipe
     extra_bits = int(BITS_PER_WEIGHT_OCTAVE * np.log2(weights[totals > 0].max()))
+    if extra_bits >= MIN_RARE_CLASS_BITS:
+        recipe = msgspec.structs.replace(recipe, range_headroom=RARE_CLASS_HEADROOM)
+        extra_bits += RARE_CLASS_HEADROOM_BITS
     update_bits = min(recipe.update_bits + extra_bits, MAX_AUTO_UPDATE_BITS)
     return msgspec.structs.replace(recipe, update_bits=update_bits)
 

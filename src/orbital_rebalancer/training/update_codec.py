@@ -43,7 +43,8 @@ SCALAR_SCALE = 2**32
 SEED_COUNT = 2**24
 SAMPLE_NOISE_RATIO = 3.0
 """A typical ratio of one tile's gradient to the mean gradient of a satellite's tiles."""
-FACTOR_HEADROOM = 1.0
+FACTOR_HEADROOM_RATIO = 0.5
+"""A factor needs resolution more than range, since exceeding the range only scales it down."""
 MAX_RANGE_DECAY = 0.9
 RANGE_RAMP_ROUNDS = 4
 """The initial ranges are a guess, so ranges may shrink faster in the first rounds."""
@@ -227,7 +228,8 @@ class StochasticCodec:
         self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
     ) -> Float32Array:
         decay = min(MAX_RANGE_DECAY, 1 / (1 + (RANGE_RAMP_ROUNDS / step_count) ** 2))
-        predicted = peaks * np.where(self._is_factor, FACTOR_HEADROOM, headroom)
+        factor_headroom = max(FACTOR_HEADROOM_RATIO * headroom, 1.0)
+        predicted = peaks * np.where(self._is_factor, factor_headroom, headroom)
         predicted = np.where(peaks > 0, np.maximum(predicted, decay * ranges), ranges)
         # A multiple of MIN_PEAK is exact in fixed point, so decode recovers the range exactly.
         return np.asarray(np.ceil(predicted.clip(0, MAX_PEAK) / MIN_PEAK) * MIN_PEAK, np.float32)
