@@ -70,10 +70,16 @@ class Strategy:
             return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
 
         layout = profile.layout
-        self._options = [
-            list(map(build_option, list_recipes(scenario, layout, world, label_counts, key)))
-            for key in (False, True)
-        ]
+        ground_options, orbit_options = (
+            {
+                recipe.algorithm: build_option(recipe)
+                for recipe in list_recipes(scenario, layout, world, label_counts, is_in_orbit)
+            }
+            for is_in_orbit in (False, True)
+        )
+        self._algorithms = set(ground_options), set(orbit_options)
+        # Only the ground has all candidates, and an option_index names one algorithm for both.
+        self._options = [*ground_options.values()], [*(ground_options | orbit_options).values()]
 
     def get_option(self, action: Action) -> TrainingOption:
         return self._options[action.is_in_orbit][action.option_index]
@@ -145,6 +151,7 @@ class Strategy:
         indices = [
             index
             for index, (recipe, _, _) in enumerate(self._options[is_in_orbit])
+            if recipe.algorithm in self._algorithms[is_in_orbit]
             if is_open
             or index == state.decision.action.option_index
             or sends_one_gradient(recipe.algorithm)
