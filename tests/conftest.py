@@ -13,13 +13,20 @@ loader.BUILTIN_SCENARIO_PATH = TEST_SCENARIO_PATH
 DATA_DIRECTORY = Path(
     os.environ.get("ORBITAL_REBALANCER_TEST_DATA", Path(__file__).parents[2] / "shared" / "data")
 )
-SLOW_DIRECTORIES = ("simulation", "cluster", "cli", "experiments", "runs", "report", "planning")
+SLOW_FILES = ("test_builtin_scenario.py", "test_docs.py", "test_calibrate.py")
+SLOW_DIRECTORIES = ("simulation", "cluster", "report", "cli", "experiments", "runs", "planning")
+UNGROUPED_NAMES = {*SLOW_FILES, "simulation", "cluster", "experiments"}
+"""Any worker runs a test of these. Each other file stays on one worker, to share its fixtures."""
 
 
+@pytest.hookimpl(tryfirst=True)  # pytest-xdist reads the markers in its own hook
 def pytest_collection_modifyitems(items):
-    """Start the slowest files first, so that all pytest-xdist workers finish together."""
-    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
-    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+    """Start the slowest tests first, so that all pytest-xdist workers finish together."""
+    ranks = {name: rank for rank, name in enumerate(SLOW_FILES + SLOW_DIRECTORIES)}
+    items.sort(key=lambda item: min(ranks.get(name, len(ranks)) for name in item.path.parts[-2:]))
+    for item in items:
+        if UNGROUPED_NAMES.isdisjoint(item.path.parts[-2:]):
+            item.add_marker(pytest.mark.xdist_group("/".join(item.path.parts[-2:])))
 
 
 @pytest.fixture(scope="session")

@@ -15,14 +15,23 @@ from orbital_rebalancer.cli.main import COMMANDS
 
 ROOT = Path(__file__).parents[2]
 DOCS_DIRECTORY = ROOT / "docs"
-SHELL_PAGES = "checker cli constellation experiments faults models planning tutorial"
+SHELL_PAGES = "checker cli constellation experiments faults models orbit tutorial"
 
 
 def read_blocks(page, language):
     text = (DOCS_DIRECTORY / page).read_text()
     blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.DOTALL | re.MULTILINE)
     assert blocks
-    return "".join(blocks)
+    return blocks
+
+
+def read_shell_scripts():
+    """Return one script per page, but one per block of planning.md, whose blocks share no file."""
+    blocks = read_blocks("planning.md", "sh")
+    scripts = {f"planning-{index}": block for index, block in enumerate(blocks)}
+    return scripts | {
+        page: "".join(read_blocks(f"{page}.md", "sh")) for page in SHELL_PAGES.split()
+    }
 
 
 def run_example(command, directory):
@@ -53,9 +62,9 @@ def list_anchors(path):
     return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
 
 
-@pytest.mark.parametrize("page", SHELL_PAGES.split())
-def test_shell_examples_succeed(page, tmp_path):
-    script = read_blocks(f"{page}.md", "sh")
+@pytest.mark.parametrize("name", read_shell_scripts())
+def test_shell_examples_succeed(name, tmp_path):
+    script = read_shell_scripts()[name]
     if "custom_model" in script:
         pytest.importorskip("torch")
     create_placeholders(script, tmp_path)
@@ -64,7 +73,7 @@ def test_shell_examples_succeed(page, tmp_path):
 
 @pytest.mark.parametrize("page", ["cli", "run-directory"])
 def test_python_examples_succeed_in_a_script_without_a_main_guard(page, tmp_path):
-    script = read_blocks(f"{page}.md", "python")
+    script = "".join(read_blocks(f"{page}.md", "python"))
     create_placeholders(script, tmp_path)
     (tmp_path / "script.py").write_text(script)
     run_example([sys.executable, "script.py"], tmp_path)
