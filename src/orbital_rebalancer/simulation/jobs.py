@@ -23,8 +23,8 @@ from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
-OVERESTIMATE_WH = 0.3
-"""The energy of about three rounds."""
+OVERESTIMATE_WH = 1.0
+"""The energy of about ten rounds, which is more than the planner keeps in reserve."""
 
 _COMMON: dict[str, Any] = {
     "constellation.planes": 3,
