@@ -19,6 +19,7 @@ def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_ti
         end_s=end_s,
         missed_update_count=2 - contributor_count,
         phases_s=np.array([0, 0, 0, recovery_s, 0 if contributor_count else 10]),
+        reported=~np.array(silent, bool),
         is_unavailable=np.array(silent, bool),
         trainer_count=2,
         contributor_count=contributor_count,

@@ -76,9 +76,11 @@ def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> sli
     bounds_s = fault.time_s, fault.time_s + get_active_duration(fault)
     first, last = (np.searchsorted(times_s, bounds_s, "right") - 1).tolist()
     satellites = [target for target in fault.targets if target < run.satellite_count]
-    while last < len(run.epochs) and (
-        satellites := [index for index in satellites if run.epochs[last].is_unavailable[index]]
-    ):
+    for epoch in run.epochs[last:]:
+        # The log has a disk fault's lost tiles only after the satellite's next report.
+        is_affected = epoch.is_unavailable | (~epoch.reported & fault.kind.endswith("_disk"))
+        if not (satellites := [index for index in satellites if is_affected[index]]):
+            break
         last += 1
     return slice(first, last + 1)
 

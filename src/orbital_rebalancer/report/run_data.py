@@ -41,6 +41,7 @@ class EpochData(NamedTuple):
     """The epoch's duration, split by PHASE_NAMES."""
     levels_wh: FloatArray
     min_levels_wh: FloatArray
+    reported: BoolArray
     silent: BoolArray
     is_unavailable: BoolArray
     """Satellites that are silent, or have lost all of their tiles."""
@@ -164,6 +165,7 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
         phases_s=_split_duration(epoch),
         levels_wh=commit.levels_wh.copy(),  # a view would keep the whole log entry in memory
         min_levels_wh=commit.min_levels_wh.copy(),
+        reported=commit.reported.copy(),
         silent=commit.silent.copy(),
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
         trainer_count=len(epoch.plans[0].schedule.training),
