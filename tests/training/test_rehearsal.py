@@ -10,7 +10,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.rehearsal import rehearse_training
+from orbital_rebalancer.training.rehearsal import validate_training
 from orbital_rebalancer.training.trainer import build_trainer
 
 torch = pytest.importorskip("torch")
@@ -73,17 +73,17 @@ class FatalBackward(Baseline):
         return features
 
 
-def rehearse_factory(monkeypatch, factory):
+def validate_factory(monkeypatch, factory):
     monkeypatch.setitem(sys.modules, "user_models", SimpleNamespace(build=factory))
     scenario = load_scenario(None, {"training.model": "user_models:build"})
     trainer = build_trainer(scenario, SPEC)
-    rehearse_training(scenario, trainer, SPEC, TILES, np.arange(30) % 3)
+    validate_training(scenario, trainer, SPEC, TILES, np.arange(30) % 3)
     return trainer
 
 
 @pytest.mark.parametrize("factory", [Baseline, MixedPrecision, ExtraState])
 def test_a_sound_module_passes_without_training_in_this_process(monkeypatch, factory):
-    assert rehearse_factory(monkeypatch, factory).model.loss == 0
+    assert validate_factory(monkeypatch, factory).model.loss == 0
 
 
 @pytest.mark.parametrize(
@@ -97,7 +97,7 @@ def test_a_sound_module_passes_without_training_in_this_process(monkeypatch, fac
 )
 def test_a_module_that_would_fail_later_is_refused(monkeypatch, factory, message):
     with pytest.raises(InputError, match=f"training.model = 'user_models:build': .*{message}"):
-        rehearse_factory(monkeypatch, factory)
+        validate_factory(monkeypatch, factory)
 
 
 def test_no_forked_process_calls_a_factory_that_loads_weights(monkeypatch):
@@ -109,5 +109,5 @@ def test_no_forked_process_calls_a_factory_that_loads_weights(monkeypatch):
         module.load_state_dict(state)
         return module
 
-    trainer = rehearse_factory(monkeypatch, load_weights)
+    trainer = validate_factory(monkeypatch, load_weights)
     assert np.array_equal(call_in_worker(lambda: trainer.initialize(1)), trainer.initialize(0))

@@ -7,7 +7,7 @@ from round_support import SPEC
 from orbital_rebalancer.training.augmentation import orient_randomly
 from orbital_rebalancer.training.replay import CAPACITY_ROUNDS, ReplayRound, ReplayTable
 
-PLENTIFUL = ReplayRound(0.6, [0, 5000, 10_000], np.array([60, 60]))
+REPLAY_ROUND = ReplayRound(0.6, [0, 5000, 10_000], np.array([60, 60]))
 
 
 def test_replay_prefers_high_errors_and_takes_only_usable_tiles():
@@ -15,7 +15,7 @@ def test_replay_prefers_high_errors_and_takes_only_usable_tiles():
     table = ReplayTable().add_round(tile_ids, (tile_ids % 2).astype(np.float32))
     drawn_ids = np.arange(5000, 5010)
     chosen = np.ravel(
-        [table.substitute_tiles(drawn_ids, tile_ids < 500, PLENTIFUL, rng) for _ in range(200)]
+        [table.substitute_tiles(drawn_ids, tile_ids < 500, REPLAY_ROUND, rng) for _ in range(200)]
     )
     repeated = chosen[chosen < 5000]
     assert len(repeated) / len(chosen) == pytest.approx(0.6)
@@ -28,7 +28,7 @@ def test_no_tile_is_used_twice_in_a_round_and_the_table_is_bounded(tile_count):
     rng, table = np.random.default_rng(0), ReplayTable()
     for _ in range(200):
         drawn_ids = rng.choice(tile_count, 10, replace=False)
-        tile_ids = table.substitute_tiles(drawn_ids, table.tile_ids >= 0, PLENTIFUL, rng)
+        tile_ids = table.substitute_tiles(drawn_ids, table.tile_ids >= 0, REPLAY_ROUND, rng)
         assert len(set(tile_ids)) == len(tile_ids) == 10
         table = table.add_round(tile_ids, rng.random(10, np.float32))
         table = ReplayTable.from_state(table.to_state())
@@ -39,7 +39,7 @@ def test_no_tile_is_used_twice_in_a_round_and_the_table_is_bounded(tile_count):
 def test_a_scarce_class_keeps_a_draw(planned_count, min_kept_count):
     rng, drawn_ids = np.random.default_rng(0), np.array([5000, 5001])
     table = ReplayTable().add_round(np.arange(100), np.ones(100, np.float32))
-    replay_round = PLENTIFUL._replace(class_counts=np.array([60, planned_count]))
+    replay_round = REPLAY_ROUND._replace(class_counts=np.array([60, planned_count]))
     rounds = [
         table.substitute_tiles(drawn_ids, table.ages > 0, replay_round, rng) for _ in range(50)
     ]

@@ -109,7 +109,7 @@ class CostModel:
         for period, (first_s, last_s) in enumerate(pairwise(self.cohorts.active_bounds_s.tolist())):
             duration_s, earlier_counts, unmoved_share = last_s - first_s, counts, 0.0
             if last_s > self.planning_s and has_move:
-                counts, energy_wh, time_share = self._move(action, period, counts, spent_wh)
+                counts, energy_wh, time_share = self._predict_move(action, period, counts, spent_wh)
                 if counts is not earlier_counts:
                     delay_s = max(self.planning_s + round_s - first_s, 0)
                     unmoved_share = min(delay_s / duration_s + time_share / 2, 1)
@@ -185,7 +185,7 @@ class CostModel:
         """Per class: what each member of a typical cohort would hold if it had all the tiles."""
         return np.asarray(self.snapshot.held_counts.sum(0) / self._cohort_size)
 
-    def _move(
+    def _predict_move(
         self, action: Action, period: int, counts: FloatArray, spent_wh: FloatArray
     ) -> tuple[FloatArray, FloatArray, float]:
         """Return the counts after the period, and its transfers' energy and share of the time."""

@@ -131,7 +131,9 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             )
             recency = recency[predecessors[slot]]
         if leader is None:
-            is_new = _spread(labels, np.isfinite(progress) | (timeline.uplink_bps[slot] > 0))
+            is_new = _mark_components(
+                labels, np.isfinite(progress) | (timeline.uplink_bps[slot] > 0)
+            )
             values = _compute_values(model, progress, stocks)
             is_new &= values < _compute_values(model, 0.0, model.own_stocks)
             progress[is_new], recency[is_new], predecessors[slot, is_new] = 0.0, model.recency, -1
@@ -180,7 +182,8 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     )
 
 
-def _spread(labels: IntArray, mask: BoolArray) -> BoolArray:
+def _mark_components(labels: IntArray, mask: BoolArray) -> BoolArray:
+    """Return the satellites that share a label with one of mask."""
     return np.asarray(np.bincount(labels, mask)[labels] > 0)
 
 

@@ -15,7 +15,7 @@ SEGMENT_BOUNDS = np.array([0, 1 / 16, 1 / 4, 1 / 2, 1])
 _TINY = 1e-9
 
 
-class Delivery(NamedTuple):
+class DeliveryEstimate(NamedTuple):
     """What one period's links achieve."""
 
     count_changes: FloatArray
@@ -26,7 +26,7 @@ class Delivery(NamedTuple):
 
 def estimate_delivery(
     surpluses: FloatArray, capacities: csr_array, hop_limits: FloatArray, free_counts: FloatArray
-) -> Delivery:
+) -> DeliveryEstimate:
     """Serve the negative surpluses[N, C] from the positive ones, over capacities[target, source].
 
     The tiles are bounded by the receivers' storage and links, by the links out of each class's
@@ -54,7 +54,7 @@ def estimate_delivery(
     load = hop_count / (link_counts.sum() + _TINY)
     requests /= max(load, 1)
     time_share = max(load, (requests.sum(0) / (cut_counts + _TINY)).max())
-    return Delivery(
+    return DeliveryEstimate(
         requests - offers * (requests.sum(0) / (offers.sum(0) + _TINY)),
         link_counts * min(load, 1),
         min(time_share, 1) if requests.sum() > 0.9 * requested_count else 1.0,

@@ -286,7 +286,7 @@ class Planner:
         draft = (
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
-        if draft and not self._is_useless(snapshot, state, draft):
+        if draft and not self._should_skip_round(snapshot, state, draft):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)
@@ -296,7 +296,9 @@ class Planner:
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
 
-    def _is_useless(self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft) -> bool:
+    def _should_skip_round(
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
+    ) -> bool:
         """Return whether the round would only overfit. In orbit, thousands could follow."""
         if state.has_exhausted_tiles(draft, snapshot.held_counts):
             return True

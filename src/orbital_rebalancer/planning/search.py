@@ -65,7 +65,7 @@ class Search:
                 starts = [ideal._replace(target_name=name) for name in fixed_targets]
                 for name in [None] if may_plan_moves else fixed_targets:
                     starts += self._list_floors(ideal._replace(target_name=name))
-                best = min(best, self._descend(starts or [best]), key=self.compute_cost)
+                best = min(best, self._find_local_minimum(starts or [best]), key=self.compute_cost)
         return Decision(
             best,
             self.predict_outcome(best),
@@ -93,7 +93,7 @@ class Search:
         )
         # The cost has one minimum per group of similar satellites.
         shares = (1.0, 1 / 4, 1 / 32) if self._may_select_trainers(action) else (1.0,)
-        return self._descend(action._replace(trainer_share=share) for share in shares)
+        return self._find_local_minimum(action._replace(trainer_share=share) for share in shares)
 
     def _list_floors(self, ideal: Action) -> Iterator[Action]:
         highest = min(self.models[ideal.is_in_orbit].max_floor_counts.max(), 4096)
@@ -101,7 +101,7 @@ class Search:
             for share in (1.0, 1 / 8) if self._may_select_trainers(ideal) else (1.0,):
                 yield ideal._replace(floor_count=floor_count, trainer_share=share)
 
-    def _descend(self, starts: Iterable[Action]) -> Action:
+    def _find_local_minimum(self, starts: Iterable[Action]) -> Action:
         """Return the local minimum that is reached from the best of starts."""
         action = min(starts, key=self.compute_cost)
         while (

@@ -25,7 +25,7 @@ class MoveReason(msgspec.Struct, frozen=True, kw_only=True):
     delivery_s: float
     """Time until the last tile arrives."""
     delays_training: bool = False
-    """Whether the first round should wait for the tiles."""
+    """Set only in logs of format version 2, where a first round could wait for the tiles."""
 
     def format_sentence(self) -> str:
         return (

@@ -24,7 +24,7 @@ from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
 from orbital_rebalancer.scenario.faults import Fault, read_faults
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
-from orbital_rebalancer.training.rehearsal import build_rehearsed_trainer
+from orbital_rebalancer.training.rehearsal import build_validated_trainer
 from orbital_rebalancer.training.trainer import Trainer
 
 MAX_PLANNED_CLASS_COUNT = 300
@@ -52,8 +52,8 @@ class Inputs:
 
     @cached_property
     def trainer(self) -> Trainer:
-        """Raises InputError if the model fails its rehearsal."""
-        return build_rehearsed_trainer(self.scenario, self.dataset)
+        """Raises InputError if the model fails validate_training."""
+        return build_validated_trainer(self.scenario, self.dataset)
 
     @cached_property
     def pilot(self) -> Pilot | None:

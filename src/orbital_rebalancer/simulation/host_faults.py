@@ -66,7 +66,7 @@ def _stop_log(simulation: HostSimulation, host: SimulatedHost, rng: Random) -> N
         peer.has_log_access = False
 
 
-HARMLESS_FAULTS: tuple[HostFault, ...] = (_stop_heartbeats, _load_all_hosts, _stop_log)
+BENIGN_FAULTS: tuple[HostFault, ...] = (_stop_heartbeats, _load_all_hosts, _stop_log)
 """These must neither change the leader nor exclude a host."""
 HOST_FAULTS: tuple[HostFault, ...] = (
     _crash_host,
@@ -75,7 +75,7 @@ HOST_FAULTS: tuple[HostFault, ...] = (
     _cut_log_access,
     _slow_disk,
     _pause_satellite,
-    *HARMLESS_FAULTS,
+    *BENIGN_FAULTS,
 )
 
 
@@ -111,10 +111,10 @@ def run_host_seed(seed: int) -> list[str]:
         failures.append(f"{commit_count=} after the fault, on {sorted(simulation.last_members)}")
     if simulation.min_member_count <= host_count // 2:
         failures.append(f"a round began on {simulation.min_member_count} of {host_count} hosts")
-    is_harmless = apply_fault in HARMLESS_FAULTS
-    if simulation.leadership.term > (1 if is_harmless else 3):
+    is_benign = apply_fault in BENIGN_FAULTS
+    if simulation.leadership.term > (1 if is_benign else 3):
         failures.append(f"the log is at term {simulation.leadership.term}")
-    if is_harmless and simulation.excluded_hosts:
+    if is_benign and simulation.excluded_hosts:
         failures.append(f"the healthy hosts {sorted(simulation.excluded_hosts)} were left out")
     return [f"{apply_fault.__name__.lstrip('_')}: {failure}" for failure in failures]
 

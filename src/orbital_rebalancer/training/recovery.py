@@ -34,9 +34,9 @@ TIMEOUT_BLOCK_COUNTS = ((4.0, 1), (UNSTABLE_LOSS_RATIO, 3), (0.0, 20))
 """By the loss over the baseline: how many unhealthy blocks without a new minimum are divergence."""
 MIN_LOSS_DECREASE = 0.01
 MIX_DECAY = 0.8
-MAX_FAMILIAR_RATIO = 2.0
+MAX_SHARE_RATIO = 2.0
 MAX_NOVEL_SHARE = 0.02
-"""A block is novel if more of it exceeds MAX_FAMILIAR_RATIO times each class's recent share."""
+"""A block is novel if more of it exceeds MAX_SHARE_RATIO times each class's recent share."""
 MIN_PRIOR_LOSS = 0.1
 """Below it a block has about one class, and its loss says nothing about the model."""
 
@@ -62,7 +62,9 @@ class _Monitor:
     stalled_block_count: float = 0
     """Unhealthy blocks since min_loss, which is 0 unless the last block was unhealthy."""
 
-    def judge_block(self, loss: float, prior_loss: float, is_novel: bool, class_count: int) -> bool:
+    def detect_divergence(
+        self, loss: float, prior_loss: float, is_novel: bool, class_count: int
+    ) -> bool:
         """Return whether training has diverged."""
         if loss < MAX_HEALTHY_LOSS_RATIO * prior_loss:
             self._add_healthy_block()
@@ -117,7 +119,7 @@ def supervise_round(
             means = tensors.pop("block") / sample_count
             (block_loss, prior_loss), mix = means[:2].tolist(), means[2:]
             is_novel = _update_recent_mix(tensors, mix)
-            has_diverged = monitor.judge_block(block_loss, prior_loss, is_novel, len(mix))
+            has_diverged = monitor.detect_divergence(block_loss, prior_loss, is_novel, len(mix))
             if block_loss < MAX_HEALTHY_LOSS_RATIO * prior_loss:
                 tensors["best_parameters"] = get_published_parameters(previous)
     if has_diverged:
@@ -131,4 +133,4 @@ def _update_recent_mix(tensors: ServerState, mix: FloatArray) -> bool:
     """Add a block's class mix to the moving average tensors["mix"]. Return whether it is novel."""
     recent_mix = tensors.get("mix", np.zeros_like(mix))
     tensors["mix"] = mix + MIX_DECAY * (tensors.get("mix", mix) - mix)
-    return bool(np.maximum(mix - MAX_FAMILIAR_RATIO * recent_mix, 0).sum() > MAX_NOVEL_SHARE)
+    return bool(np.maximum(mix - MAX_SHARE_RATIO * recent_mix, 0).sum() > MAX_NOVEL_SHARE)

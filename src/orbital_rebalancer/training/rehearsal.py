@@ -27,26 +27,26 @@ from orbital_rebalancer.training.server_state import ServerState, initialize_sta
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 SAMPLE_COUNTS = (9, 1)
-"""Of the rehearsal's satellites."""
+"""The samples of each satellite in the trial round."""
 WARM_UP_COUNT = 5
 """Rounds for each recipe. CPython 3.11 specializes a function in its eighth call."""
 
 
-def build_rehearsed_trainer(scenario: Scenario, dataset: Dataset) -> Trainer:
-    """Return the scenario's trainer, once it has passed rehearse_training."""
+def build_validated_trainer(scenario: Scenario, dataset: Dataset) -> Trainer:
+    """Return the scenario's trainer, once it has passed validate_training."""
     trainer, validation = build_trainer(scenario, dataset.spec), dataset.validation
-    rehearse_training(scenario, trainer, dataset.spec, validation.tiles, validation.labels)
+    validate_training(scenario, trainer, dataset.spec, validation.tiles, validation.labels)
     return trainer
 
 
-def rehearse_training(
+def validate_training(
     scenario: Scenario, trainer: Trainer, spec: TileSpec, tiles: ByteArray, labels: IntArray
 ) -> None:
     """Run one round of each candidate recipe, an evaluation, an export and a reload.
 
     Raise InputError if a stage fails. All of it runs in a forked child whose results are
     discarded, so the caller has run no backward pass and can still fork.
-    Built-in models with built-in algorithms need no rehearsal.
+    Built-in models with built-in algorithms are not validated.
     """
     if not any(map(is_import_path, (scenario.training.model, scenario.training.algorithm))):
         return

@@ -21,7 +21,7 @@ RAMP_ROUNDS = 16
 """The replayed share is full once the table holds this many rounds of samples."""
 MIN_CAPACITY = 256
 CAPACITY_ROUNDS = 32
-MIN_PLENTIFUL_SAMPLE_COUNT = 10
+MIN_FREQUENT_SAMPLE_COUNT = 10
 
 
 class ReplayRound(NamedTuple):
@@ -37,7 +37,7 @@ class ReplayRound(NamedTuple):
     def list_replaceable_draws(self, sorted_ids: IntArray) -> IntArray:
         """A satellite keeps one draw of each scarce class, so that the round covers that class."""
         labels = self.find_labels(sorted_ids)
-        is_replaceable = self.class_counts[labels] >= MIN_PLENTIFUL_SAMPLE_COUNT
+        is_replaceable = self.class_counts[labels] >= MIN_FREQUENT_SAMPLE_COUNT
         is_replaceable[1:] |= labels[1:] == labels[:-1]
         return np.flatnonzero(is_replaceable)
 

@@ -269,8 +269,8 @@ def _is_connected(search: ForestSearch) -> bool:
     if len(arrivals_s) == 0:
         return False
     hop_s = float(np.median(links.compute_durations(cost.broadcast_bits) + links.light_s))
-    is_prompt = arrivals_s <= arrivals_s.min() + CONNECTED_HOP_COUNT * (hop_s + SLACK_S)
-    return bool(is_prompt.sum() >= CONNECTED_SHARE * search.roles.may_join.sum())
+    is_reached = arrivals_s <= arrivals_s.min() + CONNECTED_HOP_COUNT * (hop_s + SLACK_S)
+    return bool(is_reached.sum() >= CONNECTED_SHARE * search.roles.may_join.sum())
 
 
 def _select_participants(

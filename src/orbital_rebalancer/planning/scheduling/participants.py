@@ -24,19 +24,20 @@ def choose_participants(
 ) -> tuple[BoolArray, float]:
     """Return the satellites that draw their samples[N, C], and the predicted rounds.
 
-    Satellites take turns at random, and holders of rare classes more often. If the most balanced
+    Satellites are drawn at random, and holders of rare classes more often. If the most balanced
     satellites alone need fewer rounds than all together, they are chosen instead.
     """
     available = np.flatnonzero(samples.any(1))
     mixes = samples[available] / samples[available].sum(1, keepdims=True)
     weights = (mixes / np.maximum(mixes.sum(0), np.finfo(float).tiny)).sum(1)
-    turns = rng.exponential(1 / weights)
-    # Rounding makes equally balanced satellites take turns too.
+    sampling_keys = rng.exponential(1 / weights)
+    # Rounding lets sampling_keys break the ties between about equally balanced satellites.
     imbalances = np.round(np.log2((mixes**2).sum(1)) * 8)
     predict_rounds = bind_samples(predictor, samples)
-    rotated = _choose_prefix(predict_rounds, samples, available[turns.argsort()])
-    balanced = _choose_prefix(predict_rounds, samples, available[np.lexsort((turns, imbalances))])
-    return balanced if ROUNDS_TOLERANCE**2 * balanced[1] < rotated[1] else rotated
+    sampled = _choose_prefix(predict_rounds, samples, available[sampling_keys.argsort()])
+    balanced_order = available[np.lexsort((sampling_keys, imbalances))]
+    balanced = _choose_prefix(predict_rounds, samples, balanced_order)
+    return balanced if ROUNDS_TOLERANCE**2 * balanced[1] < sampled[1] else sampled
 
 
 def _choose_prefix(

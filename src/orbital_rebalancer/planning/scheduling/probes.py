@@ -24,8 +24,8 @@ def build_probe_hops(
         return levels[0]
     is_silent = np.zeros(len(world.node_names), bool)
     is_silent[: world.satellite_count] = snapshot.silent
-    healed = msgspec.structs.replace(snapshot, failed_links=())
-    links = get_leader_links(world, healed, snapshot.time_s, forest.deadline_s)
+    without_failures = msgspec.structs.replace(snapshot, failed_links=())
+    links = get_leader_links(world, without_failures, snapshot.time_s, forest.deadline_s)
     arrivals_s, departures_s = forest.arrivals_s.copy(), forest.departures_s.copy()
     forest = forest._replace(arrivals_s=arrivals_s, departures_s=departures_s)
     while len(hops := _attach_leaves(world, links, forest, is_silent, spare_wh, snapshot.epoch)):

@@ -30,7 +30,7 @@ MAX_PARCEL_WH = 0.2
 STANDBY_ROUND_COUNT = 15
 """Standbys and their relays have the energy for this many rounds in that role."""
 
-INCUMBENT_HOP_COUNT = 3
+HYSTERESIS_HOP_COUNT = 3
 """A standby keeps its role unless another satellite is over this many hops nearer."""
 
 
@@ -92,6 +92,6 @@ def choose_standbys(
     hop_counts = dijkstra(mesh, indices=[snapshot.leader], unweighted=True)[0]
     is_candidate = np.isfinite(hop_counts) & (hop_counts > 0) & is_redundant
     is_candidate[list(snapshot.unconfirmed)] = False
-    hop_counts[list(snapshot.standbys)] -= INCUMBENT_HOP_COUNT + 0.5
+    hop_counts[list(snapshot.standbys)] -= HYSTERESIS_HOP_COUNT + 0.5
     order = hop_counts.argsort(kind="stable")
     return tuple(order[is_candidate[order]][:STANDBY_COUNT].tolist())
