@@ -1,5 +1,4 @@
 import json
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,8 +11,6 @@ from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 from orbital_rebalancer.training.recipes import build_recipe
-
-EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "custom_predictor.py"
 
 
 def build_image_predictor(class_count=10, **settings):

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from orbital_rebalancer.training.checkpoint import (
-    count_checkpoint_bytes,
     decode_checkpoint,
     encode_checkpoint,
 )
@@ -108,7 +107,7 @@ def test_checkpoint_bounds_each_weight_and_omits_frozen_ones(bits):
     parameters, initial = draw_vector(0), draw_vector(1)
     MATRIX.get_weight(parameters)[:] *= np.logspace(-4, 2, MATRIX.output_count)
     data = encode_checkpoint(LAYOUT, parameters, bits)
-    assert len(data) == count_checkpoint_bytes(LAYOUT, bits) <= 2360 * bits / 8 + 40 + 4 * 48
+    assert len(data) == GridCodec(LAYOUT, bits).byte_count <= 2360 * bits / 8 + 40 + 4 * 48
     decoded = decode_checkpoint(LAYOUT, data, bits, initial)
     assert np.array_equal(decoded[FROZEN], initial[FROZEN])
     assert np.array_equal(decoded[2365:], parameters[2365:])

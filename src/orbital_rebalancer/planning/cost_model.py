@@ -20,10 +20,9 @@ from orbital_rebalancer.planning.scheduling.standbys import compute_step_duratio
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.prediction.progress import limit_progress
-from orbital_rebalancer.records.recipe import FLOAT_BITS
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.checkpoint import CHECKPOINT_BITS
+from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
 MIN_TRAINER_COUNT = 8
@@ -47,7 +46,7 @@ def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
 
 def count_final_bits(scenario: Scenario) -> float:
     """Return the size of two checkpoints. The first of the last three is already under way."""
-    return 2 * 8 * scenario.training.model_bytes * CHECKPOINT_BITS / FLOAT_BITS
+    return 2 * 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
 
 
 def count_distinct_tiles(

@@ -1,15 +1,13 @@
 """The published model as a leading satellite sends it to the ground."""
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.records.recipe import FLOAT_BITS
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model_codec import GridCodec
 
 CHECKPOINT_BITS = 8
 """The narrowest width that costs no accuracy (journal/broadcast-quantization.md)."""
-
-
-def count_checkpoint_bytes(layout: ParameterLayout, bits: int) -> int:
-    return GridCodec(layout, bits).byte_count
+CHECKPOINT_SIZE_RATIO = CHECKPOINT_BITS / FLOAT_BITS
 
 
 def encode_checkpoint(layout: ParameterLayout, parameters: Float32Array, bits: int) -> ByteArray:

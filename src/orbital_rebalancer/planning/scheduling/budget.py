@@ -9,10 +9,9 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.forest import Forest, Roles
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
-from orbital_rebalancer.records.recipe import FLOAT_BITS
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
-from orbital_rebalancer.training.checkpoint import CHECKPOINT_BITS
+from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
 from orbital_rebalancer.training.cost import RoundCost
 
 SLACK_WH = 1e-6
@@ -143,7 +142,7 @@ class EnergyBudget:
             rows = rows[
                 (rows["source"] < world.satellite_count) & (rows["target"] >= world.satellite_count)
             ]
-            bits = RESERVED_CHECKPOINT_COUNT * self._model_bits * CHECKPOINT_BITS / FLOAT_BITS
+            bits = RESERVED_CHECKPOINT_COUNT * self._model_bits * CHECKPOINT_SIZE_RATIO
             durations_s = np.zeros(world.satellite_count)
             np.maximum.at(durations_s, rows["source"], bits / rows["rate_bps"])
             capacities_wh = world.energy.battery_wh - world.energy.reserve_wh
