@@ -63,8 +63,10 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
 - **A relay factor of 1/sqrt(trainer share).** It made every energy budget look infeasible. The measured factor is 1.2 for an eighth.
 - **A built-in scenario with a connected mesh.** `full` serves the rarest class first and then uses only spare energy, so it tied
   with `planned`. In a split mesh, three seeds took 704, 663 and 840 s, against 1,432, 1,381 and 3,505 s for `full` and
-  13,105, 4,101 and 4,717 s for `none`. Under the final rules `planned` is unchanged, but `full` takes 5,811 to 6,983 s and
-  `none` 10,051 to 24,280 s. **The earlier figures are the fair baselines.** I did not find which rule weakened them.
+  13,105, 4,101 and 4,717 s for `none`.
+- **A margin against the lease only.** It put `none` and `full` on the ground in that mesh, which made them three to four times
+  slower (14,843 s against 4,600 s; 6,983 s against 1,697 s), and so overstated the gain from moving. The cost model is as optimistic about
+  ground-led rounds that outlast a pass: 19,881 s in `pairwise`, where their schedules take 47,980 s. `multi_pass_ratio` corrects that.
 
 ## Results
 | Job | Result |

@@ -21,6 +21,7 @@ from orbital_rebalancer.planning.cost_model import select_trainers
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 AUTO = {
@@ -187,3 +188,28 @@ def test_a_cohort_in_orbit_waits_for_classes_without_which_it_makes_no_progress(
     case = build_table_world(2, contacts, overrides | {"training.target_accuracy": 0.85})
     schedules, _ = run_epochs(*case, label_counts, 100)
     assert sum(len(epoch.training) for epoch in schedules if epoch.deadline_s < 4000) < 85
+
+
+def test_the_lease_of_a_pretrained_model_waits_for_its_weights():
+    contacts = [(1, 0, 0, 9000, 1e6), (0, 1, 0, 9000, 1e9)]
+    scenario, world = build_table_world(1, contacts, AUTO | {"training.aggregator": "orbit"})
+    profile = build_profile(scenario)
+    profile = msgspec.structs.replace(profile, layout=replace(profile.layout, is_pretrained=True))
+    forecast = forecast_run(scenario, world, np.full((1, 10), 2000), CLASS_NAMES, profile)
+    assert 800 < forecast.phases[0].start_s < 850
+
+
+def test_a_fixed_policy_leads_from_orbit_if_ground_rounds_would_outlast_a_pass():
+    overrides = {
+        "planner.policy": "full",
+        "training.aggregator": "auto",
+        "training.tiles_per_s": 50,
+        "data.tile_bytes": 27e6,
+        "links.max_range_km": 9000,
+        "links.terminal_count": 2,
+        "ground.rate_bps": 5e6,
+        "ground.uplink_rate_bps": 100e3,
+        "ground.terminal_count": 1,
+    }
+    inputs = load_inputs(load_scenario(None, overrides))
+    assert decide_first(inputs.scenario, inputs.world, inputs.label_counts).action.is_in_orbit

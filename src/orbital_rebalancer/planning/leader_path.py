@@ -44,6 +44,8 @@ class LeaderPath(msgspec.Struct, frozen=True):
     """The size of a handover."""
     milestones_s: tuple[float, ...] = ()
     """The times that divide the remaining progress into equal parts."""
+    uplink_s: float = 0.0
+    """The time that pretrained weights add to the lease."""
     stock_count: float = 0.0
     """Tiles of each class that should travel with the leader."""
     supply_s: float = 0.0

@@ -85,7 +85,10 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     )
     if schedule.successor is None:
         return snapshot
-    bits = LEASE_BITS if snapshot.leader is None else decode_state(snapshot).path.state_bits
+    path = decode_state(snapshot).path
+    bits = LEASE_BITS if snapshot.leader is None else path.state_bits
+    if path.uplink_s:
+        snapshot = delay_snapshot(snapshot, world, path.uplink_s)
     for max_wait_s in 60.0, 2 * float(world.energy.period_s.max()):
         arrival_s = estimate_handover_arrival(world, snapshot, schedule.successor, bits, max_wait_s)
         if arrival_s < np.inf:

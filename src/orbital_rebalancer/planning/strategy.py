@@ -20,11 +20,13 @@ from orbital_rebalancer.planning.policies.registry import build_policy, get_init
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.search import Search
+from orbital_rebalancer.planning.snapshots import delay_snapshot
 from orbital_rebalancer.planning.supply import explain_supply
 from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_min_sample_count
+from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -70,6 +72,7 @@ class Strategy:
             return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
 
         layout = profile.layout
+        self._lease_bits = layout.is_pretrained * 8 * scenario.training.model_bytes
         ground_options, orbit_options = (
             {
                 recipe.algorithm: build_option(recipe)
@@ -117,6 +120,13 @@ class Strategy:
             model, path_s = search.models[True], state.path.finish_s - snapshot.time_s
             if path_s * math.exp(model.lease_risk) < decision.outcome.time_s:
                 return self._constrain_search(snapshot, state, Search({True: model}))
+        outlasts_pass = decision.outcome.round_s > self._scenario.training.contact_wait_s
+        if outlasts_pass and True in search.models and not decision.action.is_in_orbit:
+            model = search.models[True]
+            in_orbit = self._constrain_search(snapshot, state, Search({True: model}))
+            ground_s = TUNING.multi_pass_ratio * decision.outcome.time_s
+            if in_orbit.outcome.time_s * math.exp(model.lease_risk) < ground_s:
+                return in_orbit
         return decision
 
     def build_search(self, snapshot: PlannerInput, state: PlannerState, time_s: float) -> Search:
@@ -231,7 +241,14 @@ class Strategy:
     def _update_path(self, snapshot: PlannerInput, state: PlannerState) -> None:
         index = state.decision.action.option_index
         _, predictor, demand = self._options[True][index]
-        state.path = self.leaders.update_path(
+        uplink_s = 0.0
+        if snapshot.leader is None and self._lease_bits:
+            world, start_s = self._world, snapshot.time_s
+            uplink_s = estimate_ground_transfer(world, start_s, self._lease_bits, is_uplink=True)
+            end_s = min(world.contacts.end_s, world.energy.end_s)
+            uplink_s = max(min(uplink_s, end_s - start_s - MIN_SPAN_S), 0)
+            snapshot = delay_snapshot(snapshot, world, uplink_s)
+        path = self.leaders.update_path(
             snapshot,
             state.path,
             predictor,
@@ -239,6 +256,7 @@ class Strategy:
             state.get_remaining_progress(index),
             state.class_recency,
         )
+        state.path = msgspec.structs.replace(path, uplink_s=uplink_s)
         if state.path.unmoved_finish_s < np.inf and not state.supply_reason:
             tile_ratio = self._scenario.data.tile_bytes / self._scenario.training.model_bytes
             tile_wh = float(self.budget.leaf_wh.mean()) * tile_ratio

@@ -27,29 +27,39 @@ def estimate_ground_training(
 
     It favours the ground: every downlink is assumed to carry tiles of the classes still needed.
     """
-    training, count = scenario.training, world.satellite_count
+    training = scenario.training
     gap = max(get_profile(scenario).ceiling - get_effective_target(training), MIN_GAP)
     class_tile_count = REFERENCE_TILE_COUNT * math.pow(REFERENCE_GAP / gap, GAP_EXPONENT)
     class_tile_count *= DEEP_TILE_RATIO if is_deep(profile.layout) else 1
     tile_count = float(np.minimum(label_counts.sum(0), class_tile_count).sum())
     bits = 8 * scenario.data.tile_bytes * tile_count
     limit_s = min(training.horizon_s, world.contacts.end_s)
-    max_span_s, span_s = min(limit_s, MAX_SATELLITE_SECONDS / count), WINDOW_S
+    downlink_s = estimate_ground_transfer(world, 0.0, bits, is_uplink=False)
+    sample_flops = scenario.get_satellite_flops() / training.tiles_per_s
+    time_s = downlink_s + EPOCH_COUNT * tile_count * sample_flops / scenario.ground.flops
+    return None if profile.unreachable_reason or time_s > limit_s else time_s
+
+
+def estimate_ground_transfer(world: World, start_s: float, bits: float, is_uplink: bool) -> float:
+    """Return the seconds after start_s in which all uplinks, or all downlinks, carry bits."""
+    count = world.satellite_count
+    max_span_s, span_s = min(world.energy.end_s - start_s, MAX_SATELLITE_SECONDS / count), WINDOW_S
     while True:
         span_s = min(span_s, max_span_s)
-        indices = world.contacts.get_overlapping(0.0, span_s)
+        indices = world.contacts.get_overlapping(start_s, start_s + span_s)
         rows = world.contacts.rows.take(indices)
-        rows = rows[(rows["source"] < count) & (rows["target"] >= count)]
-        times_s = np.concatenate([[0.0], rows["start_s"], rows["end_s"]]).clip(0, span_s)
+        rows = rows[
+            ((rows["source"] >= count) == is_uplink) & ((rows["target"] < count) == is_uplink)
+        ]
+        times_s = (np.concatenate([[0.0], rows["start_s"], rows["end_s"]]) - start_s).clip(
+            0, span_s
+        )
         order = times_s.argsort(kind="stable")
         rates_bps = np.concatenate([[0.0], rows["rate_bps"], -rows["rate_bps"]])[order].cumsum()
         sent_bits = np.append(0, (rates_bps[:-1] * np.diff(times_s[order])).cumsum())
         if sent_bits[-1] >= bits or span_s == max_span_s:
             break
         span_s *= 4
-    downlink_s = float(np.interp(bits, sent_bits, times_s[order]))
     if sent_bits[-1] < bits:
-        downlink_s = span_s * bits / max(float(sent_bits[-1]), 1e-9)
-    sample_flops = scenario.get_satellite_flops() / training.tiles_per_s
-    time_s = downlink_s + EPOCH_COUNT * tile_count * sample_flops / scenario.ground.flops
-    return None if profile.unreachable_reason or time_s > limit_s else time_s
+        return span_s * bits / max(float(sent_bits[-1]), 1e-9)
+    return float(np.interp(bits, sent_bits, times_s[order]))
