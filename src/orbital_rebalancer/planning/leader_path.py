@@ -44,8 +44,6 @@ class LeaderPath(msgspec.Struct, frozen=True):
     """The size of a handover."""
     milestones_s: tuple[float, ...] = ()
     """The times that divide the remaining progress into equal parts."""
-    uplink_s: float = 0.0
-    """The time that pretrained weights add to the lease."""
     stock_count: float = 0.0
     """Tiles of each class that should travel with the leader."""
     supply_s: float = 0.0
@@ -55,6 +53,8 @@ class LeaderPath(msgspec.Struct, frozen=True):
     """The path is usable from ready_s, when its search ends, until expiry_s."""
     unmoved_finish_s: float = np.inf
     """finish_s of the best path without a stock, when the stock was decided."""
+    uplink_s: float = 0.0
+    """The time that pretrained weights add to the lease."""
 
     def get_leaders(self, times_s: ArrayLike) -> IntArray:
         """Return the leader at each of times_s, or -1 before the lease can arrive."""
