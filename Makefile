@@ -7,7 +7,7 @@ FAST_TESTS := $(addprefix tests/,base records scenario constellation execution g
 .PHONY: run test test-fast lint lock
 
 run: .venv/.runtime
-	$(BIN)/orbital-rebalancer run --check
+	$(BIN)/orbital-rebalancer run --variant split_mesh --check
 
 test: .venv/.development
 	$(BIN)/pytest -n $(JOBS) --maxprocesses 12 -q

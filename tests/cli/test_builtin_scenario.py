@@ -6,22 +6,22 @@ from cli_runner import run_command, run_json_command
 
 from orbital_rebalancer.scenario import loader
 
-SCENARIO_PATH = Path(loader.__file__).with_name("builtin.toml")
+SPLIT_MESH = Path(loader.__file__).with_name("builtin.toml"), "--variant", "split_mesh"
 
 
 def test_a_partial_move_beats_none_full_and_ground_training(tmp_path):
     planned, none, full = (
         run_json_command(
-            "run", SCENARIO_PATH, "--policy", name, "--check", "--output", tmp_path / name
+            "run", *SPLIT_MESH, "--policy", name, "--check", "--output", tmp_path / name
         )
         for name in ("planned", "none", "full")
     )
     assert 0 < planned["moved_tile_count"] < full["moved_tile_count"]
     assert planned["mission_time_s"] < full["mission_time_s"] < none["mission_time_s"]
-    assert planned["mission_time_s"] < run_json_command("plan", SCENARIO_PATH)["ground_training_s"]
+    assert planned["mission_time_s"] < run_json_command("plan", *SPLIT_MESH)["ground_training_s"]
 
 
 def test_plan_says_where_the_time_goes_and_when_the_ground_would_be_sooner():
-    output = run_command("plan", SCENARIO_PATH, "--set", "ground.rate_bps=1e10").stdout
+    output = run_command("plan", *SPLIT_MESH, "--set", "ground.rate_bps=1e10").stdout
     assert "waiting for contacts" in output
     assert "Training on the ground would be sooner" in output

@@ -78,6 +78,9 @@ def format_template(scenario: Scenario) -> str:
                 lines.append(f"# {name} = {format_value('' if value is None else value)}")
             else:
                 lines.append(f"{name} = {format_value(value)}")
+    for name, overrides in scenario.variants.items():
+        lines += ["", f"[variants.{name}]"]
+        lines += [f"{key} = {format_value(value)}" for key, value in overrides.items()]
     return "\n".join([*lines, "", _VARIANT_EXAMPLE])
 
 
