@@ -171,7 +171,7 @@ def test_restorations_are_relayed_and_level_the_rarest_classes():
     world, router = build_router(2, connect_pairs([(2, 0), (0, 1)]))
     held_counts, missing_counts = [[9, 9, 9], [0, 500, 0]], [[0, 0, 0], [900, 900, 20]]
     state = build_state(held_counts, missing_counts=missing_counts)
-    packed = router.pack(None, state)
+    packed = router.pack(FlowPlan(), state)
     validate_packing(world, state, packed)
     counts = apply_transfers(held_counts, packed.transfers)[1]
     assert counts[0] >= 170
@@ -206,7 +206,7 @@ def test_a_wiped_satellite_is_restored_completely():
     for start_s in 0.0, 20.0:
         missing_counts = owned_counts - held_counts
         state = build_state(held_counts, start_s, start_s + 20, missing_counts=missing_counts)
-        held_counts = apply_transfers(held_counts, router.pack(None, state).transfers)
+        held_counts = apply_transfers(held_counts, router.pack(FlowPlan(), state).transfers)
     assert held_counts.tolist() == owned_counts.tolist()
 
 

@@ -155,9 +155,7 @@ class CostModel:
         """Return what each satellite draws if it is in the cohort for that share of a round."""
         training, cost = self.scenario.training, self.options[action.option_index].demand.cost
         work = compute_work(cost, action.sample_total + 1e-3) * self._relative_speeds
-        limit = training.samples_per_round
-        limit = training.max_samples_per_round if limit == "auto" else limit
-        return np.minimum(count_samples(cost, work * presence), limit)
+        return np.minimum(count_samples(cost, work * presence), training.sample_limit)
 
     def compute_targets(self, action: Action, start_s: float, end_s: float) -> FloatArray:
         """Return the counts[N, C] that the move of action aims at during the interval."""

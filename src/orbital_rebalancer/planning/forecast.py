@@ -9,6 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Decision, Outcome
 from orbital_rebalancer.planning.cost_model import count_final_bits
@@ -229,10 +230,7 @@ def _name_limit(
     if final.spent_wh > (scenario.training.energy_budget_wh or math.inf) / 2:
         return "energy budget"
     # Could the median satellite afford to keep one link busy for one more router slot?
-    link_wh = (
-        (world.energy.transmit_w + world.energy.receive_w)
-        * planner.redistributor.router.slot_s
-        / 3600
-    )
+    radio_w = world.energy.transmit_w + world.energy.receive_w
+    link_wh = radio_w * planner.redistributor.router.slot_s / HOUR_S
     spare_wh = planner.budget.compute_spare_energy(final, final.time_s)
     return "energy" if np.median(spare_wh - link_wh) < 0 else "links"

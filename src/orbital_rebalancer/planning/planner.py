@@ -363,10 +363,7 @@ class Planner:
             if draft := draft_round(
                 replace(self._scenario, training=training),
                 self.world,
-                bind_held_counts(
-                    option.predictor,
-                    distinct_counts,
-                ),
+                bind_held_counts(option.predictor, distinct_counts),
                 self.budget,
                 replace(snapshot, held_counts=held_counts),
                 self.strategy.leaders.limit_round(

@@ -39,7 +39,7 @@ def plan_supply(
     start_s, end_s = snapshot.time_s, forest.deadline_s
     links = get_links(world, start_s, end_s, snapshot.failed_links).delay_until(forest.arrivals_s)
     open_s = np.minimum(links.end_s, forest.departures_s[links.target]) - links.start_s
-    is_usable = np.maximum(links.source, links.target) < world.satellite_count
+    is_usable = links.is_crosslink(world.satellite_count)
     is_usable &= open_s >= MIN_OPEN_SHARE * (end_s - start_s)
     if not is_usable.any():
         return FlowPlan()

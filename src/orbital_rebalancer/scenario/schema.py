@@ -348,6 +348,12 @@ class TrainingSettings(Section, frozen=True):
         return None if self.server_momentum is None else "fedavgm"
 
     @property
+    def sample_limit(self) -> int:
+        """The most samples that a satellite draws in a round."""
+        count = self.samples_per_round
+        return self.max_samples_per_round if count == "auto" else count
+
+    @property
     def contact_wait_s(self) -> float:
         """max_contact_wait_s, or the shorter of its two defaults."""
         return self.max_contact_wait_s or 300.0

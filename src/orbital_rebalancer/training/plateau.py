@@ -20,7 +20,7 @@ MAX_UNAVAILABLE_SHARE = 0.2
 MAX_RECENT_SHARE = 0.05
 """The data is still changing if the second half of the versions moved or reached a larger share."""
 REACH_TIMEOUT_S = 86_400.0
-"""The Earth turns once in this time. A satellite that stays out of reach is no longer awaited."""
+"""One rotation of the Earth. After it, unreached satellites do not defer the plateau test."""
 NEAR_TARGET_MARGIN = 0.01
 NEAR_TARGET_ROUND_COUNT = 2000
 """A plateau within NEAR_TARGET_MARGIN may meet the target by its noise, so it runs this long."""
@@ -44,7 +44,7 @@ class Plateau(NamedTuple):
 
 
 class PlateauDetector:
-    """Judges the rounds since the last one that lacked data. A version may span many rounds."""
+    """Tests the rounds since the last one that lacked data. A version may span many rounds."""
 
     def __init__(self, satellite_count: int, class_count: int) -> None:
         self._was_eligible: BoolArray = np.zeros(satellite_count, bool)

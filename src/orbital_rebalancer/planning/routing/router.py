@@ -66,7 +66,7 @@ class Router:
     def slot_s(self) -> float:
         """The preferred length of a slot, and the longest interval that one solve should cover."""
         links = get_links(self._world, 0.0, MAX_CONTACT_S)
-        is_mesh = np.maximum(links.source, links.target) < self._world.satellite_count
+        is_mesh = links.is_crosslink(self._world.satellite_count)
         durations_s = np.minimum(links.end_s - links.start_s, MAX_CONTACT_S)[is_mesh]
         contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_CONTACT_S
         return contact_s / TUNING.slots_per_contact
@@ -96,9 +96,8 @@ class Router:
             routes = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
         return FlowPlan(routes=tuple(routes), end_s=end_s, look_ahead_end_s=float(bounds_s[-1]))
 
-    def pack(self, plan: FlowPlan | None, state: RoutingState) -> PackedTransfers:
+    def pack(self, plan: FlowPlan, state: RoutingState) -> PackedTransfers:
         """Continue the open transfers, and then place the plan's routes and restorations."""
-        plan = plan or FlowPlan()
         is_continuing = state.open_transfers.is_incomplete.any()
         if not (plan.routes or state.missing_counts.any() or is_continuing):
             return PackedTransfers(plan)

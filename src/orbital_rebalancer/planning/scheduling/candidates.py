@@ -79,9 +79,7 @@ class CandidateBuilder:
         self.demand, self.max_wait_s = demand, search.max_wait_s
         self._cache: dict[float, Candidate] = {}
         self._forests: dict[float, Forest] = {}
-        limit = training.samples_per_round
-        limit = training.max_samples_per_round if limit == "auto" else limit
-        self.max_totals = np.minimum(snapshot.held_counts.sum(1), limit)
+        self.max_totals = np.minimum(snapshot.held_counts.sum(1), training.sample_limit)
         self.median_tiles_per_s = float(np.median(world.tiles_per_s))
         self.speed_shares = np.minimum(world.tiles_per_s / self.median_tiles_per_s, 1)
         self.batch_totals = np.clip(self.max_totals, 1, demand.min_sample_count)

@@ -33,6 +33,9 @@ class Links(NamedTuple):
     def select(self, rows: BoolArray | IntArray) -> "Links":
         return Links._make(column[rows] for column in self)
 
+    def is_crosslink(self, satellite_count: int) -> BoolArray:
+        return np.asarray(np.maximum(self.source, self.target) < satellite_count)
+
     def compute_durations(self, bits: float | FloatArray) -> FloatArray:
         return bits / self.rate_bps + ROUNDING_MARGIN_S
 
@@ -112,7 +115,7 @@ def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s
     ends = np.array([world.satellite_count, snapshot.leader])
     values = start_s, end_s, LOOPBACK_RATE_BPS, 0.0
     loopback = np.full(2, LOOPBACK_CONTACT), ends, ends[::-1], *(np.full(2, x) for x in values)
-    links = links.select(np.maximum(links.source, links.target) < world.satellite_count)
+    links = links.select(links.is_crosslink(world.satellite_count))
     return Links._make(map(np.concatenate, zip(links, loopback, strict=True)))
 
 

@@ -78,7 +78,7 @@ def choose_standbys(
     assert snapshot.leader is not None
     count, end_s = world.satellite_count, deadline_s + REPLICATION_S
     links = get_links(world, deadline_s, end_s, snapshot.failed_links)
-    links = links.select(np.maximum(links.source, links.target) < count)
+    links = links.select(links.is_crosslink(count))
     is_open = (links.start_s <= deadline_s) & (links.end_s >= end_s)
     links = links.select(is_open & ~snapshot.silent[links.target])
     mesh = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
