@@ -59,7 +59,7 @@ request with the fewest tiles per draw from the nearest member that has clearly 
 
 Tiles do not travel ahead of the leader through satellites that it cannot reach. Every satellite that acts must report
 within its epoch, so that would need epochs of half an hour. `rings` is therefore bound by the cross-plane contacts of
-one path, and some seeds offer no path under 3,500 s. The prototype floods its plan, and takes 2,700 s.
+one path, and some seeds offer no path under 3,500 s. A discarded prototype that flooded its plan took 2,700 s.
 
 ## Waiting for starved classes
 Training pauses if the classes that recent rounds lacked make up a given share. The first version used a low share for

@@ -1,7 +1,8 @@
 # A trainer for processors that really fly
 
 At 0.1 tiles a second, a sample takes 10 s and a round's traffic about 1.5 s. The recipes of 0.2.0 bought few rounds
-with many samples: at least four a satellite, and 164,000 to take `patch_cnn` to 0.88. A link-free prototype needed
+with many samples: at least four a satellite, and 164,000 to take `patch_cnn` to 0.88. A link-free prototype, which is not in this
+repository, needed
 a third of that with Shampoo on the server, a whitened first layer and [replay](replay.md), but it had separate
 settings for each model and knew one round size.
 
