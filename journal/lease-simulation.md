@@ -65,12 +65,12 @@ interleaving, and five failing seeds then passed with their bugs still present.
 | Parcels overlapped | A lost reply hid that an urgent parcel had used the link. | A failure restarts the contact's queue. | 3000192 |
 | Parcels overlapped | A damaged manifest rolled the mailbox back. | A mailbox that is older than the last debit restarts its parcels. The first two conditions for that were too narrow. | 3000740, 3000604, 3106491 |
 | Handoffs that `check` could not attribute | A leader that had lost its commit closed the plan again, and kept its transfers open. | It writes a Succession. | 3000195 |
-| Parcels overlapped | A new time service could not poll a satellite, and later called it at a time before its last debit. Only the seed is pinned. | The satellite refuses, and gives its clock. | 3006457 |
+| Parcels overlapped | A new time service could not poll a satellite, and later called it at a time before its last debit. | The satellite refuses, and gives its clock. | 3006457 |
 | Traffic across a partition | Hosts answered a lagging time service with the faults of their own, later time. | Faults end by the service's time. | 3004919 |
 | Traffic across a partition | After a rewind, the boundary at the start of a fault that had already fired was skipped. | It is due again. | 3001312 |
 | A link or processor used twice | A satellite lost its gauge and disk during a plan, and admitted another. | Without a gauge, it idles until all begun plans have ended. | 3002382 |
-| A plan after the expiry | The lease counted from the Grant's planned arrival, which was 30 s late. Only the seed is pinned. | It counts from the earlier of both arrivals. | 3007585 |
-| Deadlock | A leader executed its interrupted plan again after another leader had begun a later epoch at the same time. Only the seed is pinned. | Only the newest epoch is rewound. | 3001145 |
+| A plan after the expiry | The lease counted from the Grant's planned arrival, which was 30 s late. | It counts from the earlier of both arrivals. | 3007585 |
+| Deadlock | A leader executed its interrupted plan again after another leader had begun a later epoch at the same time. | Only the newest epoch is rewound. | 3001145 |
 | Livelock | Forks starved each other. See below. | The outranked leader steps down. | 3000353 |
 | Endless takeovers | A dismissal overtook the state, which then made the satellite a standby again. | A dismissal is the last bundle of its epoch. | 3000183 |
 | Satellites unavailable | Those of a revoked fork refused the new lease's plans without learning of it. | A refused plan raises the account's lease. | A directed test |

@@ -20,9 +20,10 @@ from orbit_support import (
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
 from orbital_rebalancer.protocol import sum_relay
 from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
+from orbital_rebalancer.protocol.effects import run_effects
 from orbital_rebalancer.protocol.orbit import courier, orbit_leader
 from orbital_rebalancer.protocol.orbit.bundles import Replication
-from orbital_rebalancer.protocol.orbit.calls import Parcel
+from orbital_rebalancer.protocol.orbit.calls import Parcel, Wake
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
@@ -201,6 +202,47 @@ def test_leader_that_loses_its_commit_closes_the_open_transfers(job):
     run_until(cluster)
     assert list_records(cluster, Succession)[1].cause == "restart"
     assert get_violation_codes(cluster) == set()
+
+
+def test_plan_is_not_rewound_after_a_later_epoch_has_begun(job, monkeypatch):
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: len(list_records(cluster, Plan)) == 2)
+    cluster.restart_job()
+
+    @wrap_function(monkeypatch, orbit_leader.OrbitLeader, "lead_epoch")
+    def give_an_epoch_to_another_leader(original, self, call, *args):
+        return original(self, replace(call, epoch=call.epoch + 1), *args)
+
+    run_until(cluster, lambda: len(list_records(cluster, Commit)) == 2)
+    assert {event.epoch for event in cluster.events if isinstance(event, Debited)} == {4}
+
+
+def test_satellite_refuses_a_call_from_before_its_last_debit(job):
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
+    executor = cluster.satellites[0]
+    role, clock_s = (
+        OrbitRole(cluster.leader_config, executor.machine, {}),
+        executor.machine.account.clock_s,
+    )
+    statuses = []
+
+    def call_role():
+        statuses.append((yield from role.handle_call(Wake(3, []), 1, 0, clock_s - 0.01)))
+
+    run_effects(call_role(), executor.execute_effect)
+    assert (statuses[0].is_refused, statuses[0].clock_s) == (True, clock_s)
+
+
+def test_lease_counts_from_a_grant_that_arrives_early(job, monkeypatch):
+    @wrap_function(monkeypatch, OrbitRole, "_accept_lease")
+    def plan_a_late_arrival(original, self, grant):
+        original(self, replace(grant, notice=replace(grant.notice, expiry_s=math.inf)))
+        expiries_s.append(self._replica.notice.expiry_s)
+
+    expiries_s, cluster = [], build_cluster(job)
+    run_until(cluster, lambda: expiries_s)
+    assert expiries_s == [pytest.approx(list_records(cluster, Lease)[0].expiry_s, abs=0.1)]
 
 
 def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
