@@ -144,6 +144,8 @@ class Planner:
         strategy.review_decision(snapshot, state)
         option = strategy.get_option(state.decision.action)
         needs_ground = needs_restoration(self._scenario, snapshot)
+        if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
+            needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
             snapshot = msgspec.structs.replace(snapshot, planner_state=state.to_bytes())
             return build_lease_schedule(snapshot, state.path, strategy.charge_planning(False))

@@ -245,6 +245,11 @@ def test_lease_counts_from_a_grant_that_arrives_early(job, monkeypatch):
     assert expiries_s == [pytest.approx(list_records(cluster, Lease)[0].expiry_s, abs=0.1)]
 
 
+def test_ground_probes_when_every_satellite_is_a_suspect(job):
+    snapshot = replace(job.planner.build_initial_snapshot(), silent=np.ones(4, bool))
+    assert len(job.planner.schedule_epoch(snapshot).hops)
+
+
 def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
     job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 2})
     cluster = build_cluster(job, [build_fault("partition", (0, 1), 15, 400)])
