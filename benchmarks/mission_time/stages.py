@@ -6,6 +6,7 @@ FIXED_POLICIES = ("full", "floor:100")
 REDISTRIBUTION_SCENARIOS = ("water_only", "mixed_incomes", "pairwise", "rings")
 """Chosen because moving tiles should pay in them."""
 UNMOVED_SEARCH = (
+    "training.aggregator=orbit",
     "training.update_bits=20",
     "training.algorithm=kfac training.update_bits=20",
     "training.algorithm=shampoo training.aggregator=orbit training.samples_per_round=8",
