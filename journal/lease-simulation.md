@@ -1,8 +1,9 @@
 # Testing the lease protocol
 
-The lease protocol was designed from a model-checked study with 23 counterexamples, but the code differs from that
+The lease protocol was designed with a model checker, which found 23 counterexamples. The model is not in this
+repository, and the code differs from that
 model in three ways. Epochs are unique over all forks. Pins and the highest delivered epoch replace per-tile stamps.
-The battery gauge and one plan at a time replace energy allowances. The study therefore proves nothing about the
+The battery gauge and one plan at a time replace energy allowances. The model therefore proves nothing about the
 code, which had only run without faults. Three kinds of test now cover it: a directed test for each counterexample,
 a restart after every step, and simulator seeds.
 

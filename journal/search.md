@@ -1,7 +1,8 @@
 # One search instead of a job model and its special cases
 
 It replaces the decisions that [joint-plan.md](joint-plan.md) and [one-station.md](one-station.md) describe.
-"#N" is scenario N of a generator of small, awkward jobs (10 to 150 satellites), on its development seed. Unless a figure is
+"#N" is scenario N of a generator of small, awkward jobs (10 to 150 satellites), on its development seed.
+The generator is not in this repository. Unless a figure is
 called a forecast, it is one real run. Single runs vary by 20%, and by a whole pass where contacts are rare.
 
 ## Problem
