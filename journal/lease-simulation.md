@@ -80,6 +80,7 @@ interleaving, and five failing seeds then passed with their bugs still present.
 | Copies never freed | An owner with any lost tile verified none. | Tiles are verified one by one. | 3000009 |
 | Copies never freed | Each receipt extended all pins. | Pins expire by epoch. | 3000035 |
 | The planner raised | The ground recorded an accuracy again after a lease. Only the seed is pinned. | The count never falls. | 3000021 |
+| The job ended at its horizon | After a revocation all satellites were suspects, and the ground waited without a probe. | It probes them. | 3008714 |
 | The planner raised | No satellite held a tile. Fixed in the leader's path. | It waits or gives the lease back. | 3000071 |
 
 The first fix for the owner with a lost tile was wrong. A report's list of losses can be truncated to fit its hop,
@@ -105,3 +106,34 @@ the heartbeats was not built, because it does nothing out of ground reach.
 The first limit on recovery was 60 epochs. It counted the epochs of all forks, and so shrank with their number. It
 is now the job's horizon: 1,200 s, or 2,400 s on slow links, where faults begin in the first 300 s at most. The
 livelock failed under both limits.
+
+## Results
+
+Each run is of the seeds 3,000,000 to 3,009,999, and takes about 4.5 hours of one core.
+
+| Commit | Passed | Failures |
+|---|---|---|
+| dc35dd7 | 9,984 | 15 pass with their fixes applied to that commit. For 3000156, see below. |
+| 5e8efbf | 9,999 | 3001312, which passes with its fix. |
+| aba8964 | 9,999 | 3008714, which passes with its fix. The range was not run again after it. |
+
+The last run had 181,899 epochs. The table counts its seeds.
+
+| Situation | Seeds |
+|---|---|
+| A fork | 6,204 |
+| Plans that overlap in time | 5,283 |
+| A takeover | 5,236 |
+| A handover | 3,697 |
+| A revocation | 5,035 |
+| A lease given back | 2,980 |
+| A tile returned to a former owner | 3,406 |
+| A tile handed on twice before a commit on the ground | 5,909 |
+| A handoff on a lost fork | 4,203 |
+| A deletion on a lost fork | 2,148 |
+| A fragmented checkpoint; fragmented weights | 888; 906 |
+
+**Not fixed: seed 3000156 at dc35dd7.** In a job with low energy and 40 lost tiles, the planner moved tiles to the
+leader and then spent 900 s on short waits and rounds of the leader alone. Versions still committed, but the other
+satellites got no plan, and so never freed their surplus copies. The later runs did not reach that state, because
+the planner and the simulator's boundaries had changed. That does not show that its cause is gone.
