@@ -68,6 +68,7 @@ the rule, but the gain is not isolated. Replacing an algorithm during a run has 
 - **A margin against the lease only.** It put `none` and `full` on the ground in that mesh, which made them three to four times
   slower (14,843 s against 4,600 s; 6,983 s against 1,697 s), and so overstated the gain from moving. The cost model is as optimistic about
   ground-led rounds that outlast a pass: 19,881 s in `pairwise`, where their schedules take 47,980 s. `multi_pass_ratio` corrects that.
+  A first value of 2.4 left `none` on the ground there, where real runs missed the target at 140,000 s. It is now 6.
 
 ## Results
 | Job | Result |
@@ -87,6 +88,20 @@ wall-clock time (#6, #22, #27), and the interval covered 26 of 35. The rules mar
 
 A later default took 1.14 times the same alternatives, over 37 scenarios. #4, #10 and #12 took over twice as long, and #6 ran out of
 wall-clock time. The interval covered 32 of 37, and the median error was 7%. The rules were developed on these scenarios.
+
+These were measured at commit `aba8964`, before `multi_pass_ratio`:
+
+| Measure | Goal | Result |
+|---|---|---|
+| 40 new random scenarios, against the alternative that was best on another seed | 1.1x | 1.14x over 37 |
+| Those over 2x | One | Three: 3.4x, 4.3x and 6.9x |
+| Targets that only an alternative reached | None | Three, undecided at a wall-clock timeout of 170 s |
+| Runs inside the 90% interval | 80% | 65 of 74 |
+| The flock, six seeds: `planned` over `full` | 1.08x | 1.00x; `none` takes 1.13 times as long as `planned` |
+
+Shortly before, a replan at 600 satellites took at most 0.35 s at p99 in five reference scenarios, and no transfer started over 57 s
+after its solve. Delivery took 1.17 and 1.30 times the maximum-flow bound. Beside the default rounds it took **2.68 times**, against a goal of
+1.6, and beside `fedavgm`'s 1.61 times.
 
 ## What remains
 - If the trainers or their tiles keep changing, passes over few tiles go uncounted. #5, #6, #25 and #27 train over 2,000 rounds.

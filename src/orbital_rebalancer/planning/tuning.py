@@ -14,7 +14,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Moves are searched only if ideal data would save this share of the time."""
     lease_tolerance: float = 0.7
     """The largest CostModel.lease_risk."""
-    multi_pass_ratio: float = 2.4
+    multi_pass_ratio: float = 6.0
     """Factor by which the cost model underestimates ground-led rounds that outlast a pass."""
     local_step_tolerance: float = 0.2
     """Share of the time that local steps must save, since they can stall below the target."""
