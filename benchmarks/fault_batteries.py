@@ -48,16 +48,24 @@ def list_lease_loads(
     ]
     steps += [(item.leader, item.deadline_s - item.step_s, item.deadline_s) for item in schedules]
     loads = {(node, (start_s, end_s, world.compute_w[node])) for node, start_s, end_s in steps}
-    receptions = {}
-    for event in sorted(events["ParcelSent"], key=lambda event: event["segments"]):
+    receptions, parcels = {}, sorted(events["ParcelSent"], key=lambda event: event["segments"])
+    for event in parcels:
         receptions[event["target"], event["bundle"], event["index"]] = event["segments"]
         if (source := event["source"]) < len(world.idle_w):
             loads |= {(source, (*bounds, world.transmit_w[source])) for bounds in event["segments"]}
             received = receptions.pop((source, event["bundle"], event["index"]), ())
             loads |= {(source, (*bounds, world.receive_w[source])) for bounds in received}
-    destinations = {(event["node"], event["bundle"]) for event in events["BundleReceived"]}
-    for (node, bundle, _), segments in receptions.items():
-        if (node, bundle) in destinations and node < len(world.idle_w):
+    arrivals_s = {
+        (event["node"], event["bundle"]): event["time_s"]
+        for event in sorted(events["BundleReceived"], key=lambda event: event["time_s"])
+    }
+    completed = {
+        (event["target"], event["bundle"], event["index"]): event["segments"]
+        for event in parcels
+        if event["segments"][-1][1] <= arrivals_s.get((event["target"], event["bundle"]), -1.0)
+    }
+    for (node, _, _), segments in completed.items():
+        if node < len(world.idle_w):
             loads |= {(node, (*bounds, world.receive_w[node])) for bounds in segments}
     return loads
 

@@ -364,3 +364,35 @@ while the leader was at epoch 22.
 
 Wrong guess: satellites kept missing their hops long after the first run's power losses, which looked like
 stale TCP connections. They were refusing plans, because of the lost gauges.
+
+### The repetition on e2c8643
+
+On one machine, 44 runs met 311 real faults and all reached their target. `check` found no violation.
+
+| Job | Runs | Without real faults | With them |
+|---|---|---|---|
+| `full`, all 20 cases, and two of them again on one core | 23 | 222.4 s | The same result in every case that requires it. Otherwise 230 to 743 s. |
+| A partition forks the chain for 90 s, while classes are swapped | 6 | 396.5 s | The same after `resume`. Otherwise 373 to 1,197 s. |
+| With a ground archive | 6 | 228.0 s | 280 to 367 s, and every lost tile restored |
+| All stations out for 120 s, with low batteries | 5 | 399.8 s | The same after `resume`. Otherwise 368 to 452 s. |
+| `floor:100` with random scheduled faults | 4 | 416.8 s | 473 to 1,479 s |
+
+The audit raised one alarm, which was its own mistake. It charged a destination for a duplicate parcel that
+was sent 257 s after the bundle had arrived, and was never received. It now matches a reception by its time,
+and the same record then passed.
+
+Two three-host runs were `incomplete` although no tile was missing, because `check` could not derive some
+classes' checksum sums. Other hosts report sums over everything that they hold, and the retained copies probably
+keep those ranges from lining up. The audit read every owned tile intact. This is not fixed.
+
+On five machines, the same source ran with a partition that forked the chain between two halves of the fleet,
+three power losses and three partial partitions. The first power loss hit a leading satellite and the time
+service. The job moved 462,783 tiles and reached its target in 363 s, with 91 rounds and 20 abandoned ones.
+`check` passed with nothing unverified, and so did the audit on every host.
+
+| Time between rounds | Median | Longest |
+|---|---|---|
+| Wall-clock | 1.84 s | 23.0, 17.9, 12.6 and 12.4 s |
+| Mission, over all forks | 2.8 s | 11.5 and 10.5 s |
+
+So at 600 satellites with a leader in orbit, rounds do not always resume within 10 s of a host's failure.
