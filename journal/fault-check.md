@@ -382,8 +382,9 @@ was sent 257 s after the bundle had arrived, and was never received. It now matc
 and the same record then passed.
 
 Two three-host runs were `incomplete` although no tile was missing, because `check` could not derive some
-classes' checksum sums. Other hosts report sums over everything that they hold, and the retained copies probably
-keep those ranges from lining up. The audit read every owned tile intact. This is not fixed.
+classes' checksum sums. Other hosts report sums over everything that they hold, and retained copies keep those
+ranges from lining up. The audit read every owned tile intact. `check` now splits a received segment into one
+piece per tile. `tests/checker/test_retained_copies.py` reproduces the case. The three-host runs were not repeated.
 
 On five machines, the same source ran with a partition that forked the chain between two halves of the fleet,
 three power losses and three partial partitions. The first power loss hit a leading satellite and the time

@@ -44,11 +44,14 @@ def start_verification(
 ) -> Iterator[Callable[[], Stores]]:
     """Verify the stores of satellites in the background. Yield a function that awaits them."""
     initial_ranges = list_initial_ranges(initial_counts)
+    has_other_hosts = len(satellites) < len(initial_counts)
 
     def verify_satellite(satellite: int) -> list[Piece]:
         files = DirectoryFiles(directory.get_satellite_directory(satellite))
         selection = None if owned is None else owned[satellite]
-        return verify_store(files, initial_ranges[satellite], record_byte_count, selection)
+        return verify_store(
+            files, initial_ranges[satellite], record_byte_count, selection, has_other_hosts
+        )
 
     byte_count = int(initial_counts[satellites].sum()) * record_byte_count
     worker_count = (byte_count + STORE_OVERHEAD_BYTES * len(satellites)) // BYTES_PER_WORKER

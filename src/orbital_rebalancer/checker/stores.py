@@ -92,12 +92,20 @@ def _verify_segment(
 
 
 def verify_store(
-    files: StoreFiles, initial_ranges: Ranges, record_byte_count: int, owned: TileSet | None
+    files: StoreFiles,
+    initial_ranges: Ranges,
+    record_byte_count: int,
+    owned: TileSet | None,
+    splits_received: bool = False,
 ) -> list[Piece]:
-    """Return the indexed tiles that are intact. If owned is given, only those in it."""
+    """Return the indexed tiles that are intact. If owned is given, only those in it.
+
+    If splits_received, each received tile is a piece. A class's sum then follows from the pieces
+    even if a former owner's retained copies overlap them.
+    """
     superseded = TileSet()
     extents: list[tuple[int, int, int]] = []  # (row among all segments, first, size)
-    segments, row = [], 0
+    segments, row, received_row_count = [], 0, 0
     for record in reversed([SegmentAdded(0, 0, initial_ranges), *_read_journal(files)]):
         if isinstance(record, SegmentAdded):
             first_row, extent_count = row, len(extents)
@@ -109,6 +117,7 @@ def verify_store(
             if len(extents) == extent_count:
                 row = first_row
             else:
+                received_row_count = row if record.segment else received_row_count
                 firsts, stops = np.array(record.ranges).T
                 tile_ids = _expand_ranges(firsts, stops - firsts)
                 segments.append(_verify_segment(files, record.segment, tile_ids, record_byte_count))
@@ -122,6 +131,7 @@ def verify_store(
     is_intact = is_intact[rows]
     is_first = np.append(True, is_intact[1:] != is_intact[:-1])
     is_first[sizes.cumsum() - sizes] = True
+    is_first |= splits_received & (rows < received_row_count)
     starts = np.flatnonzero(is_first)
     stops = tile_ids[starts] + np.diff(starts, append=len(rows))
     columns = (tile_ids[starts], stops, np.add.reduceat(checksums[rows], starts))
