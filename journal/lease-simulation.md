@@ -117,7 +117,9 @@ Each run is of the seeds 3,000,000 to 3,009,999, and takes about 4.5 hours of on
 | 5e8efbf | 9,999 | 3001312, which passes with its fix. |
 | aba8964 | 9,999 | 3008714, which passes with its fix. The range was not run again after it. |
 
-The last run had 181,899 epochs. The table counts its seeds.
+At 1942a12, after the last of those fixes, the 10,013 new seeds from 3,200,000 on all passed.
+
+The run at aba8964 had 181,899 epochs. The table counts its seeds.
 
 | Situation | Seeds |
 |---|---|

@@ -142,3 +142,24 @@ Wrong guess: that the weight decay of `kfac`, 0.12, would carry over. It costs u
 not reach 0.88 in 2,000 rounds; its best was 0.876, with a step of 0.05 and a momentum of 0.96. The settings through
 the ground are the earlier finalists, plus averaging and a weight decay of the same order per round. They were not
 tuned again, and nothing was tuned for `conv_net`.
+
+## What the grid of orbit.toml showed
+
+Most rows are from commit d895f9d. The only later change to a run's result is `multi_pass_ratio`.
+
+- **A weak baseline nearly got published.** In `pairwise`, `none` and `floor:100` chose a leader on the ground, did 20 to
+  45 rounds in 140,000 s and missed the target, which would have shown as a gain of over 15x. With `aggregator = "orbit"`,
+  `none` takes about 25,000 s. The planner underestimated rounds that outlast a ground pass. A `multi_pass_ratio` of
+  2.4 (e460399) corrected `floor:100` and `full`, and only 6.0 (6746b97) corrected `none`. That constant was thus set on
+  measurement seeds. The stale rows were dropped. `planned` gave identical times before and after on the four seeds that
+  were repeated at 6746b97. The manual search of `none` now includes a leader in orbit.
+- **Ground training is three times stronger than the prototype's estimate**, because it gets `shampoo` too. It beats `planned`
+  in `pairwise` and ties in `rings`.
+- **`rings` misses its limit of 3,300 s**, and its runs vary most. `free` takes a sixth of the time, so the cost is
+  in delivering tiles over the rare links between planes, or in choosing which.
+- **Wrong guess: that `lab.toml` would be unaffected.** `hot_spot`, `ground_track` and `sparse` are 12 to 25% slower than
+  in 0.2.0. The new charges are not the cause: on seed 100, a round of `hot_spot` takes 2.05 s with or without the optimizer's
+  arithmetic, against 1.7 s before. Updates of 6 bits bring it to 1.56 s, but need 29 rounds instead of 12. So the time is
+  the price of unbiased updates, and only a better codec would recover it.
+
+Not measured: the published algorithms in `deep`, and some of their seeds elsewhere. `run` executes the missing rows.

@@ -79,8 +79,9 @@ def format_baselines(results: Results) -> str:
         groups = [stages.list_baselines(scenario, aggregator) for aggregator in stages.BASELINES]
         times = [format_time(find_fastest(group, results), False) for group in groups]
         best = find_fastest([setting for group in groups for setting in group], results)
-        ratio = format_ratio([(best, collect_sample(Run(scenario), results))])
-        rows.append([format_name(scenario), *times, ratio, format_energy(best)])
+        if best.outcomes:
+            ratio = format_ratio([(best, collect_sample(Run(scenario), results))], False)
+            rows.append([format_name(scenario), *times, ratio, format_energy(best)])
     names = "Scenario,Through the ground (s),Led from orbit (s),Best over `planned`,Its energy (Wh)"
     return format_table(names.split(","), rows)
 
