@@ -36,14 +36,14 @@ def format_defaults(results: Results) -> str:
 
 
 def format_policies(results: Results) -> str:
-    rows, policies = [], (*stages.FIXED_POLICIES, "free")
+    rows, policies = [], ("none", *stages.FIXED_POLICIES, "free")
     for scenario in REFERENCE_TIMES_S:
         planned = collect_sample(Run(scenario), results)
-        others = [find_fastest(stages.list_unmoved_settings(scenario), results)]
-        others += [collect_sample(Run(scenario, policy), results) for policy in policies]
+        best_unmoved = find_fastest(stages.list_unmoved_settings(scenario), results)
+        others = [collect_sample(Run(scenario, policy), results) for policy in policies]
         rows.append([
             format_name(scenario), format_time(planned),
-            *(format_ratio([(other, planned)]) for other in others),
+            *(format_ratio([(other, planned)]) for other in (best_unmoved, *others)),
             " / ".join(map(format_energy, [planned, *others[:2]])),
         ])  # fmt: skip
     names = ["Scenario", "`planned` (s)", "Best `none`", *(f"`{name}`" for name in policies)]
