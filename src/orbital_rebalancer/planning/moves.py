@@ -72,11 +72,4 @@ def build_floor_demand(
     # Routes take one more hop rather than leave a sender with under half of a class.
     spare_counts = np.minimum(held_counts // 2, offer_counts)
     priorities = targets.max(1)[:, None, None] * 0.5 ** np.arange(request_counts.shape[2])
-    return Demand(
-        request_counts=request_counts,
-        request_gains_s=np.broadcast_to(priorities, request_counts.shape),
-        offer_counts=np.stack([spare_counts, offer_counts - spare_counts], -1),
-        offer_losses_s=np.broadcast_to([0.0, 1.0], (*held_counts.shape, 2)),
-        is_mandatory=True,
-        reason=reason,
-    )
+    return Demand.from_segments(request_counts, priorities, offer_counts, spare_counts, reason)
