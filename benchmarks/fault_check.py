@@ -16,7 +16,6 @@ import random
 import resource
 import shutil
 import signal
-import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -27,7 +26,7 @@ from typing import Any
 
 import psutil
 from fault_job import BUNDLE_KINDS, Job, JobEndedError, Store, send_signal, suspend_processes
-from fault_runs import COMMAND, parse_case_arguments, read_last_message
+from fault_runs import check_run, parse_case_arguments, read_last_message
 
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
@@ -265,9 +264,7 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
     for index, launcher in job.launchers.items():
         detail = launcher.returncode, read_last_message(job.directories[index])
         audit.require_valid(launcher.returncode in (0, 4, -signal.SIGKILL), "exit status", detail)
-    check = json.loads(
-        subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True).stdout
-    )
+    check = check_run(run)
     if "error" in check or not (run / "summary.json").exists():
         print(json.dumps({"case": case, "violations": [*audit.violations, "no result"]}))
         return False

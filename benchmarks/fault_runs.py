@@ -51,13 +51,18 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
+def check_run(run: Path) -> dict[str, Any]:
+    """Return the output of `check --json`, whatever its verdict."""
+    output = subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True, check=False)
+    return json.loads(output.stdout)
+
+
 def summarize_run(run: Path) -> dict[str, Any]:
     """Return the figures of a finished run, and the verdict of `check`."""
     if not (run / "summary.json").exists():
         return {"error": read_last_message(run)}
     summary = json.loads((run / "summary.json").read_text())
-    output = subprocess.run([*COMMAND, "check", run, "--json"], capture_output=True, check=False)
-    check = json.loads(output.stdout)
+    check = check_run(run)
     rounds = read_rows(run / "rounds.csv")
     durations_s = sorted(round(float(row["duration_s"]), 1) for row in rounds) or [0.0]
     walls_s = sorted(round(float(row["epoch_wall_s"]), 2) for row in rounds[1:]) or [0.0]
