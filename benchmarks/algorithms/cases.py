@@ -39,6 +39,8 @@ class Case:
     reach: str = "all"
     """"all", "contacts" (connected to the ground) or "window" (a fifth, with similar labels)."""
     horizon_s: float = 200.0
+    evaluation_interval: int = 1
+    """Rounds between evaluations, while the last accuracy is below the target."""
     overrides: dict = field(default_factory=dict)
     """Scenario keys."""
     settings: dict = field(default_factory=dict)
@@ -125,7 +127,8 @@ def run_case(values):
             result = trial.run_round(recipe, held_counts, totals)
         except DivergenceError:
             break
-        accuracies.append(round(float(result.recalls.mean()), 5))
+        is_due = len(accuracies) % case.evaluation_interval == 0 or accuracies[-1] >= target
+        accuracies.append(round(float(result.recalls.mean()), 5) if is_due else accuracies[-1])
         recovery_count += result.is_recovery
         round_count = count_rounds_to_target(accuracies, target)
     streaks = [min(accuracies[index - 3 : index]) for index in range(3, len(accuracies) + 1)]
