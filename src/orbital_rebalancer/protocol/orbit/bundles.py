@@ -13,7 +13,12 @@ LEASE_ORBIT_COUNT = 4
 MIN_HEARTBEAT_INTERVAL_S = 10.0
 HEARTBEAT_INTERVAL_SHARE = 0.1
 NOTICE_BUDGET_SHARE = 0.01
-"""The part of training.energy_budget_wh that a leader leaves for the ground's notices."""
+
+
+def split_budget_wh(budget_wh: float | None) -> tuple[float, float]:
+    """Return the parts of training.energy_budget_wh for the leaders and the ground's notices."""
+    total_wh = budget_wh or math.inf
+    return (1 - NOTICE_BUDGET_SHARE) * total_wh, NOTICE_BUDGET_SHARE * total_wh
 
 
 def compute_heartbeat_interval_s(time_s: float) -> float:

@@ -85,7 +85,8 @@ class Courier:
         self, destination: int, bundle: Bundle, state: CommittedState | None = None
     ) -> RouteRequest:
         """state tells which relays are suspects or drained."""
-        bits = self.count_bits(len(encode(bundle)), len(bundle.tensors))
+        tensor_byte_count = len(bundle.tensors)
+        bits = self.count_bits(len(_encode_fields(bundle)) + tensor_byte_count, tensor_byte_count)
         free_s = self.mailbox.free_s if bundle.tensors else {}
         request = RouteRequest(self.node, destination, self.time_s, bits, free_s)
         if state is None:
@@ -116,7 +117,7 @@ class Courier:
         mailbox.free_s = routing.free_s if bundle.tensors else mailbox.free_s
         name = f"{self.node}-{round(1000 * self.time_s)}-{mailbox.bundle_count}"
         is_handover = isinstance(bundle, Replication) and bundle.downlink is not None
-        fields = _split_bytes(encode(replace(bundle, tensors=b"")), count)
+        fields = _split_bytes(_encode_fields(bundle), count)
         for index, tensors in enumerate(_split_bytes(bundle.tensors, count)):
             data, route = encode((fields[index], tensors)), routing.routes[index]
             parcel = Parcel(
@@ -254,6 +255,10 @@ def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float
     if sent.is_urgent and not waiting.is_urgent:
         return replace(waiting, pauses=(*waiting.pauses, *segments))
     return replace(waiting, ready_s=max(waiting.ready_s, segments[-1][1]))
+
+
+def _encode_fields(bundle: Bundle) -> bytes:
+    return encode(replace(bundle, tensors=b""))
 
 
 def _split_bytes(data: bytes, count: int) -> list[bytes]:

@@ -11,8 +11,6 @@ from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.bundles import (
-    BUNDLE_DECODER,
-    NOTICE_BUDGET_SHARE,
     Grant,
     Heartbeat,
     Notice,
@@ -20,6 +18,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     compute_expiry_s,
     compute_heartbeat_interval_s,
     slice_entries,
+    split_budget_wh,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
@@ -71,6 +70,7 @@ class LeaseState(msgspec.Struct):
 
 
 _STATE_DECODER = build_decoder(LeaseState)
+_REPORT_DECODER = build_decoder(Report)
 
 
 class LeaseManager:
@@ -83,7 +83,12 @@ class LeaseManager:
             _STATE_DECODER.decode(parts["lease"]) if "lease" in parts else LeaseState()
         )
         self._courier = Courier(config, self._ground, self._state.mailbox, parts)
-        self._reports = {bundle: parts[bundle] for bundle, _ in self._state.waiting}
+        self._reports: dict[str, Report] = {
+            name: _REPORT_DECODER.decode(parts[name]) for name, _ in self._state.waiting
+        }
+        self._leader_budget_wh, self._notice_budget_wh = split_budget_wh(
+            self._training.energy_budget_wh
+        )
 
     @property
     def is_leased(self) -> bool:
@@ -161,7 +166,7 @@ class LeaseManager:
                 state.due_s, state.probes, state.is_probed = max(state.due_s, due_s), {}, False
             else:
                 needs_notice = bool(state.waiting)
-                self._reports[name] = encode(bundle)
+                self._reports[name] = bundle
                 state.waiting = [*state.waiting, (name, keepers)][-MAX_WAITING_COUNT:]
         if needs_notice and bundle.leader not in state.unanswered:
             state.unanswered.append(bundle.leader)
@@ -169,17 +174,12 @@ class LeaseManager:
     def _must_stop(self) -> bool:
         return self._log.stopping.has_result and not self._state.is_stopping
 
-    def _get_report(self, name: str) -> Report:
-        report = BUNDLE_DECODER.decode(self._reports[name])
-        assert isinstance(report, Report)
-        return report
-
     def _find_extension(self) -> tuple[str, tuple[int, ...]] | None:
         """Return the first of the waiting reports that include the head of the log."""
         if not self.is_leased or self._log.stopping.has_result or self._state.is_returned:
             return None
         for name, keepers in self._state.waiting:
-            report = self._get_report(name)
+            report = self._reports[name]
             if slice_entries(report.parent_hash, report.entries, self._log.head_hash) is not None:
                 return name, keepers
         return None
@@ -190,7 +190,7 @@ class LeaseManager:
         head_hash, digests = log.head_hash, set()
         if extension := self._find_extension():
             name, keepers = extension
-            report, round_count, loss = self._get_report(name), log.committed.round_count, None
+            report, round_count, loss = self._reports[name], log.committed.round_count, None
             for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
                 record, head_hash = yield from log.journal_entry(decompress_entry(entry))
                 digests.add(head_hash)
@@ -215,12 +215,13 @@ class LeaseManager:
         state.waiting = [
             waiting
             for waiting in state.waiting
-            if (digest := self._get_report(waiting[0]).head_hash) not in digests
+            if (digest := self._reports[waiting[0]].head_hash) not in digests
             and digest not in log.digests
         ]
         self._reports = {name: self._reports[name] for name, _ in state.waiting}
-        parts = self._reports | self._courier.data | {"lease": encode(state)}
         saved = log.journal.ground_parts
+        parts = {name: saved.get(name) or encode(report) for name, report in self._reports.items()}
+        parts |= self._courier.data | {"lease": encode(state)}
         changes = {
             name: parts.get(name)
             for name in sorted(saved.keys() | parts.keys())
@@ -298,7 +299,7 @@ class LeaseManager:
         notice = replace(self._build_notice(), needs_reply=needs_reply)
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
         energy_wh = self._state.notice_energy_wh + routing.energy_wh
-        if energy_wh > NOTICE_BUDGET_SHARE * (self._training.energy_budget_wh or math.inf):
+        if energy_wh > self._notice_budget_wh:
             return math.inf
         self._state.notice_energy_wh = energy_wh
         self._state.bundle_energy_wh += routing.energy_wh
@@ -341,8 +342,7 @@ class LeaseManager:
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
         state.notice_energy_wh, state.keepers = previous.notice_energy_wh, previous.keepers[1:]
         routing = yield from courier.route_bundle(state.leader, grant, committed)
-        budget_wh = (1 - NOTICE_BUDGET_SHARE) * (self._training.energy_budget_wh or math.inf)
-        if not routing.routes or committed.spent_wh + routing.energy_wh > budget_wh:
+        if not routing.routes or committed.spent_wh + routing.energy_wh > self._leader_budget_wh:
             cause = "training.energy_budget_wh" if routing.routes else "the contacts"
             name = self._config.genesis.node_names[state.leader]
             state.stop = "infeasible", f"{cause} cannot carry the lease and its model to {name}"

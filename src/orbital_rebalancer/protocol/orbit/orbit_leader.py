@@ -20,7 +20,7 @@ from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import build_plan, predict_commit
 from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
 from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.bundles import NOTICE_BUDGET_SHARE, Notice, Replica
+from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica, split_budget_wh
 from orbital_rebalancer.protocol.orbit.calls import (
     AskService,
     AttemptRequest,
@@ -169,7 +169,7 @@ class OrbitLeader:
         snapshot, tenure = state.build_snapshot(), self._tenure
         reserved_wh = 0.0
         if self._budget_wh:  # for the notices, a checkpoint in this epoch, and the last one
-            reserved_wh = NOTICE_BUDGET_SHARE * self._budget_wh + 3 * tenure.downlink.checkpoint_wh
+            reserved_wh = split_budget_wh(self._budget_wh)[1] + 3 * tenure.downlink.checkpoint_wh
         return replace(
             snapshot,
             leader=self._satellite,

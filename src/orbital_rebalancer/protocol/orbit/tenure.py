@@ -10,7 +10,6 @@ from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit.bundles import (
-    NOTICE_BUDGET_SHARE,
     Bundle,
     DownlinkState,
     Heartbeat,
@@ -18,6 +17,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Replication,
     Report,
     compute_heartbeat_interval_s,
+    split_budget_wh,
 )
 from orbital_rebalancer.protocol.orbit.calls import AskService
 from orbital_rebalancer.protocol.orbit.courier import Courier
@@ -77,8 +77,7 @@ class LeaderOutbox:
     ) -> None:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
-        budget_wh = config.scenario.training.energy_budget_wh or math.inf
-        self._allowance_wh = (1 - NOTICE_BUDGET_SHARE) * budget_wh
+        self._allowance_wh, _ = split_budget_wh(config.scenario.training.energy_budget_wh)
 
     def reserve_energy(self, energy_wh: float) -> None:
         """Keep the bundles from using what the open plan needs of the budget."""
