@@ -55,11 +55,6 @@ class FaultGate:
         """Whether a full_disk fault has begun when effect completes."""
         return self._full_from_s <= _get_time_s(effect)
 
-    def get_recovery_s(self, satellite: int) -> float:
-        """Return the end of the faults that stop satellite, or 0."""
-        faults = (fault for fault in self._faults if fault.kind in PROCESS_FAULT_KINDS)
-        return max((fault.end_s for fault in faults if satellite in fault.targets), default=0.0)
-
     def is_parcel_blocked(self, source: int, target: int, time_s: float) -> bool:
         """For the coordinator's gate. Under a lease, its own fault is an outage of all stations."""
         is_ground_out = max(source, target) >= self._satellite_count and self._stop_s <= time_s

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from orbital_rebalancer.protocol.effects import FaultTimeline
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS, PROCESS_FAULT_KINDS, Fault
 
@@ -133,16 +134,19 @@ class FaultSchedule:
             outage_s=self._outages_s.get(epoch, 0.0),
         )
 
-    def find_next_fault_s(self) -> float:
-        """Return the time before which another boundary would change nothing."""
+    def build_timeline(self, satellite_count: int) -> FaultTimeline:
+        """Describe the faults of all hosts' satellites at the last boundary."""
+        boundary_s, recoveries_s = self.checkpoint.start_s, dict[int, float]()
         times_s = [_get_activation_s(self._rows[index]) for index in self._future_indices[-1:]]
-        times_s += [
-            fault.end_s
-            if key in self._fired_ids and fault.time_s < self.checkpoint.start_s
-            else fault.time_s
-            for key, fault in self._active.items()
-        ]
-        return min(times_s, default=math.inf)
+        for fault in self._active.values():
+            firing_s = math.nextafter(fault.time_s, math.inf)
+            end_s = max(fault.end_s, firing_s)
+            times_s += fault.time_s, firing_s, end_s
+            if fault.time_s <= boundary_s and fault.kind not in ("partition", "link_drop"):
+                for target in (node for node in fault.targets if node < satellite_count):
+                    recoveries_s[target] = max(end_s, recoveries_s.get(target, 0.0))
+        next_fault_s = min((time_s for time_s in times_s if time_s > boundary_s), default=math.inf)
+        return FaultTimeline(boundary_s, next_fault_s, recoveries_s)
 
     def _skip_earlier_faults(self, faults: dict[str, Fault], start_s: float) -> None:
         """A restarted host does not repeat faults, but keeps their targets down."""

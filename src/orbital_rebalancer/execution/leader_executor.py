@@ -1,6 +1,5 @@
 """Executes a leader's effects. The real process, the simulator and the driver all use it."""
 
-import math
 from collections import deque
 
 from orbital_rebalancer.execution.fault_gate import FaultGate
@@ -53,7 +52,7 @@ class LeaderExecutor:
     def begin_attempt(self, tag: Tag) -> None:
         """Discard the previous attempt. The caller then sets the public attributes."""
         self.tag = tag
-        self.next_fault_s = -math.inf if self._has_barrier else math.inf
+        self.timeline = effects.FaultTimeline()
         self.down_satellites: set[int] = set()
         self.gate = FaultGate((), None, self._satellite_count)
         self._events: deque[HarnessEvent] = deque()
@@ -85,8 +84,10 @@ class LeaderExecutor:
                     DeliveryFailure(self.tag, effect.leader, None)
                 )
             case effects.InspectCluster():
-                queries = self.gate.is_parcel_blocked, self.gate.get_recovery_s
-                return effects.ClusterState(self.next_fault_s, self.down_satellites, *queries)
+                timeline, recoveries = self.timeline, self.timeline.recoveries_s.items()
+                faulty = {node for node, end_s in recoveries if end_s > timeline.boundary_s}
+                down = faulty | self.down_satellites
+                return effects.ClusterState(timeline, down, self.gate.is_parcel_blocked)
             case _:
                 raise TypeError(f"a coordinator cannot execute {type(effect).__name__}")
         return None

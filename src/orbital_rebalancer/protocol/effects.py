@@ -5,6 +5,7 @@ effects take place in order and an executor can fail between any two. time_s is 
 that the node has reached when the effect completes.
 """
 
+import math
 from collections.abc import Callable, Generator
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
@@ -198,15 +199,27 @@ class InspectCluster(Effect, frozen=True):
     """Result: the ClusterState."""
 
 
+class FaultTimeline(msgspec.Struct, frozen=True):
+    """The scheduled faults at the hosts' last boundary. The defaults describe a job without any."""
+
+    boundary_s: float = -math.inf
+    """The hosts' mission time. It survives a restart of the job."""
+    next_fault_s: float = math.inf
+    """When the next boundary is due."""
+    recoveries_s: dict[int, float] = {}
+    """By satellite, the latest end of the faults of its process or disk that have begun."""
+
+
 class ClusterState(NamedTuple):
     """What the harness knows since the last BeginAttempt or AdvanceClock."""
 
-    next_fault_s: float
-    """No scheduled fault begins or ends before this time."""
+    timeline: FaultTimeline
     down_satellites: set[int]
+    """Those that cannot serve a call, because their process is stopped or their disk is full."""
     is_link_cut: Callable[[int, int, float], bool]
-    get_recovery_s: Callable[[int], float]
-    """Returns the end of the scheduled faults that have stopped a satellite, or 0."""
+
+    def get_recovery_s(self, satellite: int) -> float:
+        return self.timeline.recoveries_s.get(satellite, 0.0)
 
 
 class SendCall(Effect, frozen=True):

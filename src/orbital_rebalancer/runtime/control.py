@@ -4,12 +4,12 @@ They belong to the simulation harness: they detect failures, inject faults, gath
 replicate the ground segment's files. They carry nothing to a satellite that a link would.
 """
 
-import math
 from typing import Literal
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.protocol.effects import FaultTimeline
 from orbital_rebalancer.protocol.messages import (
     Conflict,
     DeliveryFailure,
@@ -67,7 +67,7 @@ class EpochReady(msgspec.Struct, frozen=True, tag=True):
     armed_faults: list[Fault] = []
     leader_fault: Fault | None = None
     outage_s: float = 0.0
-    next_fault_s: float = math.inf
+    timeline: FaultTimeline = FaultTimeline()
 
 
 class HostStatus(msgspec.Struct, frozen=True, tag=True):

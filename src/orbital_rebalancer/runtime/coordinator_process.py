@@ -289,7 +289,7 @@ class CoordinatorProcess:
             down = reply.down_satellites if reply else topology.get_satellites(index)
             self._executor.down_satellites.update(down)
         self._executor.gate = FaultGate(own_link.ready.armed_faults, None, topology.satellite_count)
-        self._executor.next_fault_s = own_link.ready.next_fault_s
+        self._executor.timeline = own_link.ready.timeline
         self._fault = own_link.ready.leader_fault
         if is_repeat := any(reply.is_repeat for reply in replies.values()):
             self._inject_fault()

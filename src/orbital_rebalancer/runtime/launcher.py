@@ -349,9 +349,8 @@ class Launcher:
         faults = (boundary.armed, boundary.leader_fault, boundary.outage_s) if boundary else ()
         ready = EpochReady(begin.tag, down, (epoch, attempt) in self._begun_plans, *faults)
         if injector:
-            ready = msgspec.structs.replace(
-                ready, next_fault_s=injector.schedule.find_next_fault_s()
-            )
+            timeline = injector.schedule.build_timeline(self._host.topology.satellite_count)
+            ready = msgspec.structs.replace(ready, timeline=timeline)
         self._begun_plans.update((epoch, earlier) for earlier in range(attempt + 1))
         connection.send_frame(encode(ready))
         self._progress, self._warnings = begin.progress, list(begin.progress.warnings)

@@ -201,7 +201,7 @@ class InProcessCluster:
         )
         self.events += [EpochStarted(term, epoch), *boundary.begun]
         for key, satellite in boundary.snapshots:
-            self._old_copies[key, satellite] = self.disks[satellite].copy_files()
+            self._old_copies.setdefault((key, satellite), self.disks[satellite].copy_files())
         for key, fault, satellite in boundary.fired:
             self._apply_fault(key, fault, satellite)
         for satellite in sorted(self._killed - boundary.dead):
@@ -211,7 +211,7 @@ class InProcessCluster:
             node.gate = FaultGate(boundary.armed, satellite, count)
         self._executor.begin_attempt(effect.tag)
         self._executor.gate = FaultGate(boundary.armed, None, count)
-        self._executor.next_fault_s = self._schedule.find_next_fault_s()
+        self._executor.timeline = self._schedule.build_timeline(count)
         self._executor.down_satellites = boundary.dead | boundary.paused
         self._leader_fault, is_repeat = boundary.leader_fault, (epoch, attempt) in self._begun_plans
         self._begun_plans.add((epoch, attempt))

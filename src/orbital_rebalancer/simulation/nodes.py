@@ -179,7 +179,7 @@ class SimulatedCoordinator(SimulatedNode):
                 self._executor.begin_attempt(effect.tag)
                 self._executor.down_satellites = simulation.find_down_satellites()
                 self._executor.gate = simulation.build_gate(effect.tag, None)
-                self._executor.next_fault_s = simulation.find_next_fault_s()
+                self._executor.timeline = simulation.build_timeline()
             case effects.RunInBackground() if simulation.rng.random() < 0.2:
                 effect.task()
             case effects.RunInBackground() | effects.JoinBackground():

@@ -7,7 +7,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import Float32Array, FloatArray
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
-from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt
+from orbital_rebalancer.protocol.effects import AdvanceClock, BeginAttempt, FaultTimeline
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.messages import Tag
@@ -132,8 +132,8 @@ class OrbitSimulation(Simulation):
             self._gates[satellite] = FaultGate(self._armed, satellite, len(self.satellites))
         return self._gates[satellite]
 
-    def find_next_fault_s(self) -> float:
-        return self._schedule.find_next_fault_s()
+    def build_timeline(self) -> FaultTimeline:
+        return self._schedule.build_timeline(len(self.satellites))
 
     def is_obsolete(self, tag: Tag) -> bool:
         return self.has_barrier and tag < self._armed_tag

@@ -1,6 +1,5 @@
 """One seeded run: a phase of faults, then a phase in which the cluster must recover."""
 
-import math
 from collections import Counter
 from collections.abc import Hashable
 from dataclasses import replace
@@ -13,7 +12,12 @@ import msgspec
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.random_faults import draw_faults
-from orbital_rebalancer.protocol.effects import AdvanceClock, AttemptConditions, BeginAttempt
+from orbital_rebalancer.protocol.effects import (
+    AdvanceClock,
+    AttemptConditions,
+    BeginAttempt,
+    FaultTimeline,
+)
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.messages import (
@@ -242,9 +246,9 @@ class Simulation:
         """Return the scheduled faults of the attempt tag, for satellite or the leader."""
         return FaultGate(self._scheduled_faults.get(tag, ()), satellite, len(self.satellites))
 
-    def find_next_fault_s(self) -> float:
+    def build_timeline(self) -> FaultTimeline:
         """See FaultSchedule. Here each scheduled fault ends with its attempt."""
-        return math.inf
+        return FaultTimeline()
 
     def is_obsolete(self, tag: Tag) -> bool:
         """Whether a satellite's process discards the events of the attempt tag."""

@@ -277,7 +277,7 @@ def test_fault_needs_a_boundary_again_after_a_rewind_to_before_its_start():
     schedule = FaultSchedule([build_fault("partition", (0,), 5, 50)], range(1))
     for interval_s in (0, 10), (6, 6), (0, 10), (1, 1):
         schedule.begin_attempt(1, *interval_s, {}, is_led_by_ground=False)
-    assert schedule.find_next_fault_s() == 5
+    assert schedule.build_timeline(1).next_fault_s == 5
 
 
 def test_fault_is_armed_again_if_a_new_time_service_goes_back():

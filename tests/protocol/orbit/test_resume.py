@@ -1,6 +1,7 @@
 """Stopping and resuming the whole job changes neither the log nor the model."""
 
 import os
+from random import Random
 
 import pytest
 from orbit_support import (
@@ -17,6 +18,9 @@ from orbital_rebalancer.records.log import Succession
 
 STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""
+RESTART_PROBABILITY = 0.01
+RANDOM_KINDS = ["crash", "pause", "partition", "link_drop", "wipe_disk", "stale_disk", "full_disk"]
+"""Without corrupt_disk: only the real injector damages the same records after a restart."""
 
 
 @pytest.mark.parametrize(
@@ -56,3 +60,24 @@ def hash_durable_state(cluster):
 
 def list_payloads(cluster):
     return [entry.payload for entry in cluster.log.read_entries()]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_restarts_during_random_faults_give_the_same_run(tmp_path, seed):
+    settings = {
+        "seed": seed,
+        "faults.random_per_epoch": 2,
+        "faults.random_max_duration_s": 15,
+        "faults.random_kinds": RANDOM_KINDS,
+    }
+    job = build_mesh_job(tmp_path, **settings)
+    planner, rng = ScriptedPlanner(job.planner, standbys=(1, 2)), Random(seed)
+    expected, cluster = (build_cluster(job, planner=planner) for _ in range(2))
+    while expected.run_step():
+        pass
+    while cluster.run_step():
+        if rng.random() < RESTART_PROBABILITY:
+            cluster.restart_job()
+    assert len(cluster.log.read_terms()) > 10
+    assert list_payloads(cluster) == list_payloads(expected)
+    assert get_violation_codes(cluster) == set()

@@ -126,7 +126,10 @@ class PlanResult(msgspec.Struct, frozen=True, tag=True):
 
 
 class JournalRequest(msgspec.Struct, frozen=True, tag=True):
-    """Record a provisional entry, for `check`, `resume` and the report."""
+    """Record a provisional entry, for `check`, `resume` and the report.
+
+    During an attempt, it implies a DeadlineRequest.
+    """
 
     payload: bytes
 
@@ -141,14 +144,18 @@ class AttemptRequest(msgspec.Struct, frozen=True, tag=True):
     """What the leader expects to plan from next. It only fills a cache."""
 
 
+class DeadlineRequest(msgspec.Struct, frozen=True, tag=True):
+    """Wait until the attempt has ended on every satellite. Until then, a resume must repeat it."""
+
+
 class Confirmation(msgspec.Struct, frozen=True, tag=True):
-    """Answers a JournalRequest or an AttemptRequest. See AttemptConditions."""
+    """Answers the three requests above. See AttemptConditions."""
 
     may_have_started: bool = False
 
 
 Call = Poll | Wake | Transmit | Arrival | Acknowledge
-Request = PlanRequest | RouteRequest | JournalRequest | AttemptRequest
+Request = PlanRequest | RouteRequest | JournalRequest | AttemptRequest | DeadlineRequest
 Answer = PlanResult | Routing | Confirmation
 
 CALL_DECODER: msgspec.msgpack.Decoder[Call | Answer] = build_decoder(Call | Answer)

@@ -25,6 +25,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     AskService,
     AttemptRequest,
     Confirmation,
+    DeadlineRequest,
     JournalRequest,
     PlanRequest,
     PlanResult,
@@ -255,6 +256,7 @@ class OrbitLeader:
             (yield from receive_reports(outcome, round_header)) if len(parts.nodes) else []
         )
         if not (yield AdvanceTime(schedule.deadline_s)):
+            yield AskService(DeadlineRequest())
             return None
         shortfalls_wh = {key: report.shortfall_wh for key, report in outcome.total.reports.items()}
         if shortfalls_wh or not missed_hops:

@@ -3,6 +3,10 @@
 It runs in the leading coordinator's process, one event at a time, so a seed gives one result. Its
 queue is not stored: a new coordinator rebuilds it by polling the satellites. The ground's decisions
 use nothing of what it knows.
+
+For `resume` to give the same result, the queue must always equal what such a poll would give. So
+each start and end of a scheduled fault is an event, and a satellite is polled whenever something
+other than a call may have changed its status.
 """
 
 import math
@@ -37,7 +41,7 @@ POLL_BATCH_SIZE = 64
 MIN_POLL_DELAY_S = 1.0
 """A satellite that failed outside the scenario is polled after this time, which then doubles."""
 
-POLL, HOP, WAKE = range(3)
+FAULT, POLL, HOP, WAKE = range(4)
 """The kinds of events, in the order in which simultaneous ones run."""
 
 
@@ -52,29 +56,32 @@ class TimeService:
         """For each satellite whose status is unknown: since when, and when to poll it."""
         self._transmissions: dict[tuple[int, Parcel], Transmission] = {}
         self._needs_poll = log.committed.lease > 0
-        self._call_count = 0
+        self._polled_epoch = self._call_count = 0
         self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
         self._prepared: tuple[bytes, calls.PlanResult] | None = None
-        self._leader: int | None = None
-        """The satellite whose attempt is running."""
+        self._is_attempt_running = False
 
     def run_events(self) -> Effects[None]:
         """Run until the ground leads, and its next epoch is the next event."""
+        self._time_s = max(self._time_s, self._journal.time_s)
         if self._needs_poll:
             self._needs_poll = False
             yield from self._poll_satellites(range(self._ground))
         while True:
-            if self.manager.is_leased:  # a new coordinator's poll would find these failures too
-                state: effects.ClusterState = yield effects.InspectCluster()
-                for satellite in sorted(state.down_satellites - self._failures.keys()):
-                    yield from self._note_failure(satellite)
+            if self._polled_epoch != self._journal.epoch:
+                yield from self._poll_standbys()
+            state: effects.ClusterState = yield effects.InspectCluster()
+            for satellite in sorted(state.down_satellites - self._failures.keys()):
+                yield from self._note_failure(satellite)
             self._statuses[self._ground] = self.manager.build_status()
-            due_s, kind, node, index = self._find_next_event()
+            due_s, kind, node, index = self._find_next_event(state.timeline.next_fault_s)
             if not self.manager.is_leased and due_s > self._log.committed.time_s:
                 return
             assert due_s < math.inf, "a lease ends at the horizon"
             self._time_s = max(self._time_s, self._journal.time_s, due_s)
-            if kind == POLL:
+            if kind == FAULT:
+                yield from self._inspect_nodes([])
+            elif kind == POLL:
                 due = [key for key, (_, poll_s) in self._failures.items() if poll_s <= due_s]
                 yield from self._poll_satellites(sorted(due))
             elif kind == HOP:
@@ -85,9 +92,10 @@ class TimeService:
                 entries = self._journal.last_entries.get(node, [])
                 yield from self._call_node(node, calls.Wake(self._journal.epoch + 1, entries))
 
-    def _find_next_event(self) -> tuple[float, int, int, int]:
+    def _find_next_event(self, next_fault_s: float) -> tuple[float, int, int, int]:
         """Return (time, kind, node, index of the parcel)."""
-        events = [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
+        events = [(next_fault_s, FAULT, 0, 0)]
+        events += [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
         events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
         cached, self._transmissions, ready_s = self._transmissions, {}, self._time_s
         for node, status in self._statuses.items():
@@ -113,15 +121,16 @@ class TimeService:
         epoch = self._log.begun_epoch
         has_begun = (epoch, self._clock_tag.attempt) != (0, 0)
         recoveries_s = map(state.get_recovery_s, state.down_satellites.intersection(nodes))
-        if has_begun and self._time_s < min([state.next_fault_s, *recoveries_s]):
+        if has_begun and self._time_s < min([state.timeline.next_fault_s, *recoveries_s]):
             return state
-        if (self._clock_tag.epoch, self._boundary_s) != (epoch, self._time_s):
+        while (self._clock_tag.epoch, self._boundary_s) != (epoch, self._time_s):
             attempt = self._clock_tag.attempt if self._clock_tag.epoch == epoch else 0
             self._clock_tag = Tag(self._term, epoch, max(attempt, MAX_AMENDMENT_COUNT) + 1)
             self._boundary_s = self._time_s
             yield effects.AdvanceClock(self._clock_tag, self._time_s)
-        advanced: effects.ClusterState = yield effects.InspectCluster()
-        return advanced
+            state = yield effects.InspectCluster()
+            self._time_s = max(self._time_s, state.timeline.boundary_s)  # of an earlier service
+        return state
 
     def _note_failure(self, satellite: int) -> Effects[None]:
         state: effects.ClusterState = yield effects.InspectCluster()
@@ -138,26 +147,36 @@ class TimeService:
             yield from self._note_failure(node)
             return None
         self._time_s = max(self._time_s, reply.clock_s)
-        if self._failures.pop(node, None):
-            # Its parcels were not sent while it was down, so they start again.
-            for parcel in reply.parcels:
+        state: effects.ClusterState = yield effects.InspectCluster()
+        recovery_s = self._time_s if self._failures.pop(node, None) else state.get_recovery_s(node)
+        for parcel in reply.parcels if recovery_s == self._time_s else ():
+            # A parcel that was due while its satellite was down was not sent, so it starts again.
+            row = self._config.read_contact(parcel.route[0])
+            if max(parcel.ready_s, row["start_s"].item()) < recovery_s:
                 hop = self._find_transmission(parcel)
-                if hop.segments and hop.segments[0][0] < self._time_s:
-                    self._transmissions[node, parcel] = hop._replace(
-                        due_s=self._time_s, segments=[]
-                    )
+                self._transmissions[node, parcel] = hop._replace(due_s=recovery_s, segments=[])
         self._statuses[node] = reply
         if reply.due_s == math.inf and not reply.parcels and node != self._ground:
             del self._statuses[node]
         return reply
 
+    def _poll_standbys(self) -> Effects[None]:
+        """A plan changes the takeover time of each standby that admits it."""
+        self._polled_epoch, others = self._journal.epoch, (self._ground, self._journal.leader)
+        statuses = sorted(self._statuses.items())
+        due = [node for node, status in statuses if status.due_s < math.inf and node not in others]
+        if due:
+            yield from self._poll_satellites(due)
+
     def _poll_satellites(self, satellites: range | list[int]) -> Effects[None]:
         down = (yield from self._inspect_nodes(satellites)).down_satellites
-        for first in range(0, len(satellites), POLL_BATCH_SIZE):
-            batch, tag = satellites[first : first + POLL_BATCH_SIZE], self._build_call_tag()
+        for satellite in sorted(down.intersection(satellites)):
+            yield from self._note_failure(satellite)
+        running = [satellite for satellite in satellites if satellite not in down]
+        for first in range(0, len(running), POLL_BATCH_SIZE):
+            batch, tag = running[first : first + POLL_BATCH_SIZE], self._build_call_tag()
             for satellite in batch:
-                if satellite not in down:
-                    yield self._build_send(satellite, tag, calls.Poll())
+                yield self._build_send(satellite, tag, calls.Poll())
             for satellite in batch:
                 reply = yield from self._receive_reply(tag, satellite, satellite)
                 yield from self._note_status(satellite, reply)
@@ -204,17 +223,20 @@ class TimeService:
     def _complete_call(self, tag: Tag, node: int, sender: int) -> Effects[Status | None]:
         reply = yield from self._receive_reply(tag, node, sender)
         while isinstance(reply, calls.Request):
-            answer = yield from self._serve_request(node, reply)
+            answer = yield from self._serve_request(reply)
             yield self._build_send(node, tag := self._build_call_tag(), answer)
             if isinstance(reply, calls.AttemptRequest) and reply.next_snapshot is not None:
                 yield effects.RunInBackground(partial(self._prepare_plan, reply.next_snapshot))
             reply = yield from self._receive_reply(tag, node, node)
-        if self._leader is not None:
-            self._leader = None
-            if reply is None:
-                yield effects.AbandonAttempt(node)
-            yield from self._receive_event()
+        if self._is_attempt_running and reply is None:
+            yield effects.AbandonAttempt(node)
+        yield from self._await_deadline()
         return (yield from self._note_status(node, reply))
+
+    def _await_deadline(self) -> Effects[None]:
+        if self._is_attempt_running:
+            self._is_attempt_running = False
+            yield from self._receive_event()
 
     def _call_ground(self, tag: Tag, call: calls.Call) -> Effects[Status]:
         handler, result = self.manager.handle_call(call, self._time_s), None
@@ -225,7 +247,7 @@ class TimeService:
                 status: Status = stop.value
                 return status
             if isinstance(effect, calls.AskService):
-                result = yield from self._serve_request(self._ground, effect.request)
+                result = yield from self._serve_request(effect.request)
             elif isinstance(effect, calls.SendArrival):
                 result = yield self._build_send(effect.target, tag, effect.arrival)
             else:
@@ -243,12 +265,15 @@ class TimeService:
                 self._prepared = key, calls.PlanResult(None, reason=str(error))
         return self._prepared[1]
 
-    def _serve_request(self, node: int, request: calls.Request) -> Effects[calls.Answer]:
+    def _serve_request(self, request: calls.Request) -> Effects[calls.Answer]:
         if isinstance(request, RouteRequest):
             return self._config.route_bundle(request)
         if isinstance(request, calls.PlanRequest):
             yield effects.JoinBackground()
             return self._prepare_plan(request.snapshot)
+        yield from self._await_deadline()
+        if isinstance(request, calls.DeadlineRequest):
+            return calls.Confirmation()
         entry_count = self._log.entry_count
         plan, _ = yield from self._log.journal_entry(request.payload)
         if isinstance(request, calls.JournalRequest):
@@ -259,7 +284,7 @@ class TimeService:
             return calls.Confirmation(may_have_started=True)
         hops = np.concatenate((plan.schedule.hops, request.reserved_hops))
         yield effects.StartTimeouts(hops, request.ticks, is_led_in_orbit=True)
-        self._leader = node
+        self._is_attempt_running = True
         return calls.Confirmation()
 
     def _run_hop(self, node: int, parcel: Parcel) -> Effects[None]:
