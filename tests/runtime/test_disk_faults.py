@@ -6,6 +6,7 @@ from orbital_rebalancer.records.store import Account
 from orbital_rebalancer.runtime.disk_faults import corrupt_directory
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
+from orbital_rebalancer.storage.part_store import PartStore
 
 
 def list_surviving_epochs(directory, rewound_epochs, fault_id):
@@ -33,3 +34,14 @@ def test_corruption_of_a_segment_does_not_depend_on_its_number(tmp_path):
         path.write_bytes(content)
     corrupt_directory(tmp_path, 16, "row-0")
     assert paths[0].read_bytes() == paths[1].read_bytes() != content
+
+
+@pytest.mark.parametrize("save_count", [1, 100])
+def test_corruption_of_parts_does_not_depend_on_the_saves_since_a_restart(tmp_path, save_count):
+    with contextlib.closing(DirectoryDisk(tmp_path)) as disk:
+        disk.open_directory()
+        store = PartStore(disk)
+        for _ in range(save_count):
+            assert store.save_parts({"role": b"state"})
+        corrupt_directory(tmp_path, 24, "row-0")
+        assert PartStore(disk).load_parts() == {}

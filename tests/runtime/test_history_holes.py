@@ -1,4 +1,6 @@
 import os
+from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 
@@ -37,3 +39,9 @@ def test_short_write_raises(tmp_path, monkeypatch):
         patch.setattr(os, "write", lambda descriptor, data: len(data) - 1)
         writer.write(EpochStarted(1, 1))
     writer.close()
+
+
+def test_reader_ignores_the_rest_of_a_line_that_is_still_being_written(tmp_path, monkeypatch):
+    reads = nullcontext([b'{"event":"EpochStarted","term":1,"epoch":1', b"2}\n"])
+    monkeypatch.setattr(Path, "open", lambda *_: reads)
+    assert list(read_events(tmp_path / "host-0-1.jsonl")) == []

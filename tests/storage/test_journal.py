@@ -82,3 +82,15 @@ def test_every_record_type_has_the_prefix_that_find_frames_searches_for(record_t
     payload = encode(record_type(**dict.fromkeys(record_type.__struct_fields__)))
     frame = FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
     assert list(find_frames(b"\xde" + frame)) == [(1, 1 + len(frame))]
+
+
+def test_full_disk_does_not_undo_an_unsynced_record():
+    faults = set()
+    disk = MemoryDisk(Random(0), draw_fault=faults.__contains__)
+    journal = Journal(disk)
+    journal.append(RECORDS[0], must_sync=False)
+    faults.add("short_write")
+    with pytest.raises(OSError, match="simulated"):
+        journal.append(RECORDS[1], must_sync=True)
+    faults.clear()
+    assert Journal(disk).recover() == RECORDS[:1]

@@ -304,6 +304,6 @@ def read_events(path: Path) -> Iterator[AnyEvent]:
             except msgspec.ValidationError:
                 raise
             except msgspec.DecodeError:
-                if b"\0" in line:
+                if b"\0" in line or not line.endswith(b"\n"):  # its writer may still append
                     return
                 continue

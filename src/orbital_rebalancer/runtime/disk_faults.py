@@ -13,13 +13,14 @@ from orbital_rebalancer.base.arrays import ByteArray, Ranges
 from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
+    PART_PREFIX,
     find_frames,
     get_segment_name,
 )
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
 CORRUPT_BYTE_COUNT = 8
-"""Bytes that corrupt_disk inverts in each file other than the journal."""
+"""Bytes that corrupt_disk inverts in each file other than the journal and the parts."""
 CORRUPT_FRAME_COUNT = 2
 """Records of each type that it damages in the journal."""
 
@@ -66,6 +67,9 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
         data = np.fromfile(path, np.uint8)
         is_journal = path.name == JOURNAL_NAME
         groups = _group_frames(data) if is_journal else [_list_tiles(data, record_byte_count)]
+        if path.name.startswith(PART_PREFIX):  # which manifests share a file depends on restarts
+            data ^= 0xFF
+            groups = []
         for records in filter(None, groups):
             # A segment's number is no part of the seed, since it can differ after a resume.
             rng = np.random.default_rng(zlib.crc32(f"{fault_id} {len(records)}".encode()))

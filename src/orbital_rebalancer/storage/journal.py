@@ -53,15 +53,15 @@ class Journal:
         return self.damaged_byte_count > previous_count
 
     def append(self, *records: JournalRecord, must_sync: bool) -> None:
-        """Append records. After an OSError, they and earlier unsynced records may be lost."""
+        """Append records. An OSError loses them, and a failed sync all unsynced records."""
+        previous_size = self._size
         try:
             for record in records:
                 self._append_frame(record, must_sync and record is records[-1])
         except OSError:
-            # After a failed sync, Linux still reads the unsynced frames but never writes them.
             if self._disk.is_replaced():  # the old offsets say nothing about this file
-                self._synced_size = 0
-            self._size, self._has_torn_tail = self._synced_size, True
+                self._size = self._synced_size = 0
+            self._size, self._has_torn_tail = min(self._size, previous_size), True
             with contextlib.suppress(OSError):
                 self._disk.truncate(JOURNAL_NAME, self._size)
             raise
@@ -79,7 +79,12 @@ class Journal:
             self._synced_size = self._size
 
     def _sync_journal(self) -> None:
-        self._disk.sync_file(JOURNAL_NAME)
-        if not self._is_name_durable:
-            self._disk.sync_directory()
-            self._is_name_durable = True
+        try:
+            self._disk.sync_file(JOURNAL_NAME)
+            if not self._is_name_durable:
+                self._disk.sync_directory()
+                self._is_name_durable = True
+        except OSError:
+            # Linux still reads the unsynced frames, but never writes them.
+            self._size = self._synced_size
+            raise
