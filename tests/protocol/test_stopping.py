@@ -7,6 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.protocol.retention import build_retained
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.scenario.loader import load_scenario
 
@@ -20,7 +22,8 @@ def find_stop(
     """Return the status and round at which the rule stops, or None."""
     counts = np.stack([np.full((2, 10), 100), np.zeros((2, 10), int)])
     silent = np.array([is_silent, False])
-    state = SimpleNamespace(silent=silent, ownership=SimpleNamespace(counts=counts))
+    state = SimpleNamespace(silent=silent, ownership=Ownership.from_counts(counts[0]))
+    state.retained = build_retained([])
     state.restorable_counts, state.has_archive = counts[1], True
     plan = SimpleNamespace(schedule=SimpleNamespace(sample_counts=counts[0], eligible=~silent))
     rule = StoppingRule(load_scenario(None, overrides), state)

@@ -110,6 +110,7 @@ class Job:
             tile_bits=8 * self.scenario.data.tile_bytes,
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,
+            has_archive=self.scenario.ground.archive,
             is_link_open=is_link_open,
         )
 

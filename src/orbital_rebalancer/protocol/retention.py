@@ -34,6 +34,12 @@ def list_former_owners(ownership: Ownership, ranges: Ranges, epoch: int) -> IntA
     return build_retained(rows)
 
 
+def find_new_owners(ownership: Ownership, retained: IntArray) -> BoolArray:
+    """Return which satellites own a tile that has a retained copy."""
+    owners = list_former_owners(ownership, retained[:, :2].tolist(), 0)[:, 2]
+    return np.isin(np.arange(ownership.satellite_count), owners)
+
+
 def release_copies(
     retained: IntArray, ownership: Ownership, is_verified: BoolArray, delivered_epoch: int
 ) -> IntArray:
@@ -61,16 +67,24 @@ def _clip_rows(rows: IntArray, intervals: IntArray) -> IntArray:
     return parts
 
 
+def list_reclaimable(ownership: Ownership, retained: IntArray) -> list[tuple[int, int, int]]:
+    """Return (first, stop, former owner) of the retained copies of missing tiles."""
+    missing = list_intervals(ownership, ownership.is_missing)
+    return [
+        (*bounds, satellite)
+        for first, stop, satellite, _ in (retained.tolist() if missing else ())
+        for bounds in clip_ranges(missing, first, stop)
+    ]
+
+
 def list_kept_ranges(ownership: Ownership, retained: IntArray) -> tuple[IntArray, IntArray]:
     """Return the rows of PlanParts.owned, ordered by satellite, and each satellite's row count."""
     ranges, range_counts = ownership.ranges_by_owner
     if len(retained) == 0:
         return ranges, range_counts
-    missing = list_intervals(ownership, ownership.is_missing)
     reclaimable = [
-        (*bounds, RECLAIMABLE, satellite)
-        for first, stop, satellite, _ in (retained.tolist() if missing else ())
-        for bounds in clip_ranges(missing, first, stop)
+        (first, stop, RECLAIMABLE, satellite)
+        for first, stop, satellite in list_reclaimable(ownership, retained)
     ]
     owners = np.arange(len(range_counts)).repeat(range_counts)
     rows = np.concatenate(

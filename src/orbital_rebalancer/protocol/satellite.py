@@ -30,6 +30,7 @@ from orbital_rebalancer.protocol.effects import (
     GetTransferBuffer,
     Notify,
     ReadGauge,
+    ReadTiles,
     ReconcileStore,
     Record,
     SaveAccount,
@@ -85,6 +86,7 @@ class SatelliteConfig:
     is_link_open: Callable[[Hop], bool]
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of training.round.compute_update."""
+    has_archive: bool = True
 
 
 @dataclass
@@ -139,6 +141,8 @@ class SatelliteMachine:
         self.earlier_deadline_s = 0.0
         """Of the last plan or call. See LeaseHeader."""
         self._tick_end_s = 0.0
+        self._verified: Ranges | None = None
+        """The owned tiles whose handoff the last plan showed as committed on the ground."""
         self._execution: Execution | None = None
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
@@ -409,6 +413,9 @@ class SatelliteMachine:
             retained = select_ranges(part.owned, RETAINED)
             kept = chain(owned, unsettled, retained, *account.pins.values())
             yield ReconcileStore(merge_ranges(kept), base_epoch)
+        if not config.has_archive:
+            undecided = merge_ranges(chain(unsettled, *account.pins.values()))
+            yield from self._verify_tiles(subtract_ranges(owned, undecided), plan.time_s)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
         tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
@@ -433,6 +440,17 @@ class SatelliteMachine:
             shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
             reclaimable=select_ranges(part.owned, RECLAIMABLE),
         )
+
+    def _verify_tiles(self, committed: Ranges, time_s: float) -> Effects[None]:
+        """Read the new tiles in committed again, since the next report releases their other copy.
+
+        Before the first plan of a process, the store's recovery has read them.
+        """
+        if self._verified is not None:
+            absent = subtract_ranges(committed, (yield GetHeldRanges()))
+            for bounds in subtract_ranges(committed, merge_ranges(absent + self._verified)):
+                yield ReadTiles([bounds], time_s)
+        self._verified = committed
 
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         relay = self._unplanned_relay

@@ -6,6 +6,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.retention import find_new_owners, list_reclaimable
 from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
@@ -27,6 +28,8 @@ class StoppingRule:
         self._has_failures = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
         self._unreported: BoolArray = np.zeros_like(committed.silent)
         self._polling_end_s = 0.0
+        self._lost_copies: set[tuple[int, int, int]] = set()
+        """The rows of list_reclaimable that their former owners have reported without."""
         self._restoration_start_clock_s: float | None = None
         self._detector = PlateauDetector(*committed.ownership.counts.shape[1:])
         self._plateau: Stop | None = None
@@ -42,19 +45,24 @@ class StoppingRule:
 
     def add_commit(self, plan: Plan, commit: Commit, committed: CommittedState) -> None:
         """committed is the state after commit, which ends the epoch of plan."""
+        # A report may list only some copies, and the tiles of an open transfer cannot return.
+        if self.is_restoring and not (
+            commit.returns or len(self._committed.ledger.list_locked_ranges())
+        ):
+            self._lost_copies |= {row for row in self._find_copies() if commit.reported[row[2]]}
         self._committed, self._plateau = committed, None
         self._has_failures |= bool(commit.silent.any() or len(commit.lost))
         self._unreported &= ~commit.reported
         if commit.get_round() is not None and not self.is_restoring:
             self._add_round(plan)
             if commit.model is not None:
-                self._add_version(commit.model)
+                self._add_version(commit.model, commit.reported)
 
     def add_delivery(self, delivery: Delivery, committed: CommittedState) -> None:
         """committed is the state after delivery."""
         self._committed = committed
         if delivery.checkpoints and not self.is_restoring:
-            self._add_version(delivery.checkpoints[-1].model)
+            self._add_version(delivery.checkpoints[-1].model, np.zeros_like(self._unreported))
 
     def add_change_of_leader(self, committed: CommittedState) -> None:
         """committed is the state after a Lease or a Succession."""
@@ -62,15 +70,19 @@ class StoppingRule:
         if self._unreported.any():  # the polling starts once the ground leads
             self.poll_satellites()
 
-    def _add_version(self, model: ModelVersion) -> None:
+    def _add_version(self, model: ModelVersion, reported: BoolArray) -> None:
+        """reported holds the satellites whose last report is as recent as model."""
         committed = self._committed
         margins = self._list_margins(TARGET_STREAK)
         if not find_target_round(margin >= 0 for margin in margins):
             self._plateau = self._find_plateau(margins[-1], model.loss or 0.0)
         elif committed.version_s <= self._settings.horizon_s:
             self.target_epoch = committed.epoch
-            if self._has_failures and committed.has_archive:
+            if self._has_failures:
                 self.poll_satellites()
+                if not committed.has_archive:  # only tiles with a retained copy can be replaced
+                    owners = find_new_owners(committed.ownership, committed.retained)
+                    self._unreported = owners & ~reported
 
     def poll_satellites(self) -> None:
         """Await a report from every satellite, since any may have lost tiles after its last."""
@@ -85,13 +97,18 @@ class StoppingRule:
                 self._restoration_start_clock_s = read_clock_s()
             timeout_s = self._scenario.cluster.restoration_timeout_s
             is_polling = self._unreported.any() and committed.time_s < self._polling_end_s
-            if not (is_polling or committed.restorable_counts.any()):
+            if not (is_polling or committed.restorable_counts.any() or self._find_copies()):
                 return self.build_stop("reached", "ground.archive = false")
             if read_clock_s() - self._restoration_start_clock_s >= timeout_s:
                 return self.build_stop("reached", f"cluster.restoration_timeout_s = {timeout_s:g}")
         if committed.time_s >= self._settings.horizon_s:
             return self._build_horizon_stop()
         return self._plateau
+
+    def _find_copies(self) -> set[tuple[int, int, int]]:
+        """Return the copies of missing tiles that their former owners may still hold."""
+        rows = list_reclaimable(self._committed.ownership, self._committed.retained)
+        return set(rows) - self._lost_copies
 
     def find_deadline_stop(self, deadline_s: float) -> Stop | None:
         """Return the stop that replaces an epoch whose deadline_s is after the horizon."""
