@@ -268,10 +268,7 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
     if "error" in check or not (run / "summary.json").exists():
         print(json.dumps({"case": case, "violations": [*audit.violations, "no result"]}))
         return False
-    # `check` cannot explain damage that no satellite noticed. The audit knows which tiles it hit.
-    excused_code = "final-store-incomplete" if any(audit.destroyed.values()) else None
-    violations = [item for item in check["violations"] if item["code"] != excused_code]
-    audit.require_valid(not violations, "check", violations[:3])
+    audit.require_valid(not check["violations"], "check", check["violations"][:3])
     summary = json.loads((run / "summary.json").read_text()) | check
     audit.audit_finished_job(summary)
     totals = summary["mission_time_s"], summary["energy_wh"], audit.counts["lease_count"]

@@ -35,6 +35,14 @@ def test_forked_run_passes(forked_directory):
     assert summary["abandoned_round_count"] > 0
 
 
+def test_leaders_estimate_does_not_pass_as_the_reserve_margin(forked_directory, tmp_path):
+    path = shutil.copytree(forked_directory, tmp_path / "run") / "summary.json"
+    summary = json.loads(path.read_text())
+    estimate_wh = summary["logged_reserve_margin_wh"]
+    path.write_text(json.dumps(summary | {"min_reserve_margin_wh": estimate_wh}))
+    assert get_codes(check_run(path.parent)) == {"summary-mismatch"}
+
+
 @pytest.mark.parametrize(
     "key",
     [
@@ -45,6 +53,8 @@ def test_forked_run_passes(forked_directory):
         "surplus_round_count",
         "leader_change_count",
         "energy_wh",
+        "min_reserve_margin_wh",
+        "logged_reserve_margin_wh",
     ],
 )
 def test_understated_figure_fails(forked_directory, tmp_path, key):

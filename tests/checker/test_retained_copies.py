@@ -28,5 +28,5 @@ def test_class_sums_are_verified_if_a_former_owner_has_released_only_some_copies
         write_inventory(directory, index, satellites, job.initial_counts, byte_count)
     files, findings = [SimpleNamespace(start=cluster.events[0])], Findings()
     history = SimpleNamespace(host_indices=[0], hosts={0: files})
-    check_checksum_sums(job, history, read_inventories(directory), findings)
+    check_checksum_sums(job, history, read_inventories(directory).stores, findings)
     assert findings.counts["verified_class_sum_count"] == 10

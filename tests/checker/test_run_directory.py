@@ -16,7 +16,10 @@ from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.history import AnyEvent, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.store import TilesRemoved
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.journal import Journal
 
 
 @pytest.fixture
@@ -135,16 +138,24 @@ def test_live_run_is_refused(directory):
             check_run(directory.root)
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_inventory_stands_in_for_another_hosts_stores(directory, run, is_damaged):
+@pytest.mark.parametrize(
+    ("change", "verdict"), [(None, "passed"), ("damage", "incomplete"), ("removal", "violated")]
+)
+def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, verdict):
     get_history_path(directory).unlink()
     split_hosts(run)
     for host_index, events in enumerate(run.files):
         with closing(HistoryWriter(directory.history / f"host-{host_index}-1.jsonl")) as writer:
             for event in events:
                 writer.record(event)
-    if is_damaged:
+    if change == "damage":
         (directory.get_satellite_directory(12) / "journal-v1").unlink()
+    elif change == "removal":  # by the store itself, which leaves no evidence of damage
+        with closing(DirectoryDisk(directory.get_satellite_directory(12))) as disk:
+            disk.open_directory()
+            journal = Journal(disk)
+            journal.recover()
+            journal.append(TilesRemoved([(0, 2**40)]), must_sync=True)
     genesis = run.records[0]
     inventory.write_inventory(
         directory, 1, range(8, 16), genesis.initial_counts, genesis.record_byte_count
@@ -152,7 +163,8 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, is_damaged
     for satellite in range(8, 16):
         shutil.rmtree(directory.get_satellite_directory(satellite))
     result = check_run(directory.root)
-    assert get_codes(result) == ({"final-store-incomplete"} if is_damaged else set())
+    assert get_codes(result) == ({"final-store-incomplete"} if change == "removal" else set())
+    assert result.verdict == verdict
     assert result.unverified_count == 0
 
 

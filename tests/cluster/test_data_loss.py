@@ -22,9 +22,15 @@ def test_summary_reports_corrupt_tiles_that_no_satellite_has_read(start_run, ref
     for path in launcher.directory.glob("satellites/*/segment-[1-9]*.tiles"):
         with path.open("r+b") as file:
             file.write(b"damaged")
-    launcher.wait(exit_status=1)
+    summary = launcher.wait(exit_status=4)
+    assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
+    assert summary["unscheduled_fault_count"] > 0
     missing_count = check_run(launcher.directory).counts["missing_tile_count"]
     assert count_reported_tiles(launcher.directory) == missing_count > 0
+    for path in launcher.directory.glob("satellites/*/segment-0.tiles"):
+        path.unlink()  # the run's inventory does not explain later damage
+    codes = {violation.code for violation in check_run(launcher.directory).violations}
+    assert codes == {"final-store-incomplete"}
 
 
 def test_host_0_that_returns_empty_after_the_end_reports_its_tiles(start_host):

@@ -23,6 +23,7 @@ from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.faults import (
     FAULT_KINDS,
     LIVE_DISK_FAULT_KINDS,
@@ -64,6 +65,21 @@ def test_former_owners_replace_new_tiles_without_an_archive(start_run, tmp_path)
     summary = start_run(settings).wait()
     assert (summary["missing_tile_counts"], summary["restored_tile_count"]) == ({}, 0)
     assert any(epoch.commit.returns for epoch in read_epochs(summary["directory"]))
+
+
+def test_summary_counts_the_copies_that_the_horizon_kept_from_returning(
+    start_run, start_launcher, tmp_path
+):
+    settings = write_faults(tmp_path / "faults.csv", ["30,stale_live_disk,sat0;sat1,30"])
+    launcher = start_run(settings | {"ground.archive": "false", "training.horizon_s": 90})
+    launcher.wait(exit_status=3)
+    directory = launcher.directory
+    summary = read_json(directory / "summary.json")
+    assert summary["recoverable_tile_count"] == sum(summary["missing_tile_counts"].values()) > 0
+    summary = start_launcher(
+        directory, "resume", directory, "--set", "training.horizon_s=10000"
+    ).wait()
+    assert (summary["missing_tile_counts"], summary["recoverable_tile_count"]) == ({}, 0)
 
 
 @pytest.mark.parametrize("kind", LOSSY_KINDS)

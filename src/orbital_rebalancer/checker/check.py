@@ -69,11 +69,11 @@ def check_history(
             ownership.initial_ranges[satellite],
             log.genesis.record_byte_count,
             ownership.owned[satellite],
-        )
+        )[0]
         for satellite, files in stores.items()
     }
     replay = Replay(scenario, world, contacts, log, ownership, history, findings)
-    replay.check_all(terms, verified, max_worker_count=1)
+    replay.check_all(terms, verified, [], max_worker_count=1)
     return findings.build_result(history.event_count)
 
 
@@ -110,14 +110,16 @@ def check_run(run_directory: Path | str, observed_path: Path | None = None) -> C
     genesis = log.genesis
     with start_verification(
         directory, satellites, genesis.initial_counts, genesis.record_byte_count, ownership.owned
-    ) as await_stores:
+    ) as await_inventory:
         replay = Replay(scenario, world, contacts, log, ownership, history, findings)
-        stores = read_inventories(directory) | await_stores()
-    bundle_loads = replay.check_all(terms, stores, history.event_count // EVENTS_PER_WORKER)
+        inventory = read_inventories(directory)
+        stores = inventory.stores | await_inventory().stores
+    worker_count = history.event_count // EVENTS_PER_WORKER
+    debits = replay.check_all(terms, stores, inventory.list_recoveries(), worker_count)
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        check_summary(summary, log, scenario, world.reserve_wh, bundle_loads, findings)
+        check_summary(summary, log, scenario, world.reserve_wh, debits, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
     return findings.build_result(history.event_count)

@@ -93,8 +93,11 @@ class Custody:
                     is_in_gap = self._history.has_gap(self._satellite, epoch)
                     self._findings.add_missing_evidence(code, message, is_in_gap)
 
-    def check_final_store(self, intact: Ranges) -> None:
-        """Check that intact, the store's verified tiles, has all that the satellite owns."""
+    def check_final_store(self, intact: Ranges, inventory: Recovered | None) -> None:
+        """Check that intact, the store's verified tiles, has all that the satellite owns.
+
+        inventory is the run's own last verification. It explains the damage that it has found.
+        """
         owned = self._ownership.owned[self._satellite].list_ranges()
         absent = TileSet(intact).find_absent(owned)
         lost = self._ownership.missing[self._satellite]  # until a commit restores them
@@ -102,6 +105,8 @@ class Custody:
         missing_count = count_tiles(absent) + count_tiles(lost.find_present(owned))
         self._findings.counts["verified_tile_count"] += count_tiles(owned) - missing_count
         self._findings.counts["missing_tile_count"] += missing_count
+        if inventory and self._shows_damage(inventory) and not self._follows_gap:
+            absent = TileSet(inventory.ranges).find_present(absent)
         if not self._is_damaged and (absent := self._missing.find_absent(absent)):
             self._findings.add_missing_evidence(
                 "final-store-incomplete",
@@ -228,15 +233,18 @@ class Custody:
                     phrase = f"did not wait for satellite {target} to verify its copy, and deleted"
                     self._require_empty(unreleased, "delete-before-release", self._epoch, phrase)
 
+    def _shows_damage(self, event: Recovered) -> bool:
+        if event.journal_byte_count is None:
+            return False
+        return event.has_bad_tiles or event.journal_byte_count < self._journal_byte_count
+
     def _apply_recovery(self, event: Recovered) -> None:
         previous, self._held = self._held.list_ranges(), TileSet(event.ranges)
         absent = self._held.find_absent(self._collect_required().list_ranges())
         if self._epoch > self._log.ground_epoch_count:  # another fork may own any copy
             self._ever_missing.add(self._held.find_absent(previous))
-        has_evidence = False
+        has_evidence = self._shows_damage(event)
         if event.journal_byte_count is not None:
-            is_older_copy = event.journal_byte_count < self._journal_byte_count
-            has_evidence = is_older_copy or event.has_bad_tiles
             self._journal_byte_count = event.journal_byte_count
         if self._is_damaged or has_evidence:
             self._rolled_back = TileSet(event.ranges)

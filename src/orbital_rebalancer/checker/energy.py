@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,6 +27,21 @@ _NOT_DEBITED = len(Admission)
 
 _Violation = tuple[str, float, str]
 """(code, time_s, what the satellite does)"""
+
+
+class DebitSummary(NamedTuple):
+    """What one or more satellites have debited."""
+
+    debited_wh: float
+    bundle_loads: FloatArray
+    """(start_s, end_s, power_w) rows of the LoadDebited events."""
+    min_margin_wh: float
+    """The lowest level above the reserve, up to the mission time of the result."""
+
+
+def merge_summaries(summaries: list[DebitSummary]) -> DebitSummary:
+    debited_wh, loads, margins_wh = zip(*summaries, strict=True)
+    return DebitSummary(sum(debited_wh), np.concatenate(loads), min(margins_wh))
 
 
 def _group_rows(
@@ -198,24 +214,29 @@ class EnergyCheck:
         satellite: int,
         events: list[Debited | LoadDebited],
         actions: FloatArray,
+        mission_time_s: float,
         findings: Findings,
-    ) -> tuple[FloatArray, FloatArray]:
-        """Check the account from mission time 0 on. Return the loads of plans, and the others."""
+    ) -> DebitSummary:
+        """Check the account from mission time 0 on."""
         plan_loads = self._collect_loads(e for e in events if type(e) is Debited)
         bundle_loads = self._collect_loads(e for e in events if type(e) is LoadDebited)
         debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
         actions = np.concatenate((actions, self._parcel_loads[satellite]))
         logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
         loads = np.concatenate((debits, self._sunlit[satellite]))
+        claims = np.concatenate((logged, claims))
+        queries_s = np.append(claims[:, 0], mission_time_s)
+        times_s, levels_wh = self._compute_levels(satellite, loads, queries_s)
         for code, time_s, phrase in chain(
             _check_coverage(debits, actions),
-            self._check_levels(satellite, loads, np.concatenate((logged, claims))),
+            self._check_levels(satellite, times_s, levels_wh, claims),
         ):
             epoch = max(self._log.find_epoch(time_s - TIME_TOLERANCE_S), 1)
             message = f"epoch {epoch}: at {time_s} s, satellite {satellite} {phrase}"
             findings.add_violation(code, message)
         findings.counts["load_count"] += len(debits)
-        return plan_loads, bundle_loads
+        margin_wh = levels_wh[times_s <= mission_time_s].min() - self._world.reserve_wh[satellite]
+        return DebitSummary(sum_energy_wh(debits), bundle_loads, float(margin_wh))
 
     def _collect_loads(self, events: Iterable[Debited | LoadDebited]) -> FloatArray:
         loads: dict[object, list[tuple[float, float, float]]] = {}
@@ -241,12 +262,12 @@ class EnergyCheck:
                 levels_wh.append(debit.level_wh)
         return np.column_stack((times_s, levels_wh))
 
-    def _check_levels(
-        self, satellite: int, loads: FloatArray, claims: FloatArray
-    ) -> Iterator[_Violation]:
-        """loads includes sunlight, as negative power. claims holds (time_s, level_wh) rows."""
+    def _compute_levels(
+        self, satellite: int, loads: FloatArray, queries_s: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return times, with queries_s, and their levels. In loads, sunlight is negative power."""
         world = self._world
-        times_s = np.unique(np.concatenate((loads[:, 0], loads[:, 1], claims[:, 0])))
+        times_s = np.unique(np.concatenate((loads[:, 0], loads[:, 1], queries_s)))
         times_s = np.append(times_s[times_s >= 0], max(self._log.time_s, times_s[-1]))
         base_w = world.eclipse_income_w[satellite] - world.idle_w[satellite]
         net_w = base_w - _sum_steps(loads, times_s)[:-1]
@@ -254,8 +275,13 @@ class EnergyCheck:
             world.initial_wh[satellite], net_w * np.diff(times_s) / 3600
         ).cumsum()
         overflow_wh = np.maximum(uncapped_wh - world.battery_wh[satellite], 0)
-        levels_wh = uncapped_wh - np.maximum.accumulate(overflow_wh)
-        index, reserve_wh = levels_wh.argmin(), world.reserve_wh[satellite]
+        return times_s, uncapped_wh - np.maximum.accumulate(overflow_wh)
+
+    def _check_levels(
+        self, satellite: int, times_s: FloatArray, levels_wh: FloatArray, claims: FloatArray
+    ) -> Iterator[_Violation]:
+        """claims holds (time_s, level_wh) rows."""
+        index, reserve_wh = levels_wh.argmin(), self._world.reserve_wh[satellite]
         if levels_wh[index] < reserve_wh - ENERGY_TOLERANCE_WH:
             phrase = f"falls to {levels_wh[index]} Wh, below reserve_wh = {reserve_wh}"
             yield "below-reserve", times_s[index], phrase

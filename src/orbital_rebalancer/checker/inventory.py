@@ -11,11 +11,11 @@ from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.checker.run_files import list_history_files
-from orbital_rebalancer.checker.stores import DirectoryFiles, Piece, verify_store
+from orbital_rebalancer.checker.stores import DamageEvidence, DirectoryFiles, Piece, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.history import HostStarted, read_events
+from orbital_rebalancer.records.history import HostStarted, Recovered, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.upgrade import require_known_version
 
@@ -32,6 +32,15 @@ class Inventory(msgspec.Struct, frozen=True):
 
     format_version: int
     stores: Stores
+    evidence: dict[int, DamageEvidence] = {}
+
+    def list_recoveries(self) -> list[Recovered]:
+        """Return what each store would have recorded on a restart at the end of the run."""
+        return [
+            Recovered(satellite, [piece[:2] for piece in self.stores[satellite]], *item)
+            for satellite, item in self.evidence.items()
+            if satellite in self.stores
+        ]
 
 
 @contextmanager
@@ -41,12 +50,12 @@ def start_verification(
     initial_counts: IntArray,
     record_byte_count: int,
     owned: Sequence[TileSet] | None,
-) -> Iterator[Callable[[], Stores]]:
+) -> Iterator[Callable[[], Inventory]]:
     """Verify the stores of satellites in the background. Yield a function that awaits them."""
     initial_ranges = list_initial_ranges(initial_counts)
     has_other_hosts = len(satellites) < len(initial_counts)
 
-    def verify_satellite(satellite: int) -> list[Piece]:
+    def verify_satellite(satellite: int) -> tuple[list[Piece], DamageEvidence]:
         files = DirectoryFiles(directory.get_satellite_directory(satellite))
         selection = None if owned is None else owned[satellite]
         return verify_store(
@@ -60,7 +69,14 @@ def start_verification(
         split_satellites(satellites, worker_count),
         worker_count,
     ) as batches:
-        yield lambda: dict(zip(satellites, chain.from_iterable(batches), strict=True))
+
+        def await_inventory() -> Inventory:
+            inventory = Inventory(FORMAT_VERSION, {})
+            for satellite, result in zip(satellites, chain.from_iterable(batches), strict=True):
+                inventory.stores[satellite], inventory.evidence[satellite] = result
+            return inventory
+
+        yield await_inventory
 
 
 def write_inventory(
@@ -73,24 +89,25 @@ def write_inventory(
     """Verify the stores of satellites and atomically write history/host-H.inventory.json."""
     with start_verification(
         directory, satellites, initial_counts, record_byte_count, None
-    ) as await_stores:
-        inventory = Inventory(FORMAT_VERSION, await_stores())
+    ) as await_inventory:
+        inventory = await_inventory()
     path = directory.history / f"host-{host_index}.inventory.json"
     with replace_file(path) as temporary_path:
         temporary_path.write_bytes(msgspec.json.encode(inventory))
 
 
-def read_inventories(directory: RunDirectory) -> Stores:
-    """Return the stores in the other hosts' inventories, without those copied only in part."""
-    stores: Stores = {}
+def read_inventories(directory: RunDirectory) -> Inventory:
+    """Merge the hosts' inventories, without those copied only in part."""
+    merged = Inventory(FORMAT_VERSION, {})
     for path in sorted(directory.history.glob("host-*.inventory.json")):
         try:
             inventory = msgspec.json.decode(path.read_bytes(), type=Inventory)
         except msgspec.DecodeError:
             continue
         require_known_version(inventory.format_version, path)
-        stores |= inventory.stores
-    return stores
+        merged.stores.update(inventory.stores)
+        merged.evidence.update(inventory.evidence)
+    return merged
 
 
 def list_uninventoried_satellites(directory: RunDirectory, satellite_count: int) -> list[int]:
@@ -98,5 +115,5 @@ def list_uninventoried_satellites(directory: RunDirectory, satellite_count: int)
     for path, host_index in list_history_files(directory).items():
         if host_index == 0 and isinstance(start := next(read_events(path), None), HostStarted):
             remote_satellites = set(range(start.stop_satellite, satellite_count))
-            return sorted(remote_satellites - read_inventories(directory).keys())
+            return sorted(remote_satellites - read_inventories(directory).stores.keys())
     return []

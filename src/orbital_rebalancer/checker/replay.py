@@ -2,11 +2,10 @@
 
 from collections.abc import Sequence
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.causality import CausalityCheck
@@ -15,7 +14,12 @@ from orbital_rebalancer.checker.checksum_sums import check_checksum_sums
 from orbital_rebalancer.checker.commit_log import LogReplay, Term
 from orbital_rebalancer.checker.contributions import check_contributions, select_logged_trainings
 from orbital_rebalancer.checker.custody import Custody, CustodyContext
-from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, EnergyCheck, sum_energy_wh
+from orbital_rebalancer.checker.energy import (
+    ENERGY_TOLERANCE_WH,
+    DebitSummary,
+    EnergyCheck,
+    merge_summaries,
+)
 from orbital_rebalancer.checker.failures import FailureCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
@@ -32,19 +36,15 @@ from orbital_rebalancer.checker.processors import (
 from orbital_rebalancer.checker.repeats import check_repeats
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.steps import StepCheck
+from orbital_rebalancer.checker.summary import select_results
 from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.transfers import TransferCheck
 from orbital_rebalancer.checker.workers import split_satellites
+from orbital_rebalancer.records.history import Recovered
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
-
-
-class _BatchResult(NamedTuple):
-    findings: Findings
-    debited_wh: float
-    bundle_loads: list[FloatArray]
 
 
 class Replay:
@@ -67,6 +67,7 @@ class Replay:
         self._ownership = ownership
         self._history = history
         self._findings = findings
+        _, self._mission_time_s = select_results(log, scenario.training.horizon_s)
         self._trainings = select_logged_trainings(log, history, findings)
         self._intervals = list_training_intervals(self._trainings)
         self._steps = list_step_intervals(log, history)
@@ -77,15 +78,23 @@ class Replay:
         self._energy = EnergyCheck(world, log, history, self._traffic, self._bundles, findings)
         self._debited_steps = self._energy.drop_lost_steps(self._steps, findings)
 
-    def check_all(self, terms: Sequence[Term], stores: Stores, max_worker_count: int) -> FloatArray:
+    def check_all(
+        self,
+        terms: Sequence[Term],
+        stores: Stores,
+        inventories: list[Recovered],
+        max_worker_count: int,
+    ) -> DebitSummary:
         """Check the satellites in workers, and meanwhile what concerns several nodes.
 
-        Return the loads that were debited outside plans.
+        inventories holds what the run itself found in the stores at its end.
         """
         log, history, findings = self._log, self._history, self._findings
-        contacts, debited_wh, bundle_loads = self._contacts, 0.0, []
+        contacts, summaries = self._contacts, []
         batches = split_satellites(range(log.satellite_count), max_worker_count)
-        check_batch = partial(self._check_satellites, stores)
+        check_batch = partial(
+            self._check_satellites, stores, {item.satellite: item for item in inventories}
+        )
         with start_map(check_batch, batches, max_worker_count) as results:
             check_leadership(log, terms, history, findings)
             for name in log.models.list_lost_files():  # another host may have a copy
@@ -105,16 +114,16 @@ class Replay:
             self._check_routes(contacts)
             self._energy.check_receivers(self._ownership.handoffs, findings)
             self._energy.check_totals(findings)
-            for result in results:
-                findings.merge_findings(result.findings)
-                debited_wh += result.debited_wh
-                bundle_loads += result.bundle_loads
+            for batch_findings, summary in results:
+                findings.merge_findings(batch_findings)
+                summaries.append(summary)
+        total = merge_summaries(summaries)
         check_checksum_sums(log, history, stores, findings)
-        budget_wh = self._scenario.training.energy_budget_wh
+        debited_wh, budget_wh = total.debited_wh, self._scenario.training.energy_budget_wh
         if budget_wh is not None and debited_wh > budget_wh + ENERGY_TOLERANCE_WH:
             message = f"the satellites debited {debited_wh} Wh, over energy_budget_wh = {budget_wh}"
             findings.add_violation("budget-exceeded", message)
-        return np.concatenate(bundle_loads)
+        return total
 
     def _check_routes(self, contacts: RecordArray) -> None:
         routes = RouteCheck(self._log, self._history, self._traffic, self._findings)
@@ -128,25 +137,28 @@ class Replay:
         is_admitted = self._energy.admissions == Admission.ALL
         transfers.check_handoffs(self._ownership.handoffs, causality.light_s, is_admitted)
 
-    def _check_satellites(self, stores: Stores, satellites: range) -> _BatchResult:
+    def _check_satellites(
+        self, stores: Stores, inventories: dict[int, Recovered], satellites: range
+    ) -> tuple[Findings, DebitSummary]:
         """Check the battery, the tile events and the final store of each of satellites."""
         history, faults, findings = self._history, self._scenario.faults, Findings()
         has_faults = bool(faults.schedule or faults.random_per_epoch)
         context = CustodyContext(self._log, self._ownership, history, self._leases, has_faults)
-        computations, debited_wh = np.concatenate((self._intervals, self._debited_steps)), 0.0
-        actions, bundle_loads = self._energy.list_actions(satellites, computations), []
+        computations = np.concatenate((self._intervals, self._debited_steps))
+        actions = self._energy.list_actions(satellites, computations)
+        end_s, summaries = self._mission_time_s, []
         for satellite, own_actions in zip(satellites, actions, strict=True):
             capacity = self._world.storage_bytes[satellite] / self._scenario.data.tile_bytes
             custody = Custody(satellite, capacity, context, findings)
             debits = custody.replay_events()
-            loads = self._energy.check_battery(satellite, debits, own_actions, findings)
-            debited_wh += sum(map(sum_energy_wh, loads))
-            bundle_loads.append(loads[1])
+            battery = self._energy.check_battery(satellite, debits, own_actions, end_s, findings)
+            summaries.append(battery)
             custody.check_commits()
             if satellite in stores or history.is_single_host:
-                custody.check_final_store([piece[:2] for piece in stores.get(satellite, ())])
+                intact = [piece[:2] for piece in stores.get(satellite, ())]
+                custody.check_final_store(intact, inventories.get(satellite))
             else:
                 findings.unverified["final-store-incomplete"] += 1
                 owned = self._ownership.owned[satellite].list_ranges()
                 findings.counts["missing_tile_count"] += count_tiles(owned)
-        return _BatchResult(findings, debited_wh, bundle_loads)
+        return findings, merge_summaries(summaries)

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -27,6 +27,13 @@ Piece = tuple[int, int, int]
 
 _BLOCK_BYTES = 2**18
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
+
+
+class DamageEvidence(NamedTuple):
+    """The fields are those of the Recovered event that opening the store would record."""
+
+    journal_byte_count: int
+    has_bad_tiles: bool
 
 
 class StoreFiles(Protocol):
@@ -65,10 +72,13 @@ class DirectoryFiles:
             os.close(descriptor)
 
 
-def _read_journal(files: StoreFiles) -> Iterator[JournalRecord]:
+def _read_journal(files: StoreFiles) -> tuple[list[JournalRecord], DamageEvidence]:
     data = b"".join(files.read_blocks(JOURNAL_NAME, _BLOCK_BYTES))
-    for first, stop in find_frames(data):
-        yield _DECODER.decode(data[first + FRAME_HEADER.size : stop])
+    frames = list(find_frames(data))
+    records = [_DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames]
+    byte_count = frames[-1][1] if frames else 0
+    has_bad_frames = byte_count > sum(stop - first for first, stop in frames)
+    return records, DamageEvidence(byte_count, has_bad_frames)
 
 
 def _expand_ranges(firsts: IntArray, sizes: IntArray) -> IntArray:
@@ -97,16 +107,17 @@ def verify_store(
     record_byte_count: int,
     owned: TileSet | None,
     splits_received: bool = False,
-) -> list[Piece]:
+) -> tuple[list[Piece], DamageEvidence]:
     """Return the indexed tiles that are intact. If owned is given, only those in it.
 
     If splits_received, each received tile is a piece. A class's sum then follows from the pieces
     even if a former owner's retained copies overlap them.
     """
+    records, evidence = _read_journal(files)
     superseded = TileSet()
     extents: list[tuple[int, int, int]] = []  # (row among all segments, first, size)
     segments, row, received_row_count = [], 0, 0
-    for record in reversed([SegmentAdded(0, 0, initial_ranges), *_read_journal(files)]):
+    for record in reversed([SegmentAdded(0, 0, initial_ranges), *records]):
         if isinstance(record, SegmentAdded):
             first_row, extent_count = row, len(extents)
             for first, stop in record.ranges:
@@ -124,7 +135,7 @@ def verify_store(
         if isinstance(record, SegmentAdded | TilesRemoved):
             superseded.add(record.ranges)
     if not extents:
-        return []
+        return [], evidence
     checksums, is_intact = (np.concatenate(column) for column in zip(*segments, strict=True))
     first_rows, firsts, sizes = np.array(extents).T
     rows, tile_ids = _expand_ranges(first_rows, sizes), _expand_ranges(firsts, sizes)
@@ -135,4 +146,5 @@ def verify_store(
     starts = np.flatnonzero(is_first)
     stops = tile_ids[starts] + np.diff(starts, append=len(rows))
     columns = (tile_ids[starts], stops, np.add.reduceat(checksums[rows], starts))
-    return list(zip(*(column[is_intact[starts]].tolist() for column in columns), strict=True))
+    pieces = list(zip(*(column[is_intact[starts]].tolist() for column in columns), strict=True))
+    return pieces, evidence if is_intact.all() else evidence._replace(has_bad_tiles=True)

@@ -9,7 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
-from orbital_rebalancer.checker.energy import sum_energy_wh
+from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Commit, Succession
@@ -67,7 +67,7 @@ def _sum_energy(
     }, not all(charges)
 
 
-def _select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], float]:
+def select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], float]:
     """Return the committed chain up to the target or horizon_s, and its mission time."""
     if version := log.target_version:
         heads = [states[-1] for _, states in log.deliveries if version.state in states]
@@ -88,22 +88,22 @@ def check_summary(
     log: LogReplay,
     scenario: Scenario,
     reserve_wh: FloatArray,
-    bundle_loads: FloatArray,
+    debits: DebitSummary,
     findings: Findings,
 ) -> None:
-    """Recompute the headline numbers. bundle_loads are those of the LoadDebited events."""
+    """Recompute the headline numbers."""
     if (finish := log.finish) is None:
         findings.add_violation("summary-mismatch", "summary.json exists, but the log has no Finish")
         return
     # Format version 1 also reported the epochs after the horizon.
     horizon_s = scenario.training.horizon_s if finish.format_version > 1 else math.inf
-    states, mission_time_s = _select_results(log, horizon_s)
+    states, mission_time_s = select_results(log, horizon_s)
     commits = [state.record for state in states if isinstance(state.record, Commit)]
     round_epochs = {state.round_epoch for state in states}
     rounds = [epoch.round for epoch in log.epochs if epoch.round and epoch.number in round_epochs]
     moved_tile_count, tile_hop_count = _count_moves(log, commits)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
-    energies_wh, is_lower_bound = _sum_energy(log, bundle_loads, mission_time_s)
+    energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s)
     expected = energies_wh | {
         "reached_target": finish.status == "reached",
         "mission_time_s": mission_time_s,
@@ -116,9 +116,12 @@ def check_summary(
         "tile_count": log.class_offsets[-1],
         "moved_tile_count": moved_tile_count,
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
-        "min_reserve_margin_wh": float((levels_wh - reserve_wh).min()),
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
+    expected["min_reserve_margin_wh"] = logged_wh = float((levels_wh - reserve_wh).min())
+    if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
+        expected["logged_reserve_margin_wh"] = logged_wh
+        expected["min_reserve_margin_wh"] = debits.min_margin_wh if log.first_lease else logged_wh
     if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
         candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
         model = max(candidates, key=lambda candidate: candidate.accuracy)
@@ -143,6 +146,9 @@ def check_summary(
         actual = summary.get(key)
         if isinstance(actual, float) and is_lower_bound and key in energies_wh:
             actual = min(actual, value)
-        if not isinstance(actual, int | float) or not math.isclose(actual, value, rel_tol=1e-10):
+        tolerance = ENERGY_TOLERANCE_WH if key == "min_reserve_margin_wh" else 0.0
+        if not isinstance(actual, int | float) or not math.isclose(
+            actual, value, rel_tol=1e-10, abs_tol=tolerance
+        ):
             message = f"summary.json has {key} = {actual}, but the log gives {value}"
             findings.add_violation("summary-mismatch", message)

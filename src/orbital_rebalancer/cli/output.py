@@ -23,7 +23,7 @@ NONZERO_SUMMARY_KEYS = (
     "leader_change_count", "abandoned_round_count", "energy_after_target_wh", "ground_training_s",
     "paused_satellite_s", "refused_action_count", "fault_count", "failed_round_count",
     "unscheduled_fault_count", "restored_tile_count", "restoration_s", "restoration_energy_wh",
-    "silent_satellites", "missing_tile_counts",
+    "silent_satellites", "missing_tile_counts", "recoverable_tile_count",
 )  # fmt: skip
 
 

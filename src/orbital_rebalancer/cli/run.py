@@ -149,7 +149,7 @@ def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: b
     if missing_count := sum(summary["missing_tile_counts"].values()):
         print_message(
             f"Incomplete: {missing_count:,} tiles are missing. "
-            "`resume` restores them, unless ground.archive is false."
+            "`resume` restores them from the ground archive, or without one from former owners."
         )
     if missing_count or result.get("verdict") == "incomplete":
         raise typer.Exit(EXIT_INCOMPLETE)

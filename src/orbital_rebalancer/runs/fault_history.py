@@ -4,15 +4,18 @@ import contextlib
 import mmap
 import re
 from collections.abc import Iterator
+from itertools import chain
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
-from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.checker.inventory import read_inventories
+from orbital_rebalancer.records.arrays import HOP, LOAD, HopKind
 from orbital_rebalancer.records.history import (
     EVENT_DECODER,
+    Debited,
     DiskDamaged,
     FaultInjected,
     HistoryEvent,
@@ -48,11 +51,19 @@ def read_injected_faults(directory: RunDirectory) -> list[FaultInjected]:
     return sorted(faults.values(), key=lambda fault: fault.time_s)
 
 
+def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
+    """Return the LOAD rows of the debits of these types. A debit that was repeated counts once."""
+    debits = {}
+    for event in _find_events(directory, "host-*.jsonl", *types):
+        key = event.key if isinstance(event, LoadDebited) else (event.epoch, event.attempt)
+        debits[event.satellite, key] = event.loads
+    rows = ((satellite, *load) for (satellite, _), loads in debits.items() for load in loads)
+    return np.fromiter(rows, LOAD)
+
+
 def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, float]]:
     """Return (start_s, end_s, power_w) of each parcel's hop and each standby's step."""
-    events = _find_events(directory, "host-*.jsonl", LoadDebited)
-    debits = {(event.satellite, event.key, *load) for event in events for load in event.loads}
-    return sorted(debit[2:] for debit in debits)
+    return sorted(load[1:] for load in read_loads(directory, LoadDebited).tolist())
 
 
 def read_parcel_hops(directory: RunDirectory) -> RecordArray:
@@ -72,7 +83,8 @@ def count_unscheduled_faults(directory: RunDirectory) -> int:
     scheduled: set[int] = set()
     journal_byte_counts: dict[int, int] = {}
     types = (UnscheduledFault, FaultInjected, DiskDamaged, Recovered, Stored)
-    for event in _find_events(directory, "host-*.jsonl", *types):
+    events = _find_events(directory, "host-*.jsonl", *types)
+    for event in chain(events, read_inventories(directory).list_recoveries()):
         match event:
             case UnscheduledFault():
                 fault_count += 1

@@ -11,6 +11,7 @@ from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
+from orbital_rebalancer.runs.batteries import compute_min_levels
 from orbital_rebalancer.runs.epoch_costs import (
     compute_move_energy,
     count_missed_updates,
@@ -192,11 +193,27 @@ class LogSummary:
             cause += f" and afford it ({paused_s:,.0f} satellite-seconds paused for lack of energy)"
         return f"{reason}. No round committed in the last {idle_s:,.0f} s: {cause}"
 
-    def _count_missing_tiles(self) -> dict[str, int]:
-        has_finished = self._reader.finish is not None
-        missing_counts = count_missing_tiles(self._reader.directory, self.final, has_finished)
-        names = self._reader.genesis.node_names
-        return {names[index]: int(missing_counts[index]) for index in missing_counts.nonzero()[0]}
+    def _summarize_missing_tiles(self) -> dict[str, Any]:
+        reader, names = self._reader, self._reader.genesis.node_names
+        counts, recoverable_count = count_missing_tiles(
+            reader.directory, self.final, reader.finish is not None
+        )
+        return {
+            "missing_tile_counts": {
+                names[index]: int(counts[index]) for index in counts.nonzero()[0]
+            },
+            "recoverable_tile_count": recoverable_count,
+        }
+
+    def _summarize_margins(self) -> dict[str, float]:
+        """After the first lease, the levels in the log are only estimates."""
+        world, levels_wh = self._world, self.min_levels_wh
+        if self._reader.orbit_head_hash:
+            levels_wh = compute_min_levels(self._reader.directory, world, self.mission_time_s)
+        return {
+            "min_reserve_margin_wh": float((levels_wh - world.reserve_wh).min()),
+            "logged_reserve_margin_wh": float((self.min_levels_wh - world.reserve_wh).min()),
+        }
 
     def _summarize_orbit_work(self) -> dict[str, float]:
         """Return the totals that include the work outside the committed epochs."""
@@ -235,7 +252,6 @@ class LogSummary:
         names, satellite_count = reader.genesis.node_names, len(reader.genesis.initial_counts)
         stations = set(names[satellite_count:])
         is_predicted = forecast.get("reaches_target")
-        reserve_margins_wh = self.min_levels_wh - self._world.reserve_wh
         has_faults = scenario.faults.schedule or scenario.faults.random_per_epoch
         return {
             "format_version": FORMAT_VERSION,
@@ -263,14 +279,14 @@ class LogSummary:
             "restoration_energy_wh": self.restoration_energy_wh,
             **self.totals,
             **self._summarize_orbit_work(),
-            "min_reserve_margin_wh": float(reserve_margins_wh.min()),
+            **self._summarize_margins(),
             "max_planning_wall_s": self.max_planning_wall_s,
             "max_plan_age_s": self.max_plan_age_s,
             "fault_count": len(read_injected_faults(directory)) if has_faults else 0,
             "unscheduled_fault_count": count_unscheduled_faults(directory),
             "term_count": reader.term_count,
             "silent_satellites": [names[index] for index in np.flatnonzero(self.final.silent)],
-            "missing_tile_counts": self._count_missing_tiles(),
+            **self._summarize_missing_tiles(),
         }
 
 

@@ -1,32 +1,55 @@
 """Counts the tiles that a run has lost, from its log and from the inventories of its stores."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, Ranges
-from orbital_rebalancer.base.ranges import count_tiles, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, subtract_ranges
 from orbital_rebalancer.checker.inventory import list_uninventoried_satellites, read_inventories
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.retention import list_reclaimable
+from orbital_rebalancer.records.arrays import OWNED_RANGE
 from orbital_rebalancer.records.run_directory import RunDirectory
+
+
+class MissingTiles(NamedTuple):
+    counts: IntArray
+    """Per owner."""
+    recoverable_count: int
+    """The tiles of which a former owner's final store has an intact copy."""
 
 
 def count_missing_tiles(
     directory: RunDirectory, final: CommittedState, has_finished: bool
-) -> IntArray:
-    """Return, per satellite, the tiles that it reported lost or that its final store lacks.
+) -> MissingTiles:
+    """Count the tiles that their owner reported lost or that its final store lacks.
 
     On a host that delivered no inventory, all tiles of the silent satellites count too.
     """
     ownership = final.ownership
-    held_counts, missing_counts = ownership.counts.sum(axis=2)
     if not has_finished:
-        return np.asarray(missing_counts)
+        return MissingTiles(ownership.counts[1].sum(axis=1), 0)
     absent = list_uninventoried_satellites(directory, ownership.satellite_count)
-    missing_counts[absent] += (held_counts * final.silent)[absent]
+    intact: dict[int, Ranges] = {satellite: [] for satellite in absent if final.silent[satellite]}
+    for satellite, pieces in read_inventories(directory).stores.items():
+        intact[satellite] = merge_ranges(piece[:2] for piece in pieces)
     expected: list[Ranges] = [[] for _ in range(ownership.satellite_count)]
     rows = np.column_stack((ownership.owners, ownership.bounds[:-1], ownership.bounds[1:]))
     for owner, first, stop in rows[~ownership.is_missing].tolist():
         expected[owner].append((first, stop))
-    for satellite, pieces in read_inventories(directory).items():
-        intact = merge_ranges(piece[:2] for piece in pieces)
-        missing_counts[satellite] += count_tiles(subtract_ranges(expected[satellite], intact))
-    return np.asarray(missing_counts)
+    unreported = np.array(
+        [
+            (owner, *bounds)
+            for owner, ranges in intact.items()
+            for bounds in subtract_ranges(expected[owner], ranges)
+        ],
+        OWNED_RANGE,
+    )
+    ownership = ownership.assign_ranges(unreported, unreported["satellite"], True)
+    copies = merge_ranges(
+        bounds
+        for first, stop, satellite in list_reclaimable(ownership, final.retained)
+        for bounds in clip_ranges(intact.get(satellite, []), first, stop)
+    )
+    return MissingTiles(ownership.counts[1].sum(axis=1), count_tiles(copies))
