@@ -54,6 +54,7 @@ from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import RoundCost
+from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
 SAMPLE_COUNT_STREAM = 0x5C4ED
@@ -207,6 +208,9 @@ class Planner:
             leader = snapshot.leader if successor is None else successor
             later = msgspec.structs.replace(apply_transfers(snapshot, transfers), leader=leader)
             state.pending_flows = self.redistributor.solve_supply(later, state, draft)
+        recipe = adapt_to_reuse(
+            option.recipe, self._training, sample_counts, snapshot.held_counts, snapshot.round_count
+        )
         return Schedule(
             start_s=start_s,
             deadline_s=draft.forest.deadline_s,
@@ -216,7 +220,7 @@ class Planner:
             eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
             transfers=transfers,
             spans=spans[: len(transfers)],
-            recipe=option.recipe if len(draft.training) else None,
+            recipe=recipe if len(draft.training) else None,
             stripe_bounds=draft.forest.broadcast.stripe_bounds,
             paused_satellite_s=draft.paused_satellite_s,
             plan_age_s=plan_age_s,

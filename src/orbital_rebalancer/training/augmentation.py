@@ -1,8 +1,9 @@
-"""Random flips and rotations, which make a repeated tile a new sample."""
+"""Random flips, rotations and shifts, which make a repeated tile a new sample."""
 
 from functools import cache
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.datasets.spec import TileSpec
@@ -22,3 +23,11 @@ def orient_randomly(spec: TileSpec, tiles: ByteArray, rng: np.random.Generator) 
         is_chosen = choices == choice
         result[is_chosen] = tiles[is_chosen].take(permutations[choice], axis=1)
     return result
+
+
+def shift_randomly(spec: TileSpec, tiles: ByteArray, rng: np.random.Generator) -> ByteArray:
+    """Return each of tiles shifted by -1, 0 or 1 rows and columns. Reflection fills the border."""
+    padded = np.pad(spec.to_images(tiles), ((0, 0), (1, 1), (1, 1), (0, 0)), "reflect")
+    windows = sliding_window_view(padded, (3, 3), (1, 2))
+    rows, columns = rng.integers(3, size=(2, len(tiles)))
+    return spec.from_images(windows[np.arange(len(tiles)), ..., rows, columns])

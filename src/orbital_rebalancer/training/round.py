@@ -24,7 +24,7 @@ from orbital_rebalancer.training.algorithms.interface import (
 )
 from orbital_rebalancer.training.algorithms.metering import MeteredClient
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, load_algorithm
-from orbital_rebalancer.training.augmentation import orient_randomly
+from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
 from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -205,6 +205,8 @@ def train_on_broadcast(
     components = get_components(layout, recipe)
     class_weights, logit_offsets = compute_class_balance(recipe, labels, received.class_mix)
     estimator = MomentEstimator(layout, recipe, rng)
+    if recipe.shifts:
+        tiles = shift_randomly(model.spec, tiles, rng)
     task = LocalTask(
         model=model,
         start_parameters=received.parameters,

@@ -22,6 +22,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.model import Tensors
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
+from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.round import (
     apply_update,
     build_broadcast,
@@ -84,6 +85,9 @@ class Trial:
         rng = np.random.default_rng([scenario.seed, self.round_count, *b"trial"])
         sample_counts = compute_sample_counts(
             held_counts, totals, scenario.training.get_sampler(recipe.algorithm), rng
+        )
+        recipe = adapt_to_reuse(
+            recipe, scenario.training, sample_counts, held_counts, self.round_count
         )
         broadcast = build_broadcast(model.layout, self.state, recipe, sample_counts)
         first_ids = held_counts.cumsum(axis=0) - held_counts
