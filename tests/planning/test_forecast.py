@@ -42,12 +42,12 @@ def test_forecast_agrees_with_scheduling_every_epoch():
 def test_explanation_prefers_a_partial_move_on_severe_skew():
     case = build_walker_case({"planner.policy": "planned"})
     explanation = explain_plan(*case, CLASS_NAMES, build_profile(case[0]))
-    chosen, none, full = explanation.chosen, explanation.none, explanation.full
+    chosen, none, full = map(explanation.forecasts.get, ("planned", "none", "full"))
     assert none.moved_share == 0 < chosen.moved_share < full.moved_share
     assert chosen.mission_time_s < none.mission_time_s / 1.5
     assert chosen.transfer_energy_wh < full.transfer_energy_wh / 2
     assert chosen.limit == "diminishing returns"
-    assert [explanation.curve[index].policy for index in (0, -1)] == ["none", "full"]
+    assert full.moved_share == max(other.moved_share for other in explanation.forecasts.values())
 
 
 @pytest.mark.parametrize(

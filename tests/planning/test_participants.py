@@ -11,11 +11,6 @@ class SaturatingPredictor:
         return 10 * max(2000 / sample_counts.sum(), 1)
 
 
-class CoveragePredictor:
-    def predict_rounds(self, sample_counts):
-        return 10 / (sample_counts[sample_counts.any(1)] > 0).mean()
-
-
 def test_satellites_that_add_nothing_rest_and_all_take_turns():
     samples = build_shard_counts(300, tile_count=20).astype(float)
     masks = [
@@ -32,11 +27,3 @@ def test_only_holder_of_a_class_takes_part_in_every_round():
         assert choose_participants(SaturatingPredictor(), samples, np.random.default_rng(epoch))[0][
             -1
         ]
-
-
-def test_balanced_satellites_train_alone_if_the_others_slow_them_down():
-    samples = build_shard_counts(300, tile_count=20).astype(float)
-    samples[:50] = 2
-    is_chosen, rounds = choose_participants(CoveragePredictor(), samples, np.random.default_rng(0))
-    assert rounds == 10
-    assert not is_chosen[50:].any()

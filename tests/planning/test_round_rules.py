@@ -7,20 +7,24 @@ import numpy as np
 from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 
 from orbital_rebalancer.planning.actions import Action
+from orbital_rebalancer.planning.scheduling import round_shape
 from orbital_rebalancer.planning.scheduling.epoch import (
     TransferReservation,
     _wastes_energy,
     draft_round,
 )
 from orbital_rebalancer.planning.scheduling.recency import find_required_classes, record_classes
-from orbital_rebalancer.planning.scheduling.round_shape import RoundShape
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 
 
 def compute_cost(duration_s, sample_count, predicted_rounds):
-    candidate = SimpleNamespace(sample_totals=np.array([sample_count]))
-    return RoundShape(duration_s, candidate, predicted_rounds).cost
+    candidate = SimpleNamespace(
+        sample_totals=np.array([sample_count]),
+        duration_s=duration_s,
+        predicted_rounds=predicted_rounds,
+    )
+    return round_shape.compute_cost(candidate)
 
 
 def test_fewer_rounds_are_worth_a_little_time():
@@ -56,9 +60,8 @@ def test_round_waits_if_drained_relays_would_spend_more_than_drained_trainers():
     )
     reserves_wh = np.add(*budget.get_relay_reserves(0.0))
     drained = msgspec.structs.replace(snapshot, levels_wh=reserves_wh + 10 * (np.arange(8) == 0))
-    small = draft._replace(
-        sample_totals=np.array([1, 0, 0, 0, 0, 0, 0, 1]), forest=draft.forest._replace(deadline_s=1)
-    )
+    draft.forest.deadline_s = 1
+    small = draft._replace(sample_totals=np.array([1, 0, 0, 0, 0, 0, 0, 1]))
     assert _wastes_energy(world, budget, drained, small)
     assert not _wastes_energy(world, budget, snapshot, small)
     assert not _wastes_energy(world, budget, drained, small._replace(sample_totals=np.full(8, 99)))

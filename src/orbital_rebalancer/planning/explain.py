@@ -35,15 +35,6 @@ class AlgorithmEstimate(msgspec.Struct, frozen=True):
     mission_time_s: float
 
 
-class CurvePoint(msgspec.Struct, frozen=True):
-    """The forecast of one policy. If reaches_target is false, the time is a lower bound."""
-
-    moved_share: float
-    mission_time_s: float
-    policy: str
-    reaches_target: bool
-
-
 class EnergyPoint(msgspec.Struct, frozen=True):
     """The chosen forecast, scaled as the cost model predicts for one training.energy_budget_wh."""
 
@@ -53,14 +44,11 @@ class EnergyPoint(msgspec.Struct, frozen=True):
     reaches_target: bool
 
 
-class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
-    """Forecasts of the scenario's policy, of moving nothing and of moving everything."""
+class PlanExplanation(msgspec.Struct, frozen=True):
+    """Forecasts of the scenario's policy and of its alternatives."""
 
-    chosen: Forecast
-    none: Forecast
-    full: Forecast
-    curve: tuple[CurvePoint, ...]
-    """Ordered by moved_share. It includes the chosen point."""
+    forecasts: dict[str, Forecast]
+    """By policy. They include the scenario's, "none" and "full"."""
     energy_curve: tuple[EnergyPoint, ...]
     """Ordered by energy_budget_wh. It ends with the chosen point."""
     algorithms: tuple[AlgorithmEstimate, ...]
@@ -78,13 +66,16 @@ def explain_plan(
     """Forecast scenario.planner.policy and its alternatives. May raise InfeasibleError."""
     replace, policy = msgspec.structs.replace, scenario.planner.policy
 
+    def build_planner(changed: Scenario) -> Planner:
+        return Planner(changed, world, label_counts, class_names, profile)
+
     def forecast_policy(name: str) -> Forecast:
         changed = replace(scenario, planner=replace(scenario.planner, policy=name))
         return forecast_run(changed, world, label_counts, class_names, profile, name == policy)
 
     def predict_outcome(budget_wh: float | None) -> Outcome:
         changed = replace(scenario, training=replace(scenario.training, energy_budget_wh=budget_wh))
-        planner = Planner(changed, world, label_counts, class_names, profile)
+        planner = build_planner(changed)
         snapshot = planner.build_initial_snapshot()
         return planner.strategy.decide(snapshot, planner.restore_state(snapshot)).outcome
 
@@ -98,33 +89,15 @@ def explain_plan(
             started_s, chosen = time.perf_counter(), forecast_policy(policy)
             planning_wall_s, outcomes = time.perf_counter() - started_s, list(budget_outcomes)
         forecasts = dict(zip(names, other_forecasts, strict=True)) | {policy: chosen}
-    points = [
-        CurvePoint(forecast.moved_share, forecast.mission_time_s, name, forecast.reaches_target)
-        for name, forecast in forecasts.items()
-    ]
     budget_wh, time_s = scenario.training.energy_budget_wh, chosen.mission_time_s
-    energy_points = [EnergyPoint(budget_wh, chosen.energy_wh, time_s, chosen.reaches_target)]
+    points = [EnergyPoint(budget_wh, chosen.energy_wh, time_s, chosen.reaches_target)]
     for share, outcome in zip(CURVE_BUDGET_SHARES, outcomes, strict=True):
         if chosen.reaches_target and base.energy_wh and outcome.time_s < math.inf:
-            ratio, scaled_s = (
-                outcome.energy_wh / base.energy_wh,
-                time_s * outcome.time_s / base.time_s,
-            )
+            ratio, slowdown = outcome.energy_wh / base.energy_wh, outcome.time_s / base.time_s
             energies_wh = share * chosen.energy_wh, min(ratio, share) * chosen.energy_wh
-            energy_points.append(EnergyPoint(*energies_wh, max(scaled_s, time_s), ratio <= share))
-    return PlanExplanation(
-        chosen=chosen,
-        none=forecasts["none"],
-        full=forecasts["full"],
-        curve=tuple(sorted(points, key=lambda point: point.moved_share)),
-        energy_curve=tuple(
-            sorted(energy_points, key=lambda point: point.energy_budget_wh or math.inf)
-        ),
-        algorithms=_compare_algorithms(
-            Planner(scenario, world, label_counts, class_names, profile), chosen
-        ),
-        planning_wall_s=planning_wall_s,
-    )
+            points.insert(0, EnergyPoint(*energies_wh, max(slowdown, 1) * time_s, ratio <= share))
+    algorithms = _compare_algorithms(build_planner(scenario), chosen)
+    return PlanExplanation(forecasts, tuple(points), algorithms, planning_wall_s)
 
 
 def _compare_algorithms(planner: Planner, chosen: Forecast) -> tuple[AlgorithmEstimate, ...]:

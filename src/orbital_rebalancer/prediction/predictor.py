@@ -3,7 +3,6 @@
 import inspect
 import math
 import reprlib
-from collections.abc import Callable
 from numbers import Real
 from typing import Any, Protocol, runtime_checkable
 
@@ -11,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.prediction.builtin import (
     BuiltinPredictor,
@@ -54,11 +53,6 @@ def bind_held_counts(predictor: Predictor, held_counts: ArrayLike) -> Predictor:
     if isinstance(predictor, BuiltinPredictor):
         return msgspec.structs.replace(predictor, held_counts=np.asarray(held_counts, np.float64))
     return predictor
-
-
-def bind_samples(predictor: Predictor, sample_counts: FloatArray) -> Callable[[BoolArray], float]:
-    """Return the rounds to target as a function of the rows of sample_counts that take part."""
-    return lambda is_chosen: predictor.predict_rounds(sample_counts * is_chosen[:, None])
 
 
 def _accepts_two_arguments(factory: Any) -> bool:

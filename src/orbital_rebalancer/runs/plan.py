@@ -33,7 +33,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     )
     obstacle = inputs.profile.unreachable_reason
     policy = inputs.scenario.planner.policy
-    chosen = explanation.none if obstacle else explanation.chosen
+    chosen = explanation.forecasts["none" if obstacle else policy]
     if moves_path is not None:
         with write_output(moves_path) as temporary_path:
             write_move_table(
@@ -43,8 +43,8 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         _describe_forecast(name, forecast) | (UNREACHABLE_FORECAST if obstacle else {})
         for name, forecast in {
             policy: chosen,
-            "none": explanation.none,
-            "full": explanation.full,
+            "none": explanation.forecasts["none"],
+            "full": explanation.forecasts["full"],
         }.items()
     ]
     return {
@@ -61,12 +61,25 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         "forecasts": forecasts,
         "phases": chosen.phases,
         "algorithms": () if obstacle else explanation.algorithms,
-        "curve": () if obstacle else explanation.curve,
+        "curve": () if obstacle else _describe_curve(explanation.forecasts),
         "energy_curve": () if obstacle else explanation.energy_curve,
         "move_reasons": chosen.move_reasons,
         "moves_file": moves_path,
         "moves": _describe_moves(inputs, chosen),
     }
+
+
+def _describe_curve(forecasts: dict[str, Forecast]) -> list[dict[str, Any]]:
+    """Order the policies by moved_share. Unless reaches_target, the time is a lower bound."""
+    return [
+        {
+            "moved_share": forecast.moved_share,
+            "mission_time_s": forecast.mission_time_s,
+            "policy": policy,
+            "reaches_target": forecast.reaches_target,
+        }
+        for policy, forecast in sorted(forecasts.items(), key=lambda item: item[1].moved_share)
+    ]
 
 
 def _describe_moves(inputs: Inputs, forecast: Forecast) -> list[dict[str, Any]]:

@@ -3,11 +3,7 @@
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, RecordArray
-from orbital_rebalancer.planning.scheduling.control_size import (
-    HEADER_BITS,
-    HOP_BITS,
-    ControlSize,
-)
+from orbital_rebalancer.planning.scheduling.control_size import HOP_BITS, ControlSize, MessageSizes
 from orbital_rebalancer.planning.scheduling.links import Links, search_arrivals
 from orbital_rebalancer.planning.scheduling.stripes import (
     PASS_STRIPE_COUNT,
@@ -16,7 +12,7 @@ from orbital_rebalancer.planning.scheduling.stripes import (
     plan_stripes,
 )
 from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
-from orbital_rebalancer.records.arrays import CHUNK_COUNT, HopKind
+from orbital_rebalancer.records.arrays import HopKind
 
 SLOW_UPLINK_RATIO = 4.0
 """Stripes are tried if the median crosslink is this much faster than the median uplink."""
@@ -35,26 +31,25 @@ class Delivery:
     def __init__(
         self,
         kind: HopKind,
-        is_root: BoolArray,
-        start_s: float,
+        root_times_s: FloatArray,
         links: Links,
         model_bits: float,
         control: ControlSize,
     ) -> None:
-        self._kind, self._start_s, self._model_bits = kind, start_s, model_bits
-        self._root_times_s = np.where(is_root, start_s, np.inf)
+        self._kind, self._root_times_s, self._model_bits = kind, root_times_s, model_bits
+        self.is_root, self._start_s = np.isfinite(root_times_s), float(root_times_s.min())
         # The search assumes that any hop may carry all parts, which a slow uplink's contact would
         # not outlast. Each one first gets a share of them, and the exact times are verified.
-        is_uplink = is_root[links.source]
-        open_count = max(int(np.count_nonzero(is_uplink & (links.start_s <= start_s))), 1)
-        share, all_nodes = UPLINK_IMBALANCE / open_count, np.ones_like(is_root)
+        is_uplink = self.is_root[links.source]
+        open_count = max(int(np.count_nonzero(is_uplink & (links.start_s <= self._start_s))), 1)
+        share, all_nodes = UPLINK_IMBALANCE / open_count, np.ones_like(self.is_root)
         while True:
             unused_bits = is_uplink * max(1 - share, 0) * control.satellite_bits.sum()
             _, self.links = search_arrivals(
-                self._root_times_s, links, model_bits, control.bound_hop_bits(links) - unused_bits
+                root_times_s, links, model_bits, control.compute_hop_bits(links) - unused_bits
             )
             self._tree = Tree(self.links.source, self.links.target)
-            self._control_bits = control.compute_hop_bits(self._tree, self.links)
+            self._control_bits = control.compute_hop_bits(self.links, self._tree)
             self._last_timing: tuple[FloatArray, RecordArray, FloatArray] | None = None
             _, arrivals_s = self.build_hops(all_nodes, all_nodes)
             end_s = arrivals_s[self.links.target] - self.links.light_s
@@ -84,10 +79,6 @@ class Delivery:
         arrivals_s[links.target[is_used]] = (end_s + links.light_s)[is_used]
         return hops.compress(is_used), arrivals_s
 
-    def includes_relays(self, members: BoolArray) -> bool:
-        """Return whether the parent of each of members[node] is one of them."""
-        return bool((members[self.links.source] >= members[self.links.target]).all())
-
 
 class Broadcast:
     """Plans and model in the same hops."""
@@ -95,112 +86,84 @@ class Broadcast:
     stripe_bounds: tuple[int, ...] = ()
 
     def __init__(self, plans: Delivery) -> None:
-        self.plans = plans
-        self.model_arrivals_s = self.ready_s = plans.arrivals_s
-        """ready_s is the time from which a node may send or receive a report."""
+        self.plans = self.model = plans
+        self.ready_s = plans.arrivals_s
+        """The time from which a node may send or receive a report."""
 
     def includes_relays(self, members: BoolArray) -> bool:
         """Return whether members[node] include every relay that they depend on."""
-        return self.plans.includes_relays(members)
+        trees = self.plans.links, self.model.links
+        return all(members[links.source[members[links.target]]].all() for links in trees)
 
     def build_hops(
         self, members: BoolArray, receivers: BoolArray
     ) -> tuple[RecordArray, FloatArray, FloatArray]:
-        """Return the hops, and each node's plan arrival and ready time."""
+        """Return the hops, and each node's plan arrival and ready_s, which are inf for others."""
         hops, arrivals_s = self.plans.build_hops(members, receivers)
         return hops, arrivals_s, arrivals_s
 
 
 class StripedBroadcast(Broadcast):
-    """Plans first, then stripes to a hub, then the model from the hub."""
+    """Plans first, then stripes to the hubs, then the model from the hubs over links."""
 
     def __init__(self, plans: Delivery, stripes: Stripes, links: Links, model_bits: float) -> None:
         self.plans, self._stripes, self.stripe_bounds = plans, stripes, stripes.bounds
-        node_count = len(plans.arrivals_s)
-        is_hub = np.arange(node_count) == stripes.hub
-        header = ControlSize(np.zeros(node_count), HEADER_BITS)
-        self._model = Delivery(HopKind.MODEL, is_hub, stripes.arrival_s, links, model_bits, header)
-        self.model_arrivals_s = self._model.arrivals_s
-        self.ready_s = self._compute_ready_times(plans.arrivals_s, self.model_arrivals_s)
+        header = ControlSize(np.zeros(len(plans.arrivals_s)))
+        self.model = Delivery(HopKind.MODEL, stripes.arrivals_s, links, model_bits, header)
+        self.ready_s = self.build_hops(~plans.is_root, ~plans.is_root)[2]
 
     def includes_relays(self, members: BoolArray) -> bool:
-        if not members[np.isfinite(self.model_arrivals_s)].any():
-            return super().includes_relays(members)
-        has_stripes = bool(members[self._stripes.hops["target"]].all())
-        return has_stripes and all(
-            tree.includes_relays(members) for tree in (self.plans, self._model)
-        )
+        is_relayed = self._stripes.relay_end_s and members[self.model.arrivals_s < np.inf].any()
+        lacks_stripe = is_relayed and not members[self._stripes.hops["target"]].all()
+        return not lacks_stripe and super().includes_relays(members)
 
     def build_hops(
         self, members: BoolArray, receivers: BoolArray
     ) -> tuple[RecordArray, FloatArray, FloatArray]:
         plan_hops, arrivals_s = self.plans.build_hops(members, receivers)
-        model_hops, model_arrivals_s = self._model.build_hops(receivers, receivers)
-        hops = np.concatenate([plan_hops, self._stripes.hops, model_hops])
-        return hops, arrivals_s, self._compute_ready_times(arrivals_s, model_arrivals_s)
-
-    def _compute_ready_times(self, plans_s: FloatArray, models_s: FloatArray) -> FloatArray:
-        ready_s = np.where(np.isfinite(models_s), models_s, self._stripes.arrival_s)
-        return np.asarray(np.maximum(plans_s, ready_s))
-
-
-class MultiPassBroadcast(Broadcast):
-    """Plans first, then all stripes to each satellite directly from the stations that it passes."""
-
-    stripe_bounds = tuple(range(0, CHUNK_COUNT + 1, CHUNK_COUNT // PASS_STRIPE_COUNT))
-
-    def __init__(self, plans: Delivery, uplinks: Links, model_bits: float) -> None:
-        self.plans, plans_s = plans, plans.arrivals_s
-        self._hops, models_s = plan_passes(uplinks.delay_until(plans_s), model_bits, len(plans_s))
-        self.model_arrivals_s = models_s
-        self.ready_s = np.where(np.isfinite(models_s), models_s, plans_s)
-
-    def build_hops(
-        self, members: BoolArray, receivers: BoolArray
-    ) -> tuple[RecordArray, FloatArray, FloatArray]:
-        plan_hops, arrivals_s = self.plans.build_hops(members, receivers)
-        hops, ready_s = self._hops[receivers[self._hops["target"]]], arrivals_s.copy()
-        ready_s[hops["target"]] = self.ready_s[hops["target"]]
-        return np.concatenate([plan_hops, hops]), arrivals_s, ready_s
+        model_hops, models_s = self.model.build_hops(receivers, receivers)
+        stripe_hops, relay_end_s = self._stripes.hops, self._stripes.relay_end_s
+        is_used = receivers[stripe_hops["target"]] | (relay_end_s > 0)
+        models_s[stripe_hops["target"][~is_used]] = np.inf
+        ready_s = np.maximum(arrivals_s, np.where(models_s < np.inf, models_s, relay_end_s))
+        return np.concatenate([plan_hops, stripe_hops[is_used], model_hops]), arrivals_s, ready_s
 
 
 def search_broadcast(
-    links: Links,
-    is_station: BoolArray,
-    start_s: float,
-    model_bits: float,
-    control: ControlSize,
-    epoch: int,
+    links: Links, root_times_s: FloatArray, sizes: MessageSizes, epoch: int
 ) -> Broadcast:
     """Return the broadcast that delivers the model sooner to more satellites than the others."""
-    best = Broadcast(Delivery(HopKind.BROADCAST, is_station, start_s, links, model_bits, control))
+    model_bits, is_station = sizes.cost.broadcast_bits, np.isfinite(root_times_s)
+    best = Broadcast(Delivery(HopKind.BROADCAST, root_times_s, links, model_bits, sizes.plans))
     is_uplink = is_station[links.source]
     if not model_bits or not is_uplink.any():
         return best
 
     def deliver_plans(own_hop_count: int, shared_hop_count: int) -> Delivery:
         size = ControlSize(
-            control.satellite_bits + own_hop_count * HOP_BITS,
-            control.shared_bits + shared_hop_count * HOP_BITS,
+            sizes.plans.satellite_bits + own_hop_count * HOP_BITS,
+            sizes.plans.shared_bits + shared_hop_count * HOP_BITS,
         )
-        return Delivery(HopKind.BROADCAST, is_station, start_s, links, 0.0, size)
+        return Delivery(HopKind.BROADCAST, root_times_s, links, 0.0, size)
 
     others: list[Broadcast] = []
     uplinks, crosslinks = links.select(is_uplink), links.select(~is_uplink)
     crosslink_bps = 0.0 if is_uplink.all() else np.median(crosslinks.rate_bps)
     is_slow = crosslink_bps >= SLOW_UPLINK_RATIO * np.median(uplinks.rate_bps)
     if is_slow or len(best.plans.links.contact) == 0:
-        open_count = int(np.count_nonzero(uplinks.start_s <= start_s))
+        open_count = int(np.count_nonzero(uplinks.start_s <= root_times_s.min()))
         plans = deliver_plans(MODEL_HOP_COUNT, STRIPE_HOP_COUNT * open_count)
         feeders, mesh = (rows.delay_until(plans.arrivals_s) for rows in (uplinks, crosslinks))
         if stripes := plan_stripes(feeders, mesh, model_bits, len(is_station), epoch):
             others.append(StripedBroadcast(plans, stripes, mesh, model_bits))
     if all(
-        np.isinf(other.model_arrivals_s[uplinks.target]).mean() > 0.5 for other in (best, *others)
+        np.isinf(other.model.arrivals_s[uplinks.target]).mean() > 0.5 for other in (best, *others)
     ):
-        others.append(MultiPassBroadcast(deliver_plans(PASS_STRIPE_COUNT, 0), uplinks, model_bits))
+        plans = deliver_plans(PASS_STRIPE_COUNT, 0)
+        passes = plan_passes(uplinks.delay_until(plans.arrivals_s), model_bits, len(is_station))
+        others.append(StripedBroadcast(plans, passes, links.select(np.arange(0)), model_bits))
     for other in others:
-        other_s, best_s = other.model_arrivals_s[~is_station], best.model_arrivals_s[~is_station]
+        other_s, best_s = other.model.arrivals_s[~is_station], best.model.arrivals_s[~is_station]
         if np.count_nonzero(other_s < best_s) > np.count_nonzero(other_s > best_s):
             best = other
     return best

@@ -7,8 +7,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.forest import Forest, Roles
-from orbital_rebalancer.planning.scheduling.links import Links, get_links
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -73,26 +72,6 @@ def compute_margins(
     loads = world.energy.build_loads(hops, training)
     trajectory = world.energy.integrate(snapshot.levels_wh, snapshot.time_s, deadline_s, loads)
     return trajectory.margins_wh - SLACK_WH
-
-
-def assign_roles(world: World, snapshot: PlannerInput, links: Links, bits: float) -> Roles:
-    """Admit the satellites that can afford a leaf's two hops; relays must afford four.
-
-    The estimate uses each satellite's fastest link, so a forest still needs compute_margins.
-    """
-    energy = world.energy
-    rates_bps = np.zeros(len(world.node_names))
-    np.maximum.at(rates_bps, links.source, links.rate_bps)
-    rates_bps[rates_bps == 0] = np.inf  # energy does not exclude a satellite without a link
-    durations_s = bits / rates_bps[: world.satellite_count]
-    leaf_wh = durations_s * (energy.transmit_w + energy.receive_w) / HOUR_S
-    spare_wh = snapshot.levels_wh - energy.get_floors(snapshot.time_s) - SLACK_WH
-    # On a slow link, the income during the hops pays for part of them.
-    spare_wh += np.maximum(energy.get_net_income_wh(snapshot.time_s, snapshot.time_s + 1), 0) * (
-        np.where(durations_s > 1, 2 * durations_s, 0)
-    )
-    may_join = ~snapshot.silent & (spare_wh >= leaf_wh)
-    return Roles(may_join, may_join & (spare_wh >= 2 * leaf_wh))
 
 
 class EnergyBudget:
@@ -163,10 +142,8 @@ class EnergyBudget:
         )
         return np.asarray(np.minimum(levels_wh, energy.battery_wh) - floors_wh - reserves_wh)
 
-    def compute_affordable_samples(self, spare_wh: FloatArray, forest: Forest) -> FloatArray:
-        """Return the samples that spare_wh buys after each satellite's model traffic."""
-        cost = forest.sizes.cost
-        is_member = np.isfinite(forest.departures_s[: self._world.satellite_count])
+    def compute_traffic_energy(self, cost: RoundCost, hops: RecordArray) -> FloatArray:
+        """Return what hops cost each satellite, or what a typical leaf pays if it has none."""
         leaf_wh = self.leaf_wh * (cost.broadcast_bits + cost.update_bits) / (2 * self._model_bits)
-        traffic_wh = np.where(is_member, compute_radio_energy(self._world, forest.hops), leaf_wh)
-        return count_samples(cost, (spare_wh - traffic_wh) / np.maximum(self.sample_wh, 1e-18))
+        radio_wh = compute_radio_energy(self._world, hops)
+        return np.where(radio_wh > 0, radio_wh, leaf_wh)

@@ -1,17 +1,19 @@
 """The eligible set and the samples per satellite that a given deadline allows."""
 
 import math
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
-from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
+from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
+from orbital_rebalancer.training.sampler import compute_expected_samples
 
 FAULT_SLACK_SHARE = 0.2
 """Spare trainers, as a share of those that min_participation does not need. Rounded up."""
@@ -19,9 +21,6 @@ FAULT_SLACK_SHARE = 0.2
 SILENT_FAULT_SLACK_SHARE = 0.5
 """The same while over MAX_SUSPECT_SHARE of the satellites are suspects."""
 MAX_SUSPECT_SHARE = 0.01
-
-MIN_CHARGED_SHARE = 0.5
-"""If fewer satellites have stored energy for a batch, drained ones train on the round's income."""
 
 FIXED_SAMPLES_SHARE = 0.5
 """With chosen participants and fixed samples_per_round, the deadline waits for this share."""
@@ -60,7 +59,9 @@ class Candidate(NamedTuple):
     eligible: BoolArray
     required_count: int
     """Trainers needed for min_participation, with the slack for faults."""
-    has_min_participation: bool
+    duration_s: float = math.inf
+    """Without the forest's slack. Infinite below min_participation."""
+    predicted_rounds: float = math.inf
 
 
 class CandidateBuilder:
@@ -69,18 +70,18 @@ class CandidateBuilder:
     def __init__(
         self,
         training: TrainingSettings,
-        world: World,
+        predictor: Predictor,
         snapshot: PlannerInput,
         search: ForestSearch,
         budget: EnergyBudget,
         demand: RoundDemand,
     ) -> None:
-        self._world, self._snapshot, self._search, self._budget = world, snapshot, search, budget
-        self.demand, self.max_wait_s = demand, search.max_wait_s
-        self._cache: dict[float, Candidate] = {}
-        self._forests: dict[float, Forest] = {}
+        self._predictor, self._snapshot, self._budget = predictor, snapshot, budget
+        self.training, self.search, self.demand, world = training, search, demand, search.world
+        self.build_candidate = cache(self._build_candidate)
         self.max_totals = np.minimum(snapshot.held_counts.sum(1), training.sample_limit)
         self.median_tiles_per_s = float(np.median(world.tiles_per_s))
+        self.sample_s = demand.cost.sample_cost / self.median_tiles_per_s
         self.speed_shares = np.minimum(world.tiles_per_s / self.median_tiles_per_s, 1)
         self.batch_totals = np.clip(self.max_totals, 1, demand.min_sample_count)
         # A slow satellite takes part with a partial batch instead of delaying the deadline.
@@ -96,100 +97,81 @@ class CandidateBuilder:
         if training.min_participation == "auto":
             is_free = training.samples_per_round == "auto"
             self._required_share, self._slack_share = 0.0 if is_free else FIXED_SAMPLES_SHARE, 0.0
-        self._stored_wh = budget.compute_spare_energy(snapshot, snapshot.time_s)
         self._holds_class = snapshot.held_counts > 0
 
     def compute_training_times(self, totals: FloatArray | IntArray) -> FloatArray:
-        return compute_work(self.demand.cost, totals) / self._world.tiles_per_s
+        return compute_work(self.demand.cost, totals) / self.search.world.tiles_per_s
 
     def compute_median_time(self, sample_count: float) -> float:
         """Return the time in which a satellite of median speed trains on sample_count samples."""
         return float(compute_work(self.demand.cost, sample_count)) / self.median_tiles_per_s
 
-    def compute_min_duration(self) -> float:
-        """Return a lower bound on the duration of any round."""
-        ready_s = (self._search.arrivals_s + self._min_training_s)[self.reachable]
-        duration_s = float(ready_s.min()) - self._search.start_s + self.demand.ground_s
-        return max(duration_s, self.demand.min_duration_s)
+    def compute_duration_range(self) -> tuple[float, float]:
+        """Return bounds on the duration of any useful round."""
+        search, demand = self.search, self.demand
+        ready_s = (search.arrivals_s + self._min_training_s)[self.reachable]
+        lowest_s = float(ready_s.min()) - search.start_s + demand.ground_s
+        training_s = self.compute_median_time(float(self.max_totals.max()))
+        if self.training.samples_per_round == "auto":
+            training_s = min(training_s, max(self.training.horizon_s - search.start_s, 0))
+        training_s += self.compute_median_time(demand.min_sample_count)
+        highest_s = 2 * search.max_wait_s + training_s + demand.ground_s
+        return max(lowest_s, demand.min_duration_s), min(highest_s, demand.end_s - search.start_s)
 
     def exclude_late_returns(self) -> None:
         """Make satellites ineligible whose update cannot reach the ground within the wait limit.
 
         Until this is called, every satellite that the model reaches in time is presumed able to.
         """
-        count = self._world.satellite_count
-        ready_s = self._search.arrivals_s + self._min_training_s - self._search.start_s
-        limits_s = np.where(self.reachable, ready_s + self.max_wait_s, 0)
+        limits_s = self.search.arrivals_s + self._min_training_s + self.search.max_wait_s
         bounds_s = limits_s[self.reachable]
-        undecided, self._can_return = self.reachable.copy(), np.zeros(count, bool)
-        for duration_s in np.linspace(bounds_s.min(), bounds_s.max(), RETURN_DEADLINE_COUNT):
-            if not undecided.any():
-                break
-            forest = self._build_forest(float(duration_s) + self.demand.ground_s)
-            returns = self._compute_time_limits(forest) >= self._min_totals
-            self._can_return |= undecided & returns
-            undecided &= ~returns & (limits_s > duration_s)
-        self._cache.clear()
+        undecided, self._can_return = self.reachable.copy(), np.zeros_like(self.reachable)
+        for deadline_s in np.linspace(bounds_s.min(), bounds_s.max(), RETURN_DEADLINE_COUNT):
+            if undecided.any():
+                returns = self.search.build_forest(deadline_s).windows_s >= self._min_training_s
+                self._can_return |= undecided & returns
+                undecided &= ~returns & (limits_s > deadline_s)
+        self.build_candidate.cache_clear()
 
-    def build_candidate(self, duration_s: float) -> Candidate:
+    def has_participation(self, duration_s: float) -> bool:
+        """Return whether a round of duration_s meets min_participation."""
+        return self.build_candidate(duration_s).duration_s < math.inf
+
+    def compute_samples(self, totals: IntArray) -> FloatArray:
+        """Return the expected samples per satellite and class."""
+        held_counts = self._snapshot.held_counts
+        return compute_expected_samples(held_counts, totals, self.training.get_sampler())
+
+    def _build_candidate(self, duration_s: float) -> Candidate:
         """Give each satellite as many samples as its time, energy and tiles allow."""
-        if duration_s in self._cache:
-            return self._cache[duration_s]
-        forest = self._build_forest(duration_s)
+        search, held_counts = self.search, self._snapshot.held_counts
+        end_s = min(search.start_s + duration_s, search.world.contacts.end_s)
+        forest = search.build_forest(end_s - self.demand.ground_s)
         affordable = self._compute_affordable_samples(forest)
-        totals = np.minimum(self._compute_time_limits(forest), affordable)
-        totals = np.minimum(totals, self.max_totals)
+        totals = count_samples(self.demand.cost, forest.windows_s * search.world.tiles_per_s)
+        totals = np.minimum(np.minimum(totals, affordable), self.max_totals).astype(np.int64)
         trains = totals >= self._min_totals
         return_s = forest.deadline_s - forest.departures_s[: len(totals)]
-        eligible = self._can_return | (self.reachable & trains & (return_s <= self.max_wait_s))
+        eligible = self._can_return | (self.reachable & trains & (return_s <= search.max_wait_s))
         eligible &= affordable >= self.batch_totals
         trains &= eligible
-        eligible_count = int(eligible.sum())
-        required_count = max(math.ceil(self._required_share * eligible_count), 1)
-        required_count += math.ceil(self._slack_share * (eligible_count - required_count))
-        has_min_participation = bool(trains.sum() >= required_count) and self._covers_classes(
-            trains, eligible
-        )
-        has_min_participation &= self.demand.has_required_class(self._snapshot.held_counts, trains)
-        sample_totals = np.where(trains, totals, 0).astype(np.int64)
-        candidate = Candidate(
-            forest, sample_totals, affordable, eligible, required_count, has_min_participation
-        )
-        self._cache[duration_s] = candidate
-        return candidate
-
-    def compute_shortfalls(self, forest: Forest, totals: FloatArray) -> FloatArray:
-        """Return the seconds that each satellite lacks in forest to train on totals samples."""
-        windows_s = (forest.departures_s - forest.model_arrivals_s)[: len(totals)]
-        return np.asarray(self.compute_training_times(totals) - windows_s)
+        required_count = max(math.ceil(self._required_share * eligible.sum()), 1)
+        required_count += math.ceil(self._slack_share * (eligible.sum() - required_count))
+        candidate = Candidate(forest, totals * trains, affordable, eligible, required_count)
+        if (
+            trains.sum() < required_count
+            or ((eligible @ self._holds_class) > (trains @ self._holds_class)).any()
+            or not self.demand.has_required_class(held_counts, trains)
+        ):
+            return candidate
+        duration_s -= forest.compute_slack(self.compute_training_times(candidate.sample_totals))
+        rounds = self._predictor.predict_rounds(self.compute_samples(candidate.sample_totals))
+        return candidate._replace(duration_s=duration_s, predicted_rounds=rounds)
 
     def _compute_affordable_samples(self, forest: Forest) -> FloatArray:
-        """Count the round's own income only if stored energy buys under 2 * max_totals."""
-        affordable = self._budget.compute_affordable_samples(self._stored_wh, forest)
-        if (affordable >= 2 * self.max_totals).all():
-            return affordable
-        departures_s = forest.departures_s[: len(affordable)]
-        end_s = np.where(np.isfinite(departures_s), departures_s, forest.deadline_s)
-        spare_wh = self._budget.compute_spare_energy(self._snapshot, end_s)
-        with_income = self._budget.compute_affordable_samples(spare_wh, forest)
-        # A drained satellite recharges for one round and then trains whole rounds again, which
-        # converges faster than many shortened ones (journal/energy-budget.md).
-        is_charged = affordable >= self.batch_totals
-        candidate_count = (self.reachable & (with_income >= self.batch_totals)).sum()
-        if (self.reachable & is_charged).sum() < MIN_CHARGED_SHARE * candidate_count:
-            return with_income
-        return np.where(is_charged, with_income, 0.0)
-
-    def _covers_classes(self, trains: BoolArray, eligible: BoolArray) -> bool:
-        """Return whether the trainers hold every class that the eligible satellites hold."""
-        return np.array_equal(trains @ self._holds_class, eligible @ self._holds_class)
-
-    def _build_forest(self, duration_s: float) -> Forest:
-        if duration_s not in self._forests:
-            end_s = min(self._search.start_s + duration_s, self._world.contacts.end_s)
-            self._forests[duration_s] = self._search.build_forest(end_s - self.demand.ground_s)
-        return self._forests[duration_s]
-
-    def _compute_time_limits(self, forest: Forest) -> FloatArray:
-        windows_s = (forest.departures_s - forest.model_arrivals_s)[: self._world.satellite_count]
-        return count_samples(self.demand.cost, windows_s * self._world.tiles_per_s)
+        """Return the samples that the energy up to each report buys after the model traffic."""
+        budget, cost = self._budget, self.demand.cost
+        end_s = np.where(forest.departures_s > -np.inf, forest.departures_s, forest.deadline_s)
+        spare_wh = budget.compute_spare_energy(self._snapshot, end_s[: len(forest.trains)])
+        spare_wh -= budget.compute_traffic_energy(cost, forest.hops)
+        return count_samples(cost, spare_wh / np.maximum(budget.sample_wh, 1e-18))

@@ -70,15 +70,9 @@ class ControlSize(NamedTuple):
     shared_bits: float = HEADER_BITS
     """Reserved on every hop."""
 
-    def bound_hop_bits(self, links: Links) -> FloatArray:
-        """Return the most that a hop on each link reserves, whatever its subtree."""
-        return self._add_slack(links, float(self.satellite_bits.sum()))
-
-    def compute_hop_bits(self, tree: Tree, links: Links) -> FloatArray:
-        """Return what the hop on each of tree's links reserves."""
-        return self._add_slack(links, tree.sum_subtrees(self.satellite_bits))
-
-    def _add_slack(self, links: Links, bits: float | FloatArray) -> FloatArray:
+    def compute_hop_bits(self, links: Links, tree: Tree | None = None) -> FloatArray:
+        """Return what the hop on each of tree's links reserves, or the most in any tree."""
+        bits = tree.sum_subtrees(self.satellite_bits) if tree else self.satellite_bits.sum()
         slack_bits = np.minimum(links.rate_bps * SLACK_S, MAX_SLACK_BITS)
         return np.asarray(np.ceil(bits + self.shared_bits + slack_bits))
 

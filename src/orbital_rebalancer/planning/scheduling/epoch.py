@@ -1,6 +1,9 @@
 """Drafts an epoch without its transfers: a training round, or control traffic only."""
 
 import math
+import sys
+from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -10,41 +13,29 @@ from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, Reco
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.budget import (
     EnergyBudget,
-    assign_roles,
     compute_margins,
     compute_radio_energy,
     compute_work,
 )
-from orbital_rebalancer.planning.scheduling.candidates import CandidateBuilder, RoundDemand
-from orbital_rebalancer.planning.scheduling.control_size import (
-    HEADER_BITS,
-    SLACK_S,
-    has_control_capacity,
-    reserve_sizes,
+from orbital_rebalancer.planning.scheduling.candidates import (
+    Candidate,
+    CandidateBuilder,
+    RoundDemand,
 )
+from orbital_rebalancer.planning.scheduling.control_size import has_control_capacity, reserve_sizes
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
-from orbital_rebalancer.planning.scheduling.links import get_leader_links
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
-from orbital_rebalancer.planning.scheduling.round_shape import DeadlineSearch, RoundShape
-from orbital_rebalancer.planning.scheduling.standbys import (
-    compute_step_duration,
-    reserve_roles,
-)
+from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
+from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration, reserve_roles
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
-from orbital_rebalancer.training.sampler import compute_expected_samples
-
-CONNECTED_SHARE = 0.95
-CONNECTED_HOP_COUNT = 50
-"""The mesh counts as connected if the model reaches CONNECTED_SHARE within this many hop times."""
 
 MAX_REROUTE_COUNT = 12
 """Attempts to route around relays over their energy budget before an epoch has no round."""
-
 
 MIN_LOOKAHEAD_S = 10.0
 WAIT_RATIO = 4
@@ -79,9 +70,9 @@ class RoundDraft(NamedTuple):
     eligible: BoolArray
     margins_wh: FloatArray
     """What each satellite can spend in addition."""
-    predicted_rounds: float
+    predicted_rounds: float = math.inf
     """Rounds to target if all were like this one. Infinite without a round."""
-    paused_satellite_s: float
+    paused_satellite_s: float = 0.0
     step_s: float = 0.0
     """Duration of the server's step on a leading satellite."""
     standbys: tuple[int, ...] = ()
@@ -107,28 +98,36 @@ def draft_round(
         demand = demand._replace(ground_s=step_s)
         snapshot, standbys = reserve_roles(scenario, world, budget, snapshot, cost, previous_s)
     waits_s = _list_waits(training, world, snapshot, previous_s)
-    best, best_time_s, reached_count = None, math.inf, 0
+    best, best_time_s, best_share = None, math.inf, 0.0
     is_auto = training.min_participation == "auto"
     demand = demand if is_auto else demand._replace(end_s=math.inf, required_classes=())
+    levels_wh = snapshot.levels_wh - reservation.energy_wh
+    unreserved = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
+
+    def build_draft(search: ForestSearch) -> RoundDraft | None:
+        builder = CandidateBuilder(training, predictor, unreserved, search, budget, demand)
+        if (candidate := choose_candidate(builder, previous_s)) and is_auto:
+            rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
+            samples = builder.compute_samples(candidate.sample_totals)
+            eligible, rounds = choose_participants(predictor, samples, rng)
+            candidate = candidate._replace(eligible=eligible, predicted_rounds=rounds)
+        return _build_draft(builder, candidate) if candidate else None
+
     for wait_s in waits_s:
-        links = get_leader_links(world, snapshot, snapshot.time_s, snapshot.time_s + wait_s)
-        roles = assign_roles(world, snapshot, links, (cost.broadcast_bits + cost.update_bits) / 2)
+        search = ForestSearch(world, snapshot, sizes, wait_s)
         if snapshot.missing_counts.any():
             # Relaying would use up the income that a depleted satellite needs for its restoration.
             is_depleted = budget.compute_spare_energy(snapshot, snapshot.time_s) < 0
-            is_depleted &= snapshot.missing_counts.any(1)
-            roles = roles.restrict_roles(is_depleted & roles.may_relay)
-        search = ForestSearch(world, snapshot, roles, sizes, wait_s)
+            search.restrict_roles(is_depleted & snapshot.missing_counts.any(1), False)
         is_reached = np.isfinite(search.arrivals_s)
         is_last = wait_s == waits_s[-1] or snapshot.time_s + wait_s >= demand.end_s
-        is_last |= wait_s >= training.contact_wait_s and bool(is_reached[roles.may_join].all())
+        reached_share = float(is_reached.sum() / max(search.may_join.sum(), 1))
+        is_last |= wait_s >= training.contact_wait_s and reached_share == 1
         if not demand.has_required_class(snapshot.held_counts, is_reached):
             return None
-        if not (is_last or (is_reached.sum() > reached_count if is_auto else _reaches_all(search))):
+        if not (is_last or (reached_share > best_share if is_auto else _reaches_all(search))):
             continue
-        draft = _draft_from_search(
-            scenario, predictor, budget, search, demand, previous_s, reservation
-        )
+        draft = fit_draft(search, build_draft, MAX_REROUTE_COUNT)
         if draft is None and (demand.required_classes or is_last):
             break
         if draft is None:
@@ -139,10 +138,9 @@ def draft_round(
             members = tuple(node for node in standbys if node in draft.forest.members)
             best = draft._replace(step_s=step_s, standbys=members)
             best_time_s = duration_s * draft.predicted_rounds
-        reached_count, counts = int(is_reached.sum()), snapshot.held_counts
+        best_share, counts = reached_share, snapshot.held_counts
         is_covered = np.array_equal(counts[draft.sample_totals > 0].any(0), counts.any(0))
-        is_complete = reached_count >= CONNECTED_SHARE * roles.may_join.sum()
-        if is_last or not is_auto or (is_covered and (is_complete or duration_s < wait_s / 2)):
+        if is_last or not is_auto or is_covered:
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.
@@ -166,37 +164,31 @@ def _wastes_energy(
     return bool(radio_wh > MAX_RADIO_RATIO * (training_wh @ is_drained))
 
 
-def _draft_from_search(
-    scenario: Scenario,
-    predictor: Predictor,
-    budget: EnergyBudget,
+def fit_draft(
     search: ForestSearch,
-    demand: RoundDemand,
-    previous_s: float,
-    reservation: TransferReservation,
+    build_draft: Callable[[ForestSearch], RoundDraft | None],
+    max_attempt_count: int = sys.maxsize,
 ) -> RoundDraft | None:
-    training, world, snapshot = scenario.training, search.world, search.snapshot
-    levels_wh = snapshot.levels_wh - reservation.energy_wh
-    unreserved = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
-    roles, sizes = search.roles, search.sizes
-    for _ in range(MAX_REROUTE_COUNT):
-        builder = CandidateBuilder(training, world, unreserved, search, budget, demand)
-        deadlines = DeadlineSearch(training, predictor, snapshot, builder)
-        shape = deadlines.choose_shape(_is_connected(search), previous_s)
-        if shape is None:
-            return None
-        if training.min_participation == "auto":
-            shape = _select_participants(scenario, predictor, snapshot, shape)
-        draft = _build_draft(world, snapshot, shape, builder)
-        exceeds_energy_budget = _find_energy_deficits(draft)
-        if exceeds_energy_budget.any():
-            roles = roles.restrict_roles(exceeds_energy_budget)
-        elif _has_control_capacity(snapshot, draft):
+    """Repeat build_draft until all members can afford it, and all plans and reports fit."""
+    for _ in range(max_attempt_count):
+        if (draft := build_draft(search)) is None:
+            break
+        trains, transfers = draft.forest.trains, np.zeros(0, TRANSFER)
+        has_deficit = (draft.margins_wh < 0) & np.isfinite(draft.forest.arrivals_s[: len(trains)])
+        if has_deficit.any():
+            search.restrict_roles(has_deficit)
+        elif has_control_capacity(search.snapshot, search.sizes, trains, draft.hops, transfers):
             return draft
         else:
-            sizes = sizes.double_control_bits()
-        search = ForestSearch(world, snapshot, roles, sizes, search.max_wait_s)
+            search.double_control_bits()
     return None
+
+
+def draft_without_round(search: ForestSearch, forest: Forest, end_s: float) -> RoundDraft:
+    """Return the epoch that has only the hops of forest, and commits at end_s."""
+    totals, training = np.zeros(len(forest.trains), np.int64), np.zeros(0, TRAINING)
+    margins_wh = compute_margins(search.world, search.snapshot, end_s, forest.hops, training)
+    return RoundDraft(forest, forest.hops, training, totals, totals > 0, margins_wh)
 
 
 def draft_control_epoch(
@@ -207,27 +199,17 @@ def draft_control_epoch(
     transfer_counts: int | IntArray = 0,
 ) -> RoundDraft:
     """Return an epoch without a round whose forests reach as many satellites as possible."""
-    deadline_s = min(snapshot.time_s + duration_s, world.contacts.end_s)
-    links = get_leader_links(world, snapshot, snapshot.time_s, deadline_s)
-    roles = assign_roles(world, snapshot, links, HEADER_BITS)
+    end_s = min(snapshot.time_s + duration_s, world.contacts.end_s)
     sizes = reserve_sizes(snapshot, NO_TENSORS, transfer_counts)
-    eligible = np.zeros(world.satellite_count, bool)
-    totals, training = eligible.astype(np.int64), np.zeros(0, TRAINING)
-    is_paused = budget.compute_spare_energy(snapshot, deadline_s) < budget.leaf_wh
-    paused_s = duration_s * float((is_paused & snapshot.held_counts.any(1)).sum())
-    while True:
-        forest = ForestSearch(world, snapshot, roles, sizes, duration_s).build_forest(deadline_s)
-        margins_wh = compute_margins(world, snapshot, deadline_s, forest.hops, training)
-        draft = RoundDraft(
-            forest, forest.hops, training, totals, eligible, margins_wh, np.inf, paused_s
-        )
-        exceeds_energy_budget = _find_energy_deficits(draft)
-        if exceeds_energy_budget.any():
-            roles = roles.restrict_roles(exceeds_energy_budget)
-        elif _has_control_capacity(snapshot, draft):
-            return draft
-        else:
-            sizes = sizes.double_control_bits()
+    draft = fit_draft(
+        ForestSearch(world, snapshot, sizes, duration_s),
+        lambda search: draft_without_round(search, search.build_forest(end_s), end_s),
+    )
+    assert draft, "a forest without members is always affordable"
+    min_wh = budget.leaf_wh + DRAINED_SAMPLE_COUNT * budget.sample_wh
+    is_paused = budget.compute_spare_energy(snapshot, end_s) < min_wh
+    paused_count = int((is_paused & snapshot.held_counts.any(1)).sum())
+    return draft._replace(paused_satellite_s=duration_s * paused_count)
 
 
 def _list_waits(
@@ -246,72 +228,27 @@ def _list_waits(
 
 def _reaches_all(search: ForestSearch) -> bool:
     """Return whether all satellites can receive the model and report within search.max_wait_s."""
-    satellites = search.roles.may_join.nonzero()[0]
-    if np.isinf(search.arrivals_s[satellites]).any():
-        return False
     forest = search.build_forest(search.start_s + search.max_wait_s)
-    return bool(np.isfinite(forest.model_arrivals_s[satellites]).all())
+    return bool(forest.trains.sum() == search.may_join.sum())
 
 
-def _find_energy_deficits(draft: RoundDraft) -> BoolArray:
-    is_member = np.isfinite(draft.forest.arrivals_s[: len(draft.margins_wh)])
-    return np.asarray((draft.margins_wh < 0) & is_member)
-
-
-def _has_control_capacity(snapshot: PlannerInput, draft: RoundDraft) -> bool:
-    senders, transfers = draft.sample_totals > 0, np.zeros(0, TRANSFER)
-    return has_control_capacity(snapshot, draft.forest.sizes, senders, draft.hops, transfers)
-
-
-def _is_connected(search: ForestSearch) -> bool:
-    links, cost = search.links, search.sizes.cost
-    arrivals_s = search.arrivals_s[np.isfinite(search.arrivals_s)]
-    if len(arrivals_s) == 0:
-        return False
-    hop_s = float(np.median(links.compute_durations(cost.broadcast_bits) + links.light_s))
-    is_reached = arrivals_s <= arrivals_s.min() + CONNECTED_HOP_COUNT * (hop_s + SLACK_S)
-    return bool(is_reached.sum() >= CONNECTED_SHARE * search.roles.may_join.sum())
-
-
-def _select_participants(
-    scenario: Scenario, predictor: Predictor, snapshot: PlannerInput, shape: RoundShape
-) -> RoundShape:
-    totals = shape.candidate.sample_totals
-    samples = compute_expected_samples(
-        snapshot.held_counts, totals, scenario.training.get_sampler()
-    )
-    rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
-    is_chosen, predicted_rounds = choose_participants(predictor, samples, rng)
-    candidate = shape.candidate._replace(sample_totals=totals * is_chosen, eligible=is_chosen)
-    return RoundShape(shape.duration_s, candidate, predicted_rounds)
-
-
-def _build_draft(
-    world: World, snapshot: PlannerInput, shape: RoundShape, builder: CandidateBuilder
-) -> RoundDraft:
-    candidate = shape.candidate
-    totals = candidate.sample_totals
-    trains, training_s = totals > 0, builder.compute_training_times(totals)
-    forest = candidate.forest.select_satellites(trains, trains).shorten_windows(training_s)
-    deadline_s = min(forest.deadline_s + builder.demand.ground_s, world.contacts.end_s)
+def _build_draft(builder: CandidateBuilder, candidate: Candidate) -> RoundDraft:
+    world, snapshot = builder.search.world, builder.search.snapshot
+    totals = candidate.sample_totals * candidate.eligible
+    training_s = builder.compute_training_times(totals)
+    forest = replace(candidate.forest, trains=totals > 0)
+    forest = replace(forest, deadline_s=forest.deadline_s - forest.compute_slack(training_s))
+    forest.deadline_s = min(forest.deadline_s + builder.demand.ground_s, world.contacts.end_s)
     # Training as late as possible lets the round's own income pay for it.
-    trainers = trains.nonzero()[0]
+    trainers = totals.nonzero()[0]
     training = np.zeros(len(trainers), TRAINING)
     training["satellite"], training["end_s"] = trainers, forest.departures_s[trainers]
-    training["start_s"] = np.maximum(
-        training["end_s"] - training_s[trainers], forest.model_arrivals_s[trainers]
-    )
-    margins_wh = compute_margins(world, snapshot, deadline_s, forest.hops, training)
-    usable_s = np.minimum(builder.compute_training_times(builder.max_totals), shape.duration_s)
+    start_s = training["end_s"] - training_s[trainers]
+    training["start_s"] = np.maximum(start_s, forest.ready_s[trainers])
+    margins_wh = compute_margins(world, snapshot, forest.deadline_s, forest.hops, training)
+    usable_s = np.minimum(builder.compute_training_times(builder.max_totals), candidate.duration_s)
     affordable = candidate.affordable_totals
     affordable_s = builder.compute_training_times(affordable * (affordable >= builder.batch_totals))
-    return RoundDraft(
-        forest._replace(deadline_s=deadline_s),
-        forest.hops,
-        training,
-        totals,
-        candidate.eligible,
-        margins_wh,
-        shape.predicted_rounds,
-        float(np.maximum(usable_s - affordable_s, 0).sum()),
-    )
+    paused_s = float(np.maximum(usable_s - affordable_s, 0).sum())
+    eligible, rounds = candidate.eligible, candidate.predicted_rounds
+    return RoundDraft(forest, forest.hops, training, totals, eligible, margins_wh, rounds, paused_s)

@@ -31,7 +31,8 @@ class Links(NamedTuple):
     light_s: FloatArray
 
     def select(self, rows: BoolArray | IntArray) -> "Links":
-        return Links._make(column[rows] for column in self)
+        indices = rows.nonzero()[0] if rows.dtype == bool else rows
+        return Links._make(column[indices] for column in self)
 
     def is_crosslink(self, satellite_count: int) -> BoolArray:
         return np.asarray(np.maximum(self.source, self.target) < satellite_count)
@@ -51,7 +52,7 @@ class Links(NamedTuple):
     def delay_until(self, ready_s: FloatArray) -> "Links":
         """Return the links from the time at which both ends are ready, without the empty ones."""
         start_s = np.maximum(np.maximum(ready_s[self.source], ready_s[self.target]), self.start_s)
-        return self._replace(start_s=start_s).select((start_s < self.end_s).nonzero()[0])
+        return self._replace(start_s=start_s).select(start_s < self.end_s)
 
     def build_hops(
         self,
@@ -77,15 +78,8 @@ def get_links(
     """Return the contacts that overlap [start_s, end_s], without those of the failed pairs."""
     indices = world.contacts.get_overlapping(start_s, end_s)
     rows = world.contacts.rows.take(indices)
-    links = Links(
-        indices,
-        rows["source"].astype(np.int64),
-        rows["target"].astype(np.int64),
-        rows["start_s"].copy(),
-        rows["end_s"].copy(),
-        rows["rate_bps"].copy(),
-        rows["light_s"].copy(),
-    )
+    nodes = (rows[name].astype(np.int64) for name in Links._fields[1:3])
+    links = Links._make([indices, *nodes, *(rows[name].copy() for name in Links._fields[3:])])
     if not failed_links:
         return links
     node_count = len(world.node_names)

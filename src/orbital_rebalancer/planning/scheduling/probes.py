@@ -1,5 +1,7 @@
 """Control-only positions in the forests, which let suspects rejoin."""
 
+from copy import copy
+
 import msgspec
 import numpy as np
 
@@ -27,7 +29,8 @@ def build_probe_hops(
     without_failures = msgspec.structs.replace(snapshot, failed_links=())
     links = get_leader_links(world, without_failures, snapshot.time_s, forest.deadline_s)
     arrivals_s, departures_s = forest.arrivals_s.copy(), forest.departures_s.copy()
-    forest = forest._replace(arrivals_s=arrivals_s, departures_s=departures_s)
+    forest = copy(forest)
+    forest.arrivals_s, forest.departures_s = arrivals_s, departures_s
     while len(hops := _attach_leaves(world, links, forest, is_silent, spare_wh, snapshot.epoch)):
         levels.append(hops)
         plans, reports = np.split(hops, 2)

@@ -1,5 +1,6 @@
 """Sends the model in stripes through many slow uplinks, and gathers them at one hub satellite."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from heapq import heapify, heappop, heappush
 from typing import NamedTuple
@@ -24,12 +25,14 @@ MAX_PLACEMENT_COUNT = 4
 
 
 class Stripes(NamedTuple):
-    """The MODEL hops that bring every stripe to hub by arrival_s."""
+    """The MODEL hops that bring every stripe to each hub."""
 
     hops: RecordArray
     bounds: tuple[int, ...]
-    hub: int
-    arrival_s: float
+    arrivals_s: FloatArray
+    """Per node. Infinite unless it is a hub."""
+    relay_end_s: float = 0.0
+    """Other satellites may relay stripes until then."""
 
 
 def plan_stripes(
@@ -65,15 +68,14 @@ def plan_stripes(
         hub = int(used.target[epoch % len(hops)])
         if gathered := _gather_stripes(hops, used.light_s, mesh, hub, node_count):
             bounds = (0, *chunk_counts.cumsum().tolist())
-            return Stripes(np.concatenate([hops, gathered[0]]), bounds, hub, gathered[1])
+            arrivals_s = np.where(np.arange(node_count) == hub, gathered[1], np.inf)
+            return Stripes(np.concatenate([hops, gathered[0]]), bounds, arrivals_s, gathered[1])
         gather_s *= 4
     return None
 
 
-def plan_passes(
-    uplinks: Links, model_bits: float, node_count: int
-) -> tuple[RecordArray, FloatArray]:
-    """Send every stripe to each satellite on its own uplinks. Return the hops and arrival times."""
+def plan_passes(uplinks: Links, model_bits: float, node_count: int) -> Stripes:
+    """Make each satellite a hub that receives every stripe on its own uplinks."""
     bits = model_bits / PASS_STRIPE_COUNT + HEADER_BITS
     rows = np.arange(len(uplinks.contact)).repeat(PASS_STRIPE_COUNT)
     uplinks = uplinks.select(rows)
@@ -90,7 +92,8 @@ def plan_passes(
     hops["start_s"] = np.maximum(hops["start_s"], uplinks.start_s[rows])
     hops["transfer"] = stripes[is_used]
     np.maximum.at(arrivals_s, hops["target"], (end_s + uplinks.light_s)[rows])
-    return hops, arrivals_s
+    bounds = range(0, CHUNK_COUNT + 1, CHUNK_COUNT // PASS_STRIPE_COUNT)
+    return Stripes(hops, tuple(bounds), arrivals_s)
 
 
 def _assign_chunks(uplinks: Links, chunk_bits: float) -> IntArray:
@@ -98,19 +101,12 @@ def _assign_chunks(uplinks: Links, chunk_bits: float) -> IntArray:
     first_s = uplinks.start_s + uplinks.compute_durations(HEADER_BITS)
     chunks_per_s = uplinks.rate_bps / chunk_bits
 
-    def count_chunks(time_s: float) -> IntArray:
-        counts = (np.minimum(uplinks.end_s, time_s) - first_s) * chunks_per_s
+    def count_chunks(time_ns: int) -> IntArray:
+        counts = (np.minimum(uplinks.end_s, time_ns / 1e9) - first_s) * chunks_per_s
         return np.asarray(counts.clip(0, CHUNK_COUNT), np.int64)
 
-    high_s = float(uplinks.end_s.max(initial=0))
-    low_s = float(first_s.min(initial=high_s))
-    for _ in range(40):
-        middle_s = (low_s + high_s) / 2
-        if count_chunks(middle_s).sum() >= CHUNK_COUNT:
-            high_s = middle_s
-        else:
-            low_s = middle_s
-    return np.asarray(np.diff(np.minimum(count_chunks(high_s).cumsum(), CHUNK_COUNT), prepend=0))
+    end_ns = bisect_left(range(2**58), CHUNK_COUNT, key=lambda time_ns: count_chunks(time_ns).sum())
+    return np.asarray(np.diff(np.minimum(count_chunks(end_ns).cumsum(), CHUNK_COUNT), prepend=0))
 
 
 def _gather_stripes(
