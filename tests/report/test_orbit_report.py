@@ -10,6 +10,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.fault_effects import list_fault_effects
 from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_findings import list_caveats
+from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
 from orbital_rebalancer.runs.forks import list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LogReader
@@ -64,6 +65,18 @@ def test_fault_costs_agree_with_the_summary_after_a_failover_and_a_lost_disk(tmp
     (epoch,) = (epoch for epoch in run.epochs if epoch.start_s <= crash.time_s < epoch.end_s)
     assert run.node_names[epoch.leader] == crash.target
     assert "cannot be restored" in list_caveats(run, None, effects)[0]
+
+
+def test_a_checkpoint_that_outlasts_its_epoch_occupies_the_downlink_in_each_epoch(orbit_run):
+    run = read_run(RunDirectory(orbit_run))
+    hops = run.parcel_hops[run.parcel_hops["target"] >= run.satellite_count]
+    utilization = compute_epoch_utilization(run)[:, 2]
+    is_spanned = [
+        ((hops["start_s"] < epoch.start_s) & (hops["end_s"] > epoch.end_s)).any()
+        for epoch in run.epochs
+    ]
+    assert utilization[is_spanned].min() > 1e-3
+    assert utilization.max() <= 1
 
 
 def test_the_page_names_the_leader(open_report, orbit_run):

@@ -71,6 +71,8 @@ class RunData:
     contacts: RecordArray
     """The CONTACT rows that overlap the run."""
     link_totals: LinkColumns
+    parcel_hops: RecordArray
+    """In the order of their start times. Each counts for the epoch in which it starts."""
     initial_counts: IntArray
     """Tiles held, as [satellite, class]."""
     final_counts: IntArray
@@ -130,6 +132,7 @@ def read_run(directory: RunDirectory) -> RunData:
         world=world,
         contacts=contacts[(contacts["start_s"] < _get_end_time(summary)) & (contacts["end_s"] > 0)],
         link_totals=link_totals,
+        parcel_hops=link_series.parcel_hops,
         initial_counts=genesis.initial_counts,
         final_counts=tables.committed.ownership.counts[0],
         sent_counts=sent_counts,

@@ -49,6 +49,11 @@ def compute_epoch_utilization(run: RunData) -> FloatArray:
     space_s = np.diff(_accumulate_open_time(contacts[~is_ground], run.times_s))
     ground_s = np.diff(_accumulate_open_time(contacts[is_ground], run.times_s))
     busy_s = np.array([epoch.busy_s for epoch in run.epochs]).reshape(-1, 3)
+    # A parcel can outlast its epoch. The rest of its time belongs to the following epochs.
+    hops = run.parcel_hops
+    is_ground = np.maximum(hops["source"], hops["target"]) >= run.satellite_count
+    for category, selected_hops in ((1, hops[~is_ground]), (2, hops[is_ground])):
+        busy_s[:, category] -= np.diff(_sum_remaining_time(selected_hops, run.times_s))
     open_s: FloatArray = np.maximum(np.stack([space_s, space_s, ground_s], axis=1), 1e-9)
     return np.asarray(busy_s / open_s)
 
@@ -65,6 +70,13 @@ def compute_lowest_levels(run: RunData) -> FloatArray:
     levels_wh = [run.world.initial_wh, *(epoch.min_levels_wh for epoch in run.epochs)]
     lowest_wh: FloatArray = np.min(levels_wh, axis=0)
     return lowest_wh
+
+
+def _sum_remaining_time(hops: RecordArray, times_s: FloatArray) -> FloatArray:
+    """Return, at each of times_s, the seconds that remain of the hops that have started."""
+    started_s = np.append(0.0, np.cumsum(hops["end_s"] - hops["start_s"]))
+    started_counts = hops["start_s"].searchsorted(times_s)
+    return np.asarray(started_s[started_counts] - _accumulate_open_time(hops, times_s))
 
 
 def _accumulate_open_time(contacts: RecordArray, times_s: FloatArray) -> FloatArray:

@@ -64,12 +64,12 @@ class LinkSeries:
     """Computes the link columns of a run's epochs, which must be passed in order."""
 
     def __init__(self, directory: RunDirectory) -> None:
-        self._parcel_hops = read_parcel_hops(directory)
+        self.parcel_hops = self._remaining_hops = read_parcel_hops(directory)
 
     def compute_columns(self, epoch: LoggedEpoch) -> LinkColumns:
         """A parcel counts for the first epoch that ends after it has started."""
-        count = self._parcel_hops["start_s"].searchsorted(epoch.commit.time_s)
-        parcel_hops, self._parcel_hops = np.split(self._parcel_hops, [count])
+        count = self._remaining_hops["start_s"].searchsorted(epoch.commit.time_s)
+        parcel_hops, self._remaining_hops = np.split(self._remaining_hops, [count])
         return _compute_link_columns(epoch, parcel_hops)
 
 
