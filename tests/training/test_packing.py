@@ -45,6 +45,15 @@ def test_sum_is_exact_in_any_order_and_grows_by_the_carry(bits, value_count):
     assert compute_checksum(total) == sum(map(compute_checksum, updates)) % 2**64
 
 
+@pytest.mark.parametrize("bits", [3, 7, 14])
+def test_terms_of_very_different_widths_are_added_exactly(bits):
+    values = np.random.default_rng(0).integers(2**bits, size=1001)
+    total = update = build_update(values, bits)
+    for _ in range(12):
+        total = add_updates([update, total, total, update])
+        assert np.array_equal(unpack_update(total)[2:], total.term_count * values)
+
+
 def test_checksum_follows_its_definition():
     values = np.random.default_rng(0).integers(2**11, size=CHUNK_LENGTH + 9).tolist()
     vector = [5, -7, *values]

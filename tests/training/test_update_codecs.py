@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
-from orbital_rebalancer.training.packing import add_updates, compute_checksum
+from orbital_rebalancer.training.packing import CHUNK_LENGTH, add_updates, compute_checksum
 from orbital_rebalancer.training.sketches import decode_peaks, encode_peaks
 from orbital_rebalancer.training.update_codec import (
     FixedPointCodec,
@@ -59,6 +59,16 @@ def test_stochastic_rounding_gives_the_weighted_mean(bits):
     np.testing.assert_allclose(mean.change[BUFFER], expected[BUFFER], atol=1e-6)
     assert not mean.change[FROZEN].any()
     assert mean.loss == pytest.approx(0.75)
+
+
+def test_chunks_of_a_long_tensor_have_unbiased_and_uncorrelated_errors():
+    size = 3 * CHUNK_LENGTH
+    codec = StochasticCodec(ParameterLayout(size, 10, 1.0, (), (Segment("long", 0, size),)), {}, 2)
+    updates = [Update(np.full(size, 0.3, np.float32), {}, 0.0)]
+    mean, _ = codec.decode(*encode_updates(codec, updates, [1], codec.initial_ranges, 0))
+    chunks = mean.change.reshape(3, -1)
+    np.testing.assert_allclose(chunks.mean(axis=1), 0.3, atol=0.01)
+    np.testing.assert_allclose(np.corrcoef(chunks), np.eye(3), atol=0.02)
 
 
 @pytest.mark.parametrize("limit", [1e-4, 0.5])

@@ -15,9 +15,11 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
 _MIN_MAPPED_BYTES = 2**17
-_MALLOC_TRIM = getattr(ctypes.CDLL(None), "malloc_trim", None)
-_MALLOPT = getattr(ctypes.CDLL(None), "mallopt", None)
-_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
+_HUGE_HEAP_BLOCK_BYTES, _HUGE_HEAP_BLOCK_COUNT = 2**24, 16
+_LIBC = ctypes.CDLL(None)
+_MALLOC_TRIM = getattr(_LIBC, "malloc_trim", None)
+_MALLOPT = getattr(_LIBC, "mallopt", None)
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 
 
 def _map_huge_pages(byte_count: int) -> tuple[mmap.mmap, ByteArray]:
@@ -49,6 +51,25 @@ def retain_heap() -> None:
     if _MALLOPT is not None:
         _MALLOPT(_M_MMAP_MAX, 0)
         _MALLOPT(_M_TRIM_THRESHOLD, -1)
+
+
+def reserve_huge_heap() -> None:
+    """Add a free range of huge pages to the C heap, so that trim_heap causes few page faults."""
+    if _MALLOPT is None:
+        return
+    _MALLOPT(_M_MMAP_THRESHOLD, 2 * _HUGE_HEAP_BLOCK_BYTES)
+    _LIBC.malloc.restype = _LIBC.sbrk.restype = ctypes.c_void_p
+    trim_heap()
+    heap_end = _LIBC.sbrk(ctypes.c_ssize_t(0))
+    for byte_count in (2**22, 2**19, 2**16):  # glibc would use the heap's free blocks first
+        while _LIBC.malloc(byte_count) < heap_end - byte_count:
+            pass
+    addresses = [_LIBC.malloc(_HUGE_HEAP_BLOCK_BYTES) for _ in range(_HUGE_HEAP_BLOCK_COUNT)]
+    # The last block is never freed or touched. It keeps glibc from unmapping the others.
+    for address in addresses[:-1]:
+        start = ctypes.c_void_p(address + -address % mmap.PAGESIZE)
+        _LIBC.madvise(start, _HUGE_HEAP_BLOCK_BYTES + mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
+        _LIBC.free(ctypes.c_void_p(address))
 
 
 class Scratch:

@@ -1,6 +1,7 @@
 """A satellite's training step: sample owned tiles, and compute an update from them."""
 
 from collections.abc import Callable
+from copy import deepcopy
 from typing import NamedTuple
 
 import numpy as np
@@ -31,14 +32,31 @@ from orbital_rebalancer.training.model import Model
 from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
 from orbital_rebalancer.training.round import ClientResult, read_class_counts
 
+MIN_RELEASED_PARAMETER_COUNT = 2**20
+"""The update of a smaller model stays in memory until the next epoch."""
+
 
 class Contribution(NamedTuple):
     """The update from ranges, which hold sample_counts tiles of each class."""
 
     ranges: Ranges
     sample_counts: list[int]
-    update: PackedUpdate
+    update: PackedUpdate | None
+    """None between release_update and restore_update."""
     checksum: int
+    recompute: Callable[[], ClientResult] | None = None
+    """Repeats the computation. It is set only if its inputs are smaller than the update."""
+
+    def release_update(self) -> "Contribution":
+        """Save real memory. In mission time, the satellite still holds the update."""
+        return self if self.recompute is None else self._replace(update=None)
+
+    def restore_update(self) -> "Contribution | None":
+        """Undo release_update. Return None if a user's algorithm does not repeat its result."""
+        if self.update is not None or self.recompute is None:
+            return self
+        result = self.recompute()
+        return self._replace(update=result.update) if result.checksum == self.checksum else None
 
 
 def sample_tiles(
@@ -91,7 +109,18 @@ def train_round(
         records = yield ReadTiles(ranges, end_s)
     tiles, labels = records[:, :-CHECKSUM_BYTES], replay_round.find_labels(tile_ids)
 
+    recompute: Callable[[], ClientResult] | None = None
+    input_byte_count = 0
+
     def compute_result(client_state: NamedTensors) -> ClientResult:
+        nonlocal recompute, input_byte_count
+        if model.layout.size >= MIN_RELEASED_PARAMETER_COUNT:
+            saved = deepcopy((rng, client_state))
+            input_byte_count = sum(part.nbytes for part in (broadcast, tiles, *saved[1].values()))
+
+            def recompute() -> ClientResult:
+                return compute_update(model, recipe, broadcast, tiles, labels, *deepcopy(saved))
+
         result = compute_update(model, recipe, broadcast, tiles, labels, rng, client_state)
         if recipe.replay_share:
             result.client_state.update(table.add_round(tile_ids, result.errors).to_state())
@@ -101,4 +130,6 @@ def train_round(
     if result is None:
         raise DivergenceError
     sample_counts = np.bincount(labels, minlength=len(quotas)).tolist()
-    return Contribution(ranges, sample_counts, result.update, result.checksum)
+    if input_byte_count >= result.update.nbytes:
+        recompute = None
+    return Contribution(ranges, sample_counts, result.update, result.checksum, recompute)

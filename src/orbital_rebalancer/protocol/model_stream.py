@@ -4,9 +4,7 @@ On a BROADCAST hop the first piece travels in the PlanMessage, so a small model 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
-
-import numpy as np
+from collections.abc import Callable, Iterator
 
 from orbital_rebalancer.base.arrays import ByteArray
 from orbital_rebalancer.protocol.effects import Send
@@ -62,8 +60,15 @@ class ModelRelay:
     """One satellite's inbound and outbound streams of the broadcast."""
 
     def __init__(
-        self, tag: Tag, header: RoundHeader, satellite: int, hops: list[Hop], is_trainer: bool
+        self,
+        tag: Tag,
+        header: RoundHeader,
+        satellite: int,
+        hops: list[Hop],
+        is_trainer: bool,
+        share_array: Callable[[str, list[ByteArray]], ByteArray],
     ) -> None:
+        self._share_array = share_array
         self._tag, self._header, self._is_trainer = tag, header, is_trainer
         hops = [hop for hop in hops if hop.carries_broadcast]
         self.inbound = {hop.transfer: hop for hop in hops if hop.target == satellite}
@@ -116,10 +121,11 @@ class ModelRelay:
             del self.inbound[stream]
         if stream not in self._pieces:
             return
-        self._pieces[stream].append(data)
+        name = f"piece{len(self._pieces[stream])}_{stream}"
+        self._pieces[stream].append(self._share_array(name, [data]))
         if self.inbound.keys().isdisjoint(self._pieces):
-            broadcast = np.concatenate(
-                [piece for stripe in self._pieces.values() for piece in stripe]
+            broadcast = self._share_array(
+                "broadcast", [piece for stripe in self._pieces.values() for piece in stripe]
             )
             self._pieces, self.broadcast = {}, broadcast if self._is_trainer else None
             if self._is_hub:

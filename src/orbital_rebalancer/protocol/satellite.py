@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.constellation.energy import EnergyModel
@@ -87,6 +87,8 @@ class SatelliteConfig:
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of training.round.compute_update."""
     has_archive: bool = True
+    share_array: Callable[[str, list[ByteArray]], ByteArray] = lambda _, parts: np.hstack(parts)
+    """Concatenates parts. Equal results of the same name may share their memory on a host."""
 
 
 @dataclass
@@ -158,6 +160,11 @@ class SatelliteMachine:
     def is_executing(self) -> bool:
         """Whether the actions of a plan are still in progress."""
         return self._execution is not None
+
+    @property
+    def report_start_s(self) -> float:
+        """The mission time at which the report of the plan in progress must leave."""
+        return math.inf if self._execution is None else self._execution.reduce_hop.start_s
 
     @property
     def needs_training(self) -> bool:
@@ -402,7 +409,9 @@ class SatelliteMachine:
         broadcast_hops = (hop for hop in outbound if hop.kind == HopKind.BROADCAST)
         yield from forward_plan(tag, plan.header, plan.parts, plan.first_piece, broadcast_hops, 1)
         training = None if admission == Admission.RELAY_ONLY else training
-        model_relay = ModelRelay(tag, plan.header.round, satellite, hops, training is not None)
+        model_relay = ModelRelay(
+            tag, plan.header.round, satellite, hops, training is not None, config.share_array
+        )
         if plan.first_piece is not None:
             yield from model_relay.receive_first_piece(plan.first_piece)
         owned = select_ranges(part.owned, OWNED)
@@ -508,13 +517,16 @@ class SatelliteMachine:
             return
         if self.needs_training:
             return
-        contribution = self._result.contribution if execution.is_collected else None
-        update = contribution.update if contribution else None
+        result, update = self._result, None
+        if execution.is_collected and result.contribution:
+            result.contribution = result.contribution.restore_update()
+            update = result.contribution.update if result.contribution else None
         yield from execution.sum_relay.build_chunk_sends(update)
         if not execution.sum_relay.children:
             self._execution = None
             yield from execution.tile_relay.sync_buffer(execution.reduce_hop.start_s)
             report = (yield from self._build_report(execution)) if execution.is_collected else None
+            result.contribution = result.contribution and result.contribution.release_update()
             yield execution.sum_relay.build_report_send(report, update)
 
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:

@@ -6,6 +6,7 @@ import resource
 import shutil
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 from orbital_rebalancer.base.errors import (
     DivergenceError,
@@ -14,6 +15,7 @@ from orbital_rebalancer.base.errors import (
     ViolationError,
 )
 from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.scratch import reserve_huge_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.datasets.provisioning import provision_segments
 from orbital_rebalancer.execution.job import Job
@@ -35,6 +37,7 @@ from orbital_rebalancer.runtime.topology import (
     Fingerprint,
     build_topology,
 )
+from orbital_rebalancer.runtime.training_queue import TrainingQueue
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
 
 DESCRIPTORS_PER_SATELLITE = 3
@@ -163,6 +166,10 @@ def run_host(
     if worker_count := count_model_workers(job.trainer.model):
         workers = ModelWorkers(job.trainer, job.dataset.validation, worker_count)
     host = Host(job, deployment, topology, directory, history_path, counters, workers)
+    if workers is not None and host.conserves_memory:
+        counts = topology.satellite_count, job.trainer.parameter_count
+        host = replace(host, training_queue=TrainingQueue(*counts, workers.transitions))
+        reserve_huge_heap()
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
     has_entries, has_finished = _read_log_state(host)
@@ -184,6 +191,9 @@ def run_host(
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))
         return await launcher.run(is_fresh, tasks)
 
-    raise_for_stop(asyncio.run(run_launcher()))
+    try:
+        raise_for_stop(asyncio.run(run_launcher()))
+    finally:
+        shutil.rmtree(host.shared_array_directory, ignore_errors=True)
     shutil.rmtree(host.fault_directory, ignore_errors=True)  # a stopped run needs it to resume
     return provisioning_wall_s

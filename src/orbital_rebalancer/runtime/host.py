@@ -8,6 +8,17 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.model_workers import ModelWorkers
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment
+from orbital_rebalancer.runtime.training_queue import TrainingQueue
+
+MAX_UNTRIMMED_BYTES = 3 * 2**30
+RELAY_BYTES_PER_PARAMETER = 4
+TRAINER_BYTES_PER_PARAMETER = 64
+
+
+def must_conserve_memory(satellite_count: int, parameter_count: int, has_workers: bool) -> bool:
+    """Return whether a host's satellites would otherwise hold over MAX_UNTRIMMED_BYTES."""
+    heap_ratio = RELAY_BYTES_PER_PARAMETER if has_workers else TRAINER_BYTES_PER_PARAMETER
+    return satellite_count * parameter_count * heap_ratio > MAX_UNTRIMMED_BYTES
 
 
 @dataclass(frozen=True)
@@ -21,10 +32,16 @@ class Host:
     history_path: Path
     counters: SharedCounters
     workers: ModelWorkers | None = None
+    training_queue: TrainingQueue | None = None
 
     @property
     def satellites(self) -> range:
         return self.topology.get_satellites(self.topology.host_index)
+
+    @property
+    def conserves_memory(self) -> bool:
+        parameter_count = self.job.trainer.parameter_count
+        return must_conserve_memory(len(self.satellites), parameter_count, bool(self.workers))
 
     @property
     def coordinators(self) -> list[int]:
@@ -66,6 +83,11 @@ class Host:
     def fault_directory(self) -> Path:
         """Working files of the fault injector. It is removed when the launcher ends."""
         return self.directory.root / "injector"
+
+    @property
+    def shared_array_directory(self) -> Path:
+        """The files of share_array. It is removed when the launcher ends."""
+        return self.directory.root / "shared_arrays"
 
     @property
     def armed_faults_path(self) -> Path:

@@ -116,14 +116,14 @@ class ModelWorkers:
         timeout = struct.pack("ll", 0, IDLE_WAKEUP_INTERVAL_US)
         self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
         self._address = self.listener.getsockname()
-        self._transitions = allocate_counters(worker_count)
+        self.transitions = allocate_counters(worker_count)
         """Per worker. Odd while it serves a request."""
-        self._polled_transitions = self._transitions.tolist()
+        self._polled_transitions = self.transitions.tolist()
         self._decoded: tuple[Recipe, bytes, Broadcast] | None = None
 
     def poll_activity(self) -> bool:
         """Return whether a worker has served a request at any time since the previous call."""
-        previous, self._polled_transitions = self._polled_transitions, self._transitions.tolist()
+        previous, self._polled_transitions = self._polled_transitions, self.transitions.tolist()
         return previous != self._polled_transitions or any(count % 2 for count in previous)
 
     def compute_update(
@@ -192,12 +192,12 @@ class ModelWorkers:
         enter_batch_scheduling()
         retain_heap()
         while True:
-            set_parity(self._transitions, index, False)
+            set_parity(self.transitions, index, False)
             try:
                 connection, _ = self.listener.accept()
             except BlockingIOError:
                 continue
-            set_parity(self._transitions, index, True)
+            set_parity(self.transitions, index, True)
             signal.setitimer(signal.ITIMER_PROF, cpu_timeout_s)
             connection.settimeout(peer_timeout_s)
             # The caller repeats a request that fails, and so raises any exception itself.

@@ -36,6 +36,8 @@ from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults,
 from orbital_rebalancer.runtime.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.shared_arrays import share_array
+from orbital_rebalancer.runtime.training_queue import TrainingQueue
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
 from orbital_rebalancer.training.round import ClientResult, compute_update
@@ -43,10 +45,6 @@ from orbital_rebalancer.transport.connection import Connection, serve_connection
 from orbital_rebalancer.transport.links import OutboundLinks
 from orbital_rebalancer.transport.poller import EpollPoller
 
-MAX_UNTRIMMED_BYTES = 3 * 2**30
-"""Satellites return their free memory after each round only if a host's would exceed this."""
-RELAY_BYTES_PER_PARAMETER = 4
-TRAINER_BYTES_PER_PARAMETER = 64
 TRAINING_LOCK_FILE = "training.lock"
 CONNECT_WAIT_S = 0.05
 """How long training waits for new connections, which it would otherwise block."""
@@ -80,6 +78,11 @@ class SatelliteProcess:
         if host.workers is not None:
             compute = partial(host.workers.compute_update, self._compute_update_locally)
             config = replace(config, compute_update=compute)
+        self._trims_heap = host.conserves_memory
+        self._queue = host.training_queue
+        if self._queue is not None:
+            self._queue.remove_entry(satellite)
+            config = replace(config, share_array=partial(share_array, host.shared_array_directory))
         machine = SatelliteMachine(config, self._store.account)
         self._executor = SatelliteExecutor(
             machine, self._store, self, satellite, topology.satellite_count, job.has_faults
@@ -93,9 +96,6 @@ class SatelliteProcess:
         )
         self.send_frame = self._links.queue_frame
         self._gate: FaultGate | None = None
-        heap_ratio = RELAY_BYTES_PER_PARAMETER if host.workers else TRAINER_BYTES_PER_PARAMETER
-        heap_bytes = len(host.satellites) * job.trainer.parameter_count * heap_ratio
-        self._trims_heap = heap_bytes > MAX_UNTRIMMED_BYTES
         self._armed_tag = Tag(0, 0, 0)
 
     def _recover_store(self, is_fresh: bool) -> tuple[DirectoryDisk, TileStore]:
@@ -133,13 +133,26 @@ class SatelliteProcess:
         self._dispatch_while(self._links.is_connecting, CONNECT_WAIT_S)
         if self._host.workers is None:
             os.sched_yield()  # relays go first, and training starts a new time slice
-        else:
+        elif self._queue is None:
             self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
-        self._executor.train()
+        if self._queue is None:
+            self._executor.train()
+        else:
+            self._train_in_order(self._queue)
         self._host.counters.failures[self._satellite] = 0
         self._flush_buffers()
         if self._trims_heap:
             trim_heap()
+
+    def _train_in_order(self, queue: TrainingQueue) -> None:
+        """Go on relaying until the updates that must leave earlier have reached the workers."""
+        machine = self._executor.machine
+        with queue.hold_entry(self._satellite, machine.report_start_s):
+            while machine.needs_training and (delay_s := queue.poll_delay_s(self._satellite)):
+                trim_heap()
+                self._dispatch_while(lambda: machine.needs_training, delay_s)
+            self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
+            self._executor.train()
 
     def _compute_update_locally(self, *arguments: Any) -> ClientResult:
         """After a worker's failure. The lock bounds the host's memory if all requests fail."""

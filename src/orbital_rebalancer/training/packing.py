@@ -6,6 +6,7 @@ on chunks, so that no operation expands a large update in memory.
 """
 
 from collections.abc import Iterator, Sequence
+from functools import reduce
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -40,7 +41,7 @@ class PackedValues:
             packed = np.empty(count_packed_bytes(value_count, width), np.uint8)
         self.packed = packed
         self.dtype = get_unsigned_type(width)
-        self._value_count = value_count
+        self._value_count, self._width = value_count, width
         boundary = width // 8 * value_count
         self._byte_planes = packed[:boundary].reshape(width // 8, value_count)
         self._bit_planes = packed[boundary:].reshape(width % 8, -(-value_count // 8))
@@ -50,18 +51,11 @@ class PackedValues:
             yield slice(start, min(start + CHUNK_LENGTH, self._value_count))
 
     def read_chunk(self, chunk: slice) -> UnsignedArray:
-        count, digits = chunk.stop - chunk.start, list(self._byte_planes[:, chunk])
-        if len(self._bit_planes):
-            planes = self._bit_planes[:, chunk.start // 8 : -(-chunk.stop // 8)]
-            top_bytes = np.unpackbits(planes[-1], count=count)
-            for plane in planes[-2::-1]:
-                top_bytes += top_bytes
-                top_bytes += np.unpackbits(plane, count=count)
-            digits.append(top_bytes)
-        values: UnsignedArray = digits.pop().astype(self.dtype)
-        for digit in reversed(digits):
-            values <<= 8
-            values |= digit
+        *indices, top_index = range(-(-self._width // 8))
+        values: UnsignedArray = self._read_byte(top_index, chunk).astype(self.dtype)
+        for index in reversed(indices):
+            values *= 256
+            values |= self._byte_planes[index, chunk]
         return values
 
     def write_chunk(self, chunk: slice, values: UnsignedArray) -> None:
@@ -69,8 +63,44 @@ class PackedValues:
             plane[chunk] = values >> 8 * index if index else values
         if len(self._bit_planes):
             top_bytes = (values >> 8 * len(self._byte_planes)).astype(np.uint8)
-            for index, plane in enumerate(self._bit_planes):
-                plane[chunk.start // 8 : -(-chunk.stop // 8)] = np.packbits(top_bytes & 1 << index)
+            for index, plane in enumerate(self._view_bits(chunk)):
+                plane[:] = np.packbits(top_bytes & 1 << index)
+
+    def write_sum(self, chunk: slice, first: "PackedValues", second: "PackedValues") -> None:
+        """Add plane by plane with a ripple carry. Neither term may be wider than the sum."""
+        carry = np.zeros(chunk.stop - chunk.start, bool)
+        for index, total in enumerate(self._byte_planes[:, chunk]):
+            addend = first._read_byte(index, chunk)
+            partial_total = addend + second._read_byte(index, chunk)
+            np.add(partial_total, carry.view(np.uint8), out=total)
+            carry = (partial_total < addend) | (total < partial_total)
+        top_planes = [
+            term._view_bits(chunk)
+            for term in (first, second)
+            if len(term._byte_planes) == len(self._byte_planes)
+        ]
+        carry_bits = np.packbits(carry)
+        for index, total in enumerate(self._view_bits(chunk)):
+            total[:], carry_bits = carry_bits, np.zeros_like(carry_bits)
+            for addend in (planes[index] for planes in top_planes if index < len(planes)):
+                carry_bits |= total & addend
+                total ^= addend
+
+    def _view_bits(self, chunk: slice) -> ByteArray:
+        return self._bit_planes[:, chunk.start // 8 : -(-chunk.stop // 8)]
+
+    def _read_byte(self, index: int, chunk: slice) -> ByteArray:
+        """Return byte index of each value, counted from the least significant one."""
+        if index < len(self._byte_planes):
+            return self._byte_planes[index, chunk]
+        count, planes = chunk.stop - chunk.start, self._view_bits(chunk)
+        if 8 * index >= self._width:
+            return np.zeros(count, np.uint8)
+        top_bytes = np.unpackbits(planes[-1], count=count)
+        for plane in planes[-2::-1]:
+            top_bytes += top_bytes
+            top_bytes += np.unpackbits(plane, count=count)
+        return top_bytes
 
 
 def pack_values(values: UnsignedArray, width: int) -> ByteArray:
@@ -101,21 +131,18 @@ def _view_values(update: PackedUpdate) -> PackedValues:
 
 def add_updates(updates: Sequence[PackedUpdate]) -> PackedUpdate:
     """Return the exact sum of one or more updates of the same round."""
-    first = updates[0]
-    if len(updates) == 1:
-        return first
     formats = {(len(update.exact), update.value_count, update.value_bits) for update in updates}
     if len(formats) > 1:
         raise ValueError(f"updates differ in (len(exact), value_count, value_bits): {formats}")
-    term_count = sum(update.term_count for update in updates)
+    return reduce(_add_pair, updates)
+
+
+def _add_pair(first: PackedUpdate, second: PackedUpdate) -> PackedUpdate:
+    term_count, exact = first.term_count + second.term_count, first.exact + second.exact
     target = PackedValues(first.value_count, compute_sum_width(first.value_bits, term_count))
-    sources = [_view_values(update) for update in updates]
+    terms = _view_values(first), _view_values(second)
     for chunk in target.iterate_chunks():
-        total = sources[0].read_chunk(chunk).astype(target.dtype, copy=False)
-        for source in sources[1:]:
-            total += source.read_chunk(chunk)
-        target.write_chunk(chunk, total)
-    exact = sum((update.exact for update in updates[1:]), first.exact)
+        target.write_sum(chunk, *terms)
     return PackedUpdate(term_count, exact, first.value_count, first.value_bits, target.packed)
 
 

@@ -245,9 +245,13 @@ class StochasticCodec:
     def _round_segment(
         self, segment: NDArray[Any], scale: float, rng: np.random.Generator, output: UnsignedArray
     ) -> None:
+        """Each chunk uses a random rotation of one noise vector, which is faster than drawing."""
+        noise = rng.random(min(len(segment), CHUNK_LENGTH), self._float_type)
         for start in range(0, len(segment), CHUNK_LENGTH):
+            if start:
+                noise = np.roll(noise, rng.integers(CHUNK_LENGTH))
             levels = segment[start : start + CHUNK_LENGTH] * self._float_type(scale)
-            levels += rng.random(len(levels), self._float_type)
+            levels += noise[: len(levels)]
             np.floor(levels, out=levels)
             levels += self._max_level
             # Floating-point rounding can carry the largest magnitude to the next level.
