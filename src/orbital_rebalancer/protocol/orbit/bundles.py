@@ -59,6 +59,8 @@ class Notice(Bundle, frozen=True, kw_only=True):
     needs_reply: bool = False
     handover_epoch: int = 0
     """Of the last former leader that forwarded it. It only follows later handovers."""
+    reassembly_deadline_s: float = 0.0
+    """Until then an overdue report is not lost, since fragments are still arriving."""
 
 
 class Grant(Bundle, frozen=True, kw_only=True):
@@ -132,7 +134,7 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     checkpoint_wh: float = 0.0
     has_lost_report: bool = False
     pause_end_s: float = 0.0
-    """After a loss, the queues get until then to drain behind the one report that is sent again."""
+    """After a lost or overdue report, the queues get until then to deliver those in flight."""
     next_heartbeat: tuple[int, float] | None = None
     """The satellite from which the ground expects it, and the latest time for it to leave."""
 

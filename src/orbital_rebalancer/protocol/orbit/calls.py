@@ -53,6 +53,11 @@ class Parcel(msgspec.Struct, frozen=True):
         return self.kind == "Report" and self.count == 1 and not self.is_urgent
 
     @property
+    def is_report_fragment(self) -> bool:
+        """Dropping it would waste the downlink time and energy of the bundle's other fragments."""
+        return self.kind == "Report" and self.count > 1
+
+    @property
     def key(self) -> str:
         return f"{self.bundle}.{self.index}"
 

@@ -38,6 +38,8 @@ MAX_FAILURE_COUNT = 4
 MAX_AVOIDED_NODE_COUNT = 32
 """Detours around this many relays do not count as failures."""
 RETRY_DELAY_S = 1.0
+RECHARGE_DELAY_S = 30.0
+"""A fragment that its sender cannot afford is tried again after this time."""
 KEEPER_COUNT = 3
 """The last relays of a checkpoint keep it, so that a new lease need not uplink a model."""
 MAX_INBOX_BUNDLE_COUNT = 16
@@ -52,11 +54,14 @@ class Mailbox(msgspec.Struct):
     clock_s: float = 0.0
     outbox: list[Parcel] = []
     inbox: list[Parcel] = []
+    """The fragments of incomplete bundles. ready_s is their arrival."""
     bundle_count: int = 0
     last_arrival: tuple[str, float] = ("", 0.0)
     """A hop that a rewind repeats is not accepted twice."""
     free_s: dict[int, float] = {}
     """See RouteRequest."""
+    reassembly_deadline_s: float = 0.0
+    """After a fragment, further ones are expected for as long as its bundle has taken so far."""
 
 
 class Courier:
@@ -179,7 +184,10 @@ class Courier:
             forwarded = replace(parcel, route=parcel.route[1:], ready_s=self.time_s, pauses=())
             mailbox.outbox.append(forwarded)
             return []
-        mailbox.inbox.append(parcel)
+        mailbox.inbox.append(replace(parcel, ready_s=self.time_s))
+        first_s = min(other.ready_s for other in mailbox.inbox if other.bundle == parcel.bundle)
+        deadline_s = self.time_s + (self.time_s - first_s)
+        mailbox.reassembly_deadline_s = max(mailbox.reassembly_deadline_s, deadline_s)
         keys = [replace(parcel, index=index).key for index in range(parcel.count)]
         bundles = list(dict.fromkeys(other.bundle for other in mailbox.inbox))
         fragments = [self.data[key] for key in keys] if self.data.keys() >= set(keys) else []
@@ -194,7 +202,13 @@ class Courier:
 
     def acknowledge_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[list[bytes]]:
         """Release or reroute parcel. Return its bundle's fragments if this node is to open it."""
-        mailbox, contact, data = self.mailbox, parcel.route[0], self.data.pop(parcel.key)
+        mailbox, contact = self.mailbox, parcel.route[0]
+        if parcel.is_report_fragment and call.segments and not call.is_sent:
+            # It stays first in its queue, so that the oldest bundle gets all of the income.
+            delayed = replace(parcel, ready_s=self.time_s + RECHARGE_DELAY_S, pauses=())
+            mailbox.outbox[mailbox.outbox.index(parcel)] = delayed
+            return []
+        data = self.data.pop(parcel.key)
         mailbox.outbox = [
             _yield_link(other, parcel, call.segments, self.time_s)
             if other.route[0] == contact
@@ -234,6 +248,7 @@ class Courier:
         if not routing.routes:
             return None
         is_detour = nodes != parcel.avoided_nodes and len(nodes) <= MAX_AVOIDED_NODE_COUNT
+        is_detour |= parcel.is_report_fragment and not call.is_sent  # it may wait for many passes
         return replace(
             parcel,
             route=routing.routes[0],

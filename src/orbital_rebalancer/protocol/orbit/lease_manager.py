@@ -292,6 +292,7 @@ class LeaseManager:
             else compute_expiry_s(self._config.energy, time_s),
             accuracies=committed.accuracies,
             version_rounds=committed.version_rounds,
+            reassembly_deadline_s=self._state.mailbox.reassembly_deadline_s,
         )
 
     def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:

@@ -141,10 +141,14 @@ class LeaderOutbox:
         downlink, notice = self._tenure.downlink, self._replica.notice
         digests = {digest for digest, _ in self._replica.tail}
         in_flight = [report for report in downlink.in_flight if report[0] in digests]
-        if is_all or (in_flight and in_flight[0][1] + RESEND_DELAY_S < notice.time_s):
+        is_overdue = in_flight and in_flight[0][1] + RESEND_DELAY_S < notice.time_s
+        if is_overdue and notice.time_s < notice.reassembly_deadline_s and not is_all:
+            downlink.pause_end_s = math.inf
+        elif is_all or is_overdue:
             in_flight, downlink.has_lost_report = [], True
             downlink.checkpoint_s = downlink.pause_end_s = 0.0
         if not in_flight:
+            downlink.pause_end_s = min(downlink.pause_end_s, self._courier.time_s)
             downlink.checkpoint_round_count = max(notice.version_rounds, default=0)
         downlink.in_flight = in_flight
 
