@@ -393,6 +393,35 @@ def solve_flows_at_ground_speed(run):
     run.edit_record(plan, schedule=replace(plan.schedule, plan_age_s=plan_age_s))
 
 
+def edit_later_round(run, build_changes):
+    plan = run.find_record(Plan, lambda plan: plan.round and plan.epoch > 3)
+    assert plan.schedule.strategy_search_s is not None
+    run.edit_record(plan, schedule=replace(plan.schedule, **build_changes(plan.schedule)))
+
+
+@expect_code("uncharged-planning-time")
+def apply_strategy_before_its_search_ends(run):
+    edit_later_round(run, lambda schedule: {"strategy_search_s": schedule.start_s})
+
+
+@expect_code("uncharged-planning-time")
+def backdate_strategy_search(run):
+    edit_later_round(run, lambda schedule: {"strategy_search_s": schedule.start_s - 4.5})
+
+
+@expect_code("uncharged-planning-time")
+def hand_over_before_path_search_ends(run):
+    last_s = max(record.schedule.start_s for record in run.records if isinstance(record, Plan))
+    edit_later_round(run, lambda _: {"path_search_s": last_s})
+
+
+@expect_code("uncharged-planning-time")
+def change_algorithm_without_search(run):
+    for plan in [record for record in run.records if isinstance(record, Plan)]:
+        run.edit_record(plan, schedule=replace(plan.schedule, strategy_search_s=0.0))
+    edit_later_round(run, lambda schedule: {"recipe": replace(schedule.recipe, algorithm="other")})
+
+
 @expect_code("processor-overlap")
 def repeat_step_during_training(run):
     _, trained = run.find_event(Trained)

@@ -69,6 +69,7 @@ def check_processors(
         )
     if scenario.planner.planning_s != "measured":
         _check_planning(scenario.planner.planning_s, log, findings)
+        _check_searches(ORBIT_PLANNING_FACTOR * scenario.planner.planning_s, log, findings)
 
 
 def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> None:
@@ -88,3 +89,37 @@ def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> No
                 f"epoch {epoch.number} moves tiles by flows that are {schedule.plan_age_s} s old, "
                 f"but solving them takes {required_s} s",
             )
+
+
+def _check_searches(required_s: float, log: LogReplay, findings: Findings) -> None:
+    """A search starts with a plan. In orbit, its result applies at least required_s later."""
+    schedules = {epoch.number: epoch.plans[0].schedule for epoch in log.epochs}
+    starts_s = {schedule.start_s for schedule in schedules.values()}
+    for epoch in log.epochs:
+        schedule, lease = schedules[epoch.number], epoch.base.lease
+        if lease is None:
+            continue
+        for name, search_s, used_s in (
+            ("strategy", schedule.strategy_search_s, schedule.start_s),
+            ("successor", schedule.path_search_s, schedule.deadline_s),
+        ):
+            if search_s is None:
+                continue
+            is_early = (
+                search_s >= lease.time_s and used_s - search_s < required_s - TIME_TOLERANCE_S
+            )
+            if is_early or search_s not in starts_s:
+                findings.add_violation(
+                    "uncharged-planning-time",
+                    f"epoch {epoch.number} applies at {used_s} s a {name} that was searched at "
+                    f"{search_s} s, but a search starts with a plan and takes {required_s} s",
+                )
+        previous = schedules.get(epoch.base.round_epoch, schedule)
+        if (
+            schedule.recipe is not None
+            and schedule.strategy_search_s is not None
+            and schedule.strategy_search_s == previous.strategy_search_s
+            and schedule.recipe.algorithm != previous.get_recipe().algorithm
+        ):
+            message = f"epoch {epoch.number} changes the algorithm without a new strategy search"
+            findings.add_violation("uncharged-planning-time", message)

@@ -66,3 +66,4 @@ class Decision(msgspec.Struct, frozen=True):
     turnover: float = 1.0
     reason: MoveReason | None = None
     """Set if moving saves time."""
+    search_s: float | None = None

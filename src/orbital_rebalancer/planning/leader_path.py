@@ -48,9 +48,10 @@ class LeaderPath(msgspec.Struct, frozen=True):
     """Tiles of each class that should travel with the leader."""
     supply_s: float = 0.0
     """With a stock: the longest epoch. Tiles are routed and change owners once in each."""
+    search_s: float | None = None
     ready_s: float = 0.0
     expiry_s: float = 0.0
-    """The path is usable from ready_s, when its search ends, until expiry_s."""
+    """The path is searched from search_s to ready_s, and is then usable until expiry_s."""
     unmoved_finish_s: float = np.inf
     """finish_s of the best path without a stock, when the stock was decided."""
     uplink_s: float = 0.0

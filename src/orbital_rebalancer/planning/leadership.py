@@ -149,7 +149,7 @@ class LeaderPlanner:
         planning_s = self._scenario.planner.planning_s
         if snapshot.leader is not None and planning_s != "measured":
             ready_s = start_s + ORBIT_PLANNING_RATIO * planning_s
-            path = msgspec.structs.replace(path, ready_s=ready_s)
+            path = msgspec.structs.replace(path, search_s=start_s, ready_s=ready_s)
         return msgspec.structs.replace(path, expiry_s=max(expiry_s, path.ready_s + path.slot_s))
 
     def limit_round(

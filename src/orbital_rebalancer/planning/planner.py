@@ -230,6 +230,8 @@ class Planner:
             step_s=draft.step_s,
             standbys=draft.standbys if successor is None else (),
             successor=successor,
+            strategy_search_s=state.decision.search_s,
+            path_search_s=None if successor is None or needs_ground else state.path.search_s,
         )
 
     def _require_ground_capacity(self, cost: RoundCost) -> None:

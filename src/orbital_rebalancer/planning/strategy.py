@@ -102,7 +102,8 @@ class Strategy:
         if is_in_orbit != (state.pending_decision or state.decision).action.is_in_orbit or (
             is_due and not state.pending_decision
         ):
-            state.pending_decision = self.decide(snapshot, state)
+            decision = self.decide(snapshot, state)
+            state.pending_decision = msgspec.structs.replace(decision, search_s=start_s)
             state.review_s = start_s + is_in_orbit * self.charge_planning(True)
         if state.pending_decision and state.review_s <= start_s:
             state.adopt_decision(state.pending_decision, start_s)

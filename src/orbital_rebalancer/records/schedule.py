@@ -115,6 +115,9 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
     """Satellites that repeat the step, and take over in this order if no next plan arrives."""
     successor: int | None = None
     """The node that leads after this epoch, if it changes. satellite_count is the ground."""
+    strategy_search_s: float | None = None
+    path_search_s: float | None = None
+    """The start_s of the plans whose searches chose this strategy, and this successor."""
 
     def get_recipe(self) -> Recipe:
         """Return recipe, or without a round the default, which encodes to nothing."""
