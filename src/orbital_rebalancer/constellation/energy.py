@@ -80,16 +80,13 @@ class EnergyModel:
 
     def get_floors(self, time_s: float | FloatArray) -> FloatArray:
         """Return the lowest levels from which the idle load keeps the reserve until end_s."""
-        knots = self._income.find_knots(time_s)
-        return self.reserve_wh + self._income.get_drawdowns_wh(knots, time_s)
+        return self.reserve_wh + self._income.get_state(time_s)[1]
 
     def get_net_income_wh(
         self, start_s: float | FloatArray, end_s: float | FloatArray
     ) -> FloatArray:
         """Return income minus idle load over the interval, ignoring the battery's capacity."""
-        income = self._income
-        start_totals_wh = income.get_totals_wh(income.find_knots(start_s), start_s)
-        return income.get_totals_wh(income.find_knots(end_s), end_s) - start_totals_wh
+        return self._income.get_state(end_s)[0] - self._income.get_state(start_s)[0]
 
     def build_loads(self, hops: RecordArray, training: RecordArray) -> RecordArray:
         """Return the LOAD rows of HOP and TRAINING rows. Ground stations have none."""
@@ -204,6 +201,6 @@ class EnergyModel:
 
         end_levels_wh = path_wh[stops - 1]
         min_levels_wh = np.minimum.reduceat(path_wh, firsts)
-        lowest_wh = end_levels_wh - income.get_drawdowns_wh(last_knots, end_s)
+        lowest_wh = end_levels_wh - income.get_state(end_s)[1]
         margins_wh = np.minimum(min_levels_wh, lowest_wh) - self.reserve_wh
         return Trajectory(end_levels_wh, min_levels_wh, margins_wh)

@@ -6,6 +6,8 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.segments import accumulate_maximum, build_keys
 
 HOUR_S = 3600.0
+MAX_CACHED_TIME_COUNT = 32
+"""A planner alternates between an epoch's start and a few later times."""
 
 
 class IncomeProfile:
@@ -35,6 +37,7 @@ class IncomeProfile:
         self._previous_search: tuple[IntArray, FloatArray, FloatArray]
         self._previous_search = firsts, self._keys.imag[firsts], self._next_times_s[firsts]
 
+        self._states: dict[float | None, tuple[FloatArray, FloatArray]] = {}
         self.powers_w = eclipse_w[owners]
         """Net power from each knot to the next."""
         self.powers_w[entries] = sunlit_w[sunlight["satellite"]]
@@ -67,12 +70,19 @@ class IncomeProfile:
             self._previous_search = knots, starts_s, ends_s  # one assignment: safe across threads
         return knots
 
-    def get_totals_wh(self, knots: IntArray, time_s: float | FloatArray) -> FloatArray:
-        """Return the net income from time 0 to time_s. knots is find_knots(time_s)."""
-        elapsed_h = (time_s - self.times_s[knots]) / HOUR_S
-        totals_wh: FloatArray = self._totals_wh[knots] + self.powers_w[knots] * elapsed_h
-        return totals_wh
+    def get_state(self, time_s: float | FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the net income up to time_s, and the largest net loss from then until end_s.
 
-    def get_drawdowns_wh(self, knots: IntArray, time_s: float | FloatArray) -> FloatArray:
-        """Return the largest net loss from time_s to any later time up to end_s."""
-        return np.maximum(self.get_totals_wh(knots, time_s) - self._later_minima_wh[knots], 0)
+        Both are in watt-hours. Do not modify them.
+        """
+        key = None if isinstance(time_s, np.ndarray) else time_s
+        if (state := self._states.get(key)) is None:
+            knots = self.find_knots(time_s)
+            elapsed_h = (time_s - self.times_s[knots]) / HOUR_S
+            totals_wh = self._totals_wh[knots] + self.powers_w[knots] * elapsed_h
+            state = totals_wh, np.maximum(totals_wh - self._later_minima_wh[knots], 0)
+            if key is not None:
+                if len(self._states) >= MAX_CACHED_TIME_COUNT:
+                    self._states.clear()
+                self._states[key] = state
+        return state

@@ -9,6 +9,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Decision, Outcome
@@ -114,7 +115,9 @@ def forecast_run(
             outcome = outcome._replace(time_s=max(progress * job_s - final.time_s, 0))
         return final.time_s + outcome.time_s, outcome
 
-    time_s, rest = predict_end(1.0)
+    predictor = planner.strategy.get_option(states[-1].decision.action).predictor
+    _, low, high = estimate_remaining_progress(predictor, ProgressState())
+    (time_s, rest), *bounds = map_in_workers(predict_end, [1.0, low, high], 3)
     energy_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
     end_s = min(time_s, final.time_s if stop_reason else world.contacts.end_s, training.horizon_s)
     missed = "the target is not predicted"
@@ -127,9 +130,7 @@ def forecast_run(
     elif energy_wh > (training.energy_budget_wh or math.inf):
         stop_reason = f"{missed} within training.energy_budget_wh = {training.energy_budget_wh:g}"
     stop_reason = profile.unreachable_reason or stop_reason
-    predictor = planner.strategy.get_option(states[-1].decision.action).predictor
-    _, low, high = estimate_remaining_progress(predictor, ProgressState())
-    low_s, high_s = (end_s if stop_reason else predict_end(bound)[0] for bound in (low, high))
+    low_s, high_s = (end_s if stop_reason else bound_s for bound_s, _ in bounds)
     rounds = [schedule for schedule in schedules if schedule.recipe]
     trainer_count = sum(len(schedule.training) for schedule in rounds)
     moving = [schedule for schedule in schedules if len(schedule.transfers)]

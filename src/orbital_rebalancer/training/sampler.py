@@ -27,7 +27,7 @@ def compute_expected_samples(
     """Return the mean of compute_sample_counts. held_counts[..., C] may be fractional."""
     _require_known_sampler(sampler)
     held = np.asarray(held_counts, np.float64)
-    held_totals = held.sum(axis=-1)
+    held_totals = np.einsum("...c->...", held)  # faster than sum on a short axis
     capped_totals = np.minimum(totals, held_totals)
     if sampler == "pooled":
         return _compute_pooled_samples(held, capped_totals)
@@ -63,14 +63,12 @@ def _compute_quotas(held: FloatArray, totals: FloatArray) -> FloatArray:
     the solution is the maximum of the C linear solutions.
     """
     class_count = held.shape[-1]
-    # Reductions are faster along the first axis than along a short last one.
-    ascending = np.sort(
-        np.broadcast_to(held, (*totals.shape, class_count)).reshape(-1, class_count)
-    ).T.copy()
-    exhausted_totals = np.cumsum(ascending, axis=0) - ascending
-    remaining_class_counts = np.arange(class_count, 0, -1)[:, None]
-    quotas = ((totals.ravel() - exhausted_totals) / remaining_class_counts).max(0)
-    return np.asarray(quotas.reshape(totals.shape))
+    ascending = np.sort(held)
+    remainders, quotas = totals, totals / class_count
+    for index in range(1, class_count):  # faster than a scan and a reduction along a short axis
+        remainders = remainders - ascending[..., index - 1]
+        quotas = np.maximum(quotas, remainders / (class_count - index))
+    return np.asarray(quotas)
 
 
 def _compute_pooled_samples(held: FloatArray, totals: FloatArray) -> FloatArray:
@@ -82,7 +80,7 @@ def _compute_pooled_samples(held: FloatArray, totals: FloatArray) -> FloatArray:
         return np.stack(list(map(_compute_pooled_samples, held, totals)))
     result, is_trainer = np.zeros(held.shape), totals > 0
     if is_trainer.any():
-        held, totals = held[is_trainer], totals[is_trainer]
+        held, totals = held.compress(is_trainer, 0), totals[is_trainer]
         result[is_trainer] = _fill_rows(held, totals, _compute_preferences(held, totals))
     return result
 
@@ -90,19 +88,19 @@ def _compute_pooled_samples(held: FloatArray, totals: FloatArray) -> FloatArray:
 def _compute_preferences(held: FloatArray, totals: FloatArray) -> FloatArray:
     """Scale the classes of each satellite's own quotas until the round is balanced (Sinkhorn)."""
     caps = np.maximum(_compute_quotas(held, totals), MIN_FULL_SUPPORT / np.sqrt(totals))
-    support = np.minimum(held, caps[:, None])
-    limits = MAX_POOLED_SHARE * held.sum(0)
+    support = np.minimum(held.T, caps, order="C")
+    limits = MAX_POOLED_SHARE * np.einsum("nc->c", held)
     targets = np.minimum(limits, _compute_quotas(limits, np.asarray(totals.sum())))
-    weights = np.ones_like(targets)
+    weights, tiny = np.ones_like(targets), np.finfo(float).tiny
     for _ in range(SCALING_ITERATION_COUNT):
-        scales = totals / np.einsum("nc,c->n", support, weights)
-        weights = targets / np.maximum(np.einsum("n,nc->c", scales, support), np.finfo(float).tiny)
-    return np.asarray(support * weights)
+        scales = totals / np.einsum("cn,c->n", support, weights)
+        weights = targets / np.maximum(np.einsum("n,cn->c", scales, support), tiny)
+    return np.asarray(support.T * weights)
 
 
 def _fill_rows(held: FloatArray, totals: FloatArray, preferences: FloatArray) -> FloatArray:
     """Return min(held, scale * preferences), with the scale that gives each row its total."""
-    samples = preferences * (totals / preferences.sum(1))[:, None]
+    samples = preferences * (totals / np.einsum("nc->n", preferences))[:, None]
     rows = np.flatnonzero((samples > held).any(1))
     if len(rows):
         held, preferences = held[rows], preferences[rows]

@@ -50,7 +50,6 @@ class Delivery:
             )
             self._tree = Tree(self.links.source, self.links.target)
             self._control_bits = control.compute_hop_bits(self.links, self._tree)
-            self._last_timing: tuple[FloatArray, RecordArray, FloatArray] | None = None
             _, arrivals_s = self.build_hops(all_nodes, all_nodes)
             end_s = arrivals_s[self.links.target] - self.links.light_s
             if share >= 1 or (end_s <= self.links.end_s).all():
@@ -65,15 +64,11 @@ class Delivery:
         """Return the hops to members and their arrival times. The model goes to receivers."""
         links = self.links
         model_bits = np.where(self._tree.sum_subtrees(receivers) > 0, self._model_bits, 0.0)
-        # Most deadlines of one search have the same receivers.
-        if self._last_timing is None or not np.array_equal(self._last_timing[0], model_bits):
-            start_s, end_s = compute_hop_times(
-                self._tree, links, self._start_s, model_bits, self._control_bits
-            )
-            bits = model_bits + self._control_bits
-            hops = links.build_hops(self._kind, start_s, bits, model_bits > 0, end_s)
-            self._last_timing = model_bits, hops, end_s
-        _, hops, end_s = self._last_timing
+        start_s, end_s = compute_hop_times(
+            self._tree, links, self._start_s, model_bits, self._control_bits
+        )
+        bits = model_bits + self._control_bits
+        hops = links.build_hops(self._kind, start_s, bits, model_bits > 0, end_s)
         is_used = self._tree.sum_subtrees(members) > 0
         arrivals_s = self._root_times_s.copy()
         arrivals_s[links.target[is_used]] = (end_s + links.light_s)[is_used]

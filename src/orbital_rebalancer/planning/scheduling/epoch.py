@@ -25,7 +25,7 @@ from orbital_rebalancer.planning.scheduling.candidates import (
 from orbital_rebalancer.planning.scheduling.control_size import has_control_capacity, reserve_sizes
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
-from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
+from orbital_rebalancer.planning.scheduling.round_shape import CONNECTED_SHARE, choose_candidate
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration, reserve_roles
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -140,7 +140,8 @@ def draft_round(
             best_time_s = duration_s * draft.predicted_rounds
         best_share, counts = reached_share, snapshot.held_counts
         is_covered = np.array_equal(counts[draft.sample_totals > 0].any(0), counts.any(0))
-        if is_last or not is_auto or is_covered:
+        is_complete = reached_share >= CONNECTED_SHARE or duration_s < wait_s / 2
+        if is_last or not is_auto or (is_covered and is_complete):
             break
         if wait_s * predictor.predict_rounds(snapshot.held_counts.astype(float)) > best_time_s:
             break  # No longer round can be better, even if it samples every tile.

@@ -8,27 +8,45 @@ from orbital_rebalancer.records.arrays import CHUNK_COUNT
 
 
 class Tree:
-    """Edges from parents to children. A node that is no child is a root."""
+    """Edges from parents to children. A node that is no child is a root.
+
+    The methods use pointer jumping, so they take log2(depth) array operations.
+    """
 
     def __init__(self, parents: IntArray, children: IntArray) -> None:
-        self.parents, self.children = parents, children
-        self.node_count = int(max(parents.max(initial=0), children.max(initial=0))) + 1
-        self.levels: list[IntArray] = []
-        """Edge indices by depth."""
-        is_frontier = np.ones(self.node_count, bool)
-        is_frontier[children] = False
-        while len(edges := is_frontier[parents].nonzero()[0]):
-            self.levels.append(edges)
-            is_frontier[:] = False
-            is_frontier[children[edges]] = True
+        self._children, edges = children, np.arange(len(children))
+        incoming = np.full(max(parents.max(initial=0), children.max(initial=0)) + 1, -1)
+        incoming[children] = edges
+        ancestors = np.append(incoming[parents], -1)
+        self._jumps: list[tuple[IntArray, IntArray]] = []
+        """Element k has the edges with an ancestor 2**k levels up, and those ancestors."""
+        while len(edges := (ancestors >= 0).nonzero()[0]):
+            self._jumps.append((edges, ancestors[edges]))
+            ancestors = ancestors[ancestors]
 
     def sum_subtrees(self, values: FloatArray | BoolArray) -> FloatArray:
         """Return, per edge, the sum of values[satellite] over its child's subtree."""
-        totals = np.zeros(self.node_count)
-        totals[self.children] = values[self.children]
-        for edges in reversed(self.levels):
-            np.add.at(totals, self.parents[edges], totals[self.children[edges]])
-        return totals[self.children]
+        totals = values[self._children].astype(np.float64)
+        for edges, ancestors in self._jumps:
+            np.add.at(totals, ancestors, totals[edges])
+        return totals
+
+    def propagate_times(
+        self, min_times_s: FloatArray, delays_s: FloatArray, is_upward: bool = False
+    ) -> FloatArray:
+        """Return the earliest times at which each edge follows its parent edge by its delays_s.
+
+        If is_upward, each edge follows all of its child edges instead.
+        """
+        offsets_s = delays_s.copy()
+        for edges, ancestors in self._jumps:
+            offsets_s[edges] += offsets_s[ancestors]
+        offsets_s = delays_s - offsets_s if is_upward else offsets_s
+        times_s = min_times_s - offsets_s
+        for jump in self._jumps:
+            later, earlier = jump[::-1] if is_upward else jump
+            np.maximum.at(times_s, later, times_s[earlier])
+        return np.maximum(times_s + offsets_s, min_times_s)
 
 
 def compute_hop_times(
@@ -41,21 +59,8 @@ def compute_hop_times(
     """
     durations_s = (tensor_bits + control_bits) / links.rate_bps + ROUNDING_MARGIN_S / 2
     lags_s = (tensor_bits / CHUNK_COUNT + control_bits) / links.rate_bps + ROUNDING_MARGIN_S / 2
-    first_chunk_delays_s = lags_s + links.light_s
-    first_chunks_s, last_chunks_s = np.full((2, tree.node_count), root_time_s)
-    start_s, end_s = np.zeros((2, len(durations_s)))
-    for edges in tree.levels:
-        parents, children = tree.parents[edges], tree.children[edges]
-        ready_s = np.where(tensor_bits[edges] > 0, first_chunks_s[parents], last_chunks_s[parents])
-        start_s[edges] = starts_s = np.maximum(ready_s, links.start_s[edges])
-        ends_s = np.maximum(starts_s + durations_s[edges], last_chunks_s[parents] + lags_s[edges])
-        end_s[edges] = ends_s
-        first_chunks_s[children] = starts_s + first_chunk_delays_s[edges]
-        last_chunks_s[children] = ends_s + links.light_s[edges]
-    first_forwards_s = np.full(tree.node_count, np.inf)
-    for edges in reversed(tree.levels):
-        latest_s = first_forwards_s[tree.children[edges]] - first_chunk_delays_s[edges]
-        latest_s = np.minimum(latest_s, end_s[edges] - durations_s[edges])
-        start_s[edges] = np.maximum(start_s[edges], latest_s)
-        np.minimum.at(first_forwards_s, tree.parents[edges], start_s[edges])
-    return start_s, end_s
+    light_s = links.light_s + ROUNDING_MARGIN_S / 4
+    delays_s, open_s = lags_s + light_s, np.maximum(links.start_s, root_time_s)
+    start_s = tree.propagate_times(open_s + delays_s, delays_s) - delays_s
+    end_s = tree.propagate_times(start_s + durations_s + light_s, delays_s) - light_s
+    return np.maximum(-tree.propagate_times(durations_s - end_s, delays_s, True), open_s), end_s
