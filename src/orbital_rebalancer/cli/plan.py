@@ -93,9 +93,9 @@ def _print_plan(report: dict[str, Any]) -> None:
         ("policy", "share", "time (s)"),
         (
             (
-                point.policy,
-                f"{point.moved_share:.2%}",
-                _format_time(point.mission_time_s, point.reaches_target),
+                point["policy"],
+                f"{point['moved_share']:.2%}",
+                _format_time(point["mission_time_s"], point["reaches_target"]),
             )
             for point in report["curve"]
         ),
