@@ -1,9 +1,16 @@
 from collections import Counter
+from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from orbital_rebalancer.protocol import committed_state
-from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED, ORBIT_OVERRIDES
+from orbital_rebalancer.simulation.orbit_jobs import (
+    FIRST_ORBIT_SEED,
+    ORBIT_OVERRIDES,
+    RotatingPlanner,
+    build_orbit_job,
+)
 from orbital_rebalancer.simulation.orbit_simulator import ORBIT_FAULT_RATES
 from orbital_rebalancer.simulation.results import run_seed
 
@@ -67,3 +74,13 @@ def test_copy_that_is_never_freed_fails_the_seed(monkeypatch):
     monkeypatch.setattr(committed_state, "release_copies", lambda retained, *args: retained)
     errors = (run_seed(FIRST_ORBIT_SEED + index).error or "" for index in range(8, 20))
     assert any("surplus copies" in error for error in errors)
+
+
+def test_drained_leader_hands_over_although_the_path_search_is_skipped():
+    job, planner = build_orbit_job(0), RotatingPlanner(0, Random(0))
+    planner.is_settling, planner._reviews_strategy = True, False
+    snapshot = replace(job.planner.build_initial_snapshot(), leader=0)
+    assert planner.schedule_epoch(snapshot).successor is None
+    levels_wh = snapshot.levels_wh.copy()
+    levels_wh[0] = job.world.energy.get_floors(0.0)[0] + 0.15
+    assert planner.schedule_epoch(replace(snapshot, levels_wh=levels_wh)).successor not in (None, 0)
