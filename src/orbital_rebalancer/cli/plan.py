@@ -146,13 +146,27 @@ def _print_moves(moves: list[dict[str, Any]]) -> None:
         class_counts[move["class"]] += move["tile_count"]
     totals = (f"{name} {count:,}" for name, count in class_counts.most_common())
     print(f"Moved tiles by class: {', '.join(totals)}.")
+    moves = _sum_moves(moves)
     largest = sorted(moves, key=lambda move: -move["tile_count"])[:SHOWN_MOVE_COUNT]
-    print(f"\nThe largest {len(largest)} of {len(moves):,} moves:")
+    print(f"\nThe largest {len(largest)} of {len(moves):,} moves, each summed over the epochs:")
     columns = ("class", "tile_count", "start_s", "end_s", "gain_s", "cost_s", "energy_wh")
     print_table(
         ("route", *columns),
         ((" > ".join(move["route"]), *(move[name] for name in columns)) for move in largest),
     )
+
+
+def _sum_moves(moves: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Merge the moves that have the same route and class."""
+    sums: dict[tuple[str, ...], dict[str, Any]] = {}
+    for move in map(dict, moves):
+        if (total := sums.setdefault((move["class"], *move["route"]), move)) is not move:
+            total["start_s"] = min(total["start_s"], move["start_s"])
+            total["end_s"] = max(total["end_s"], move["end_s"])
+            for name in "tile_count", "gain_s", "cost_s", "energy_wh":
+                if move[name] is not None:
+                    total[name] = (total[name] or 0) + move[name]
+    return list(sums.values())
 
 
 def _format_time(time_s: float, is_reached: bool) -> str:

@@ -109,10 +109,7 @@ def build_run_report(
     layout, positions_deg, map_notice = _build_layout(analyses.world, run)
     usage, effects = compute_link_usage(run), list_fault_effects(run)
     tables, map_data = _build_tables(run, usage, effects), build_map_data(run, layout)
-    baselines, notices = _collect_baselines(analyses)
-    times = _list_own_times(run) + baselines
-    tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
-    drawings = _list_drawings(run, times, usage, effects)
+    drawings = _list_drawings(run, usage, effects)
     drawings["map"] = {"map": partial(draw_map, run, positions_deg, layout.is_geographic)}
     leader_findings = []
     if run.uncommitted_epochs or any(epoch.leader is not None for epoch in run.epochs):
@@ -123,7 +120,12 @@ def build_run_report(
             build_table("leaders", leaders.Tenure._fields, tenures),
             build_table("uncommitted-epochs", UncommittedEpoch._fields, run.uncommitted_epochs),
         ]
-    figures = render_figures(drawings, figure_format)
+    figures = render_figures(drawings, figure_format)  # while the baselines are predicted
+    baselines, notices = _collect_baselines(analyses)
+    times = _list_own_times(run) + baselines
+    tables["accuracy"].append(build_table("time-to-target", TimeToTarget._fields, times))
+    drawing = {"time-to-target": partial(training_figures.draw_time_to_target, times)}
+    figures["accuracy"] |= render_figures({"accuracy": drawing}, figure_format)["accuracy"]
     sections = [
         Section(
             name,
@@ -165,14 +167,11 @@ def build_run_report(
 
 
 def _list_drawings(
-    run: RunData, times: Sequence[TimeToTarget], usage: LinkUsage, effects: Sequence[FaultEffect]
+    run: RunData, usage: LinkUsage, effects: Sequence[FaultEffect]
 ) -> dict[str, dict[str, Drawing]]:
     """Return the figures of each section but the map, by their file names."""
     drawings: dict[str, dict[str, Drawing]] = {
-        "accuracy": {
-            "accuracy": partial(training_figures.draw_accuracy, run),
-            "time-to-target": partial(training_figures.draw_time_to_target, times),
-        },
+        "accuracy": {"accuracy": partial(training_figures.draw_accuracy, run)},
         "round-time": {
             "round-time": partial(training_figures.draw_round_time, run),
             "time-use": partial(training_figures.draw_time_use, run),
