@@ -39,6 +39,7 @@ MAX_INLINE_PARAMETER_COUNT = 2**17
 """A smaller NumPy model trains in its satellite's process, within a time slice."""
 UPDATE_VALUES_PER_PARAMETER = 1.05
 """Without Kronecker factors."""
+SEND_BUFFER_BYTES = 2**21
 IDLE_WAKEUP_INTERVAL_US = 500_000
 """An idle worker runs this often, so that its supervisor does not take it for blocked."""
 
@@ -78,6 +79,7 @@ _REPLY_DECODER = build_decoder(_UpdateReply)
 
 def _send_message(connection: socket.socket, header: object, tensor: memoryview) -> None:
     data = encode(header)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
     connection.sendall(_LENGTH.pack(len(data)) + data + _LENGTH.pack(tensor.nbytes))
     connection.sendall(tensor)
 

@@ -78,7 +78,7 @@ class SatelliteProcess:
         if host.workers is not None:
             compute = partial(host.workers.compute_update, self._compute_update_locally)
             config = replace(config, compute_update=compute)
-        self._trims_heap = host.conserves_memory
+        self._trims_heap, self._needs_trim = host.conserves_memory, False
         self._queue = host.training_queue
         if self._queue is not None:
             self._queue.remove_entry(satellite)
@@ -128,6 +128,12 @@ class SatelliteProcess:
             poller.dispatch_events(None)
             if self._executor.machine.needs_training:
                 self._run_training()
+            if self._needs_trim and not self._is_plan_in_progress():
+                self._needs_trim = False
+                trim_heap()
+
+    def _is_plan_in_progress(self) -> bool:
+        return self._executor.machine.is_executing or self._links.has_unsent_bytes()
 
     def _run_training(self) -> None:
         self._dispatch_while(self._links.is_connecting, CONNECT_WAIT_S)
@@ -207,11 +213,9 @@ class SatelliteProcess:
             self._load_faults()
         if event.tag < self._armed_tag and not is_call:
             return  # it waited in the socket while this satellite was down
-        was_executing = self._executor.machine.is_executing
         self._executor.handle_event(event)
         self._flush_buffers()
-        if self._trims_heap and was_executing and not self._executor.machine.is_executing:
-            trim_heap()
+        self._needs_trim = self._trims_heap and (self._needs_trim or not is_call)
 
     def _flush_buffers(self) -> None:
         self._history.flush()
