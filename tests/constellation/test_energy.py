@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -145,3 +147,12 @@ def test_idle_load_that_breaks_the_reserve_within_the_horizon_is_rejected(create
         create_world(overrides, planes=1)
     world = create_world(overrides | {"training.horizon_s": 6479}, planes=1)
     assert "after training.horizon_s (25)" in world.notices[0]
+
+
+@given(draw_models(), powers, steps)
+@settings(deadline=None)
+def test_added_idle_load_gives_the_floors_of_a_new_model(model, load_w, step):
+    loads_w, time_s = np.full(len(model.idle_w), load_w), step * STEP_S / 1.1
+    expected_wh = replace(model, idle_w=model.idle_w + loads_w).get_floors(time_s)
+    model.get_floors(time_s)
+    assert model.add_idle_load(loads_w).get_floors(time_s) == pytest.approx(expected_wh, abs=1e-9)

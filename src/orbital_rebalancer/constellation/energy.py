@@ -78,6 +78,12 @@ class EnergyModel:
         model._income.find_knots(0.0)  # here, so that forked processes share the profile
         return model
 
+    def add_idle_load(self, loads_w: FloatArray) -> "EnergyModel":
+        """Return the model with idle_w raised by loads_w."""
+        model = replace(self, idle_w=self.idle_w + loads_w)
+        vars(model)["_income"] = self._income.add_load(loads_w)
+        return model
+
     def get_floors(self, time_s: float | FloatArray) -> FloatArray:
         """Return the lowest levels from which the idle load keeps the reserve until end_s."""
         return self.reserve_wh + self._income.get_state(time_s)[1]

@@ -1,9 +1,11 @@
 """Net income (solar income minus idle load) as a piecewise-linear function of mission time."""
 
+from copy import copy
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
-from orbital_rebalancer.base.segments import accumulate_maximum, build_keys
+from orbital_rebalancer.base.segments import build_keys
 
 HOUR_S = 3600.0
 MAX_CACHED_TIME_COUNT = 32
@@ -23,6 +25,7 @@ class IncomeProfile:
         knot_counts = 2 * np.bincount(sunlight["satellite"], minlength=len(sunlit_w)) + 2
         lasts = knot_counts.cumsum() - 1
         firsts = lasts + 1 - knot_counts
+        self._knot_ranges = np.column_stack((firsts, lasts))
         self.knot_satellites = owners = self.satellites.repeat(knot_counts)
 
         entries = 2 * (np.arange(len(sunlight)) + sunlight["satellite"]) + 1
@@ -50,11 +53,23 @@ class IncomeProfile:
         gains_wh[lasts] = -np.add.reduceat(gains_wh, firsts)
         totals_wh = np.concatenate(([0.0], gains_wh[:-1].cumsum()))
         self._totals_wh = totals_wh - totals_wh[firsts][owners]
+        self._later_minima_wh = self._compute_later_minima()
 
-        # The lowest total at any later knot. The last knot has none.
-        later_wh = np.roll(self._totals_wh, -1)
-        later_wh[lasts] = np.inf
-        self._later_minima_wh = -accumulate_maximum(-owners[::-1], -later_wh[::-1])[::-1]
+    def add_load(self, loads_w: FloatArray) -> "IncomeProfile":
+        """Return the profile with a further constant load on each satellite."""
+        profile, knot_loads_w = copy(self), loads_w[self.knot_satellites]
+        profile.powers_w, profile._states = self.powers_w - knot_loads_w, {}
+        profile._totals_wh = self._totals_wh - knot_loads_w * self.times_s / HOUR_S
+        profile._later_minima_wh = profile._compute_later_minima()
+        return profile
+
+    def _compute_later_minima(self) -> FloatArray:
+        """Return the lowest total at any later knot. A satellite's last knot has none."""
+        minima_wh = np.full(len(self._totals_wh), np.inf)
+        for first, last in self._knot_ranges.tolist():
+            later_wh = self._totals_wh[last:first:-1]
+            np.minimum.accumulate(later_wh, out=minima_wh[first:last][::-1])
+        return minima_wh
 
     def find_knots(self, time_s: float | FloatArray) -> IntArray:
         """Return each satellite's last knot at or before time_s. Do not modify the result."""

@@ -168,16 +168,14 @@ class LinkSimulator:
         self._time_s = -WARM_UP_S
         self._complete_before_s = 0.0
         self._frames: list[Frame] = []
+        while self._time_s < 0:  # No row ends before time 0.
+            self._advance_links()
 
     def generate_rows(self, until_s: float) -> RecordArray:
         """Return the next rows, up to at least the last one that starts at or before until_s."""
         tables = [np.empty(0, CONTACT)]
         while self._complete_before_s <= until_s:
-            if len(self._frames) < 2:
-                self._frames = list(self._compute_frames())
-            frame, next_frame = self._frames.pop(0), self._frames[0]
-            tables += [links.advance(self._time_s, frame, next_frame) for links in self._link_sets]
-            self._time_s += STEP_S
+            tables += self._advance_links()
             self._complete_before_s = min(
                 links.row_starts_s.min(initial=self._time_s) for links in self._link_sets
             )
@@ -187,6 +185,14 @@ class LinkSimulator:
         rows = mirror_rows(rows[rows["end_s"].argsort(kind="stable")])
         rows["rate_bps"][rows["source"] >= len(self._orbits.names)] = self._uplink_rate_bps
         return rows
+
+    def _advance_links(self) -> list[RecordArray]:
+        if len(self._frames) < 2:
+            self._frames = list(self._compute_frames())
+        frame, next_frame = self._frames.pop(0), self._frames[0]
+        tables = [links.advance(self._time_s, frame, next_frame) for links in self._link_sets]
+        self._time_s += STEP_S
+        return tables
 
     def _compute_frames(self) -> Iterator[Frame]:
         """Yield the geometry at both ends of each step of the next batch."""

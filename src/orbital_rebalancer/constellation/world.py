@@ -1,6 +1,7 @@
 """Builds the simulated world of a scenario: nodes, contact plan and energy model."""
 
 import math
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -83,12 +84,14 @@ def build_world(scenario: Scenario) -> World:
     parameters = load_parameters(scenario, names)
     tiles_per_s, storage_bytes = parameters.pop("tiles_per_s"), parameters.pop("storage_bytes")
     energy = _build_energy_model(parameters, _get_periods(scenario, topology), sunlight, end_s)
-    contacts = build_contact_plan(scenario, topology, table_end_s)
-    _check_idle_load(energy, names, min(scenario.training.horizon_s, contacts.end_s), notices)
+    with ThreadPoolExecutor(1) as executor:  # Both steps take about 1 s for 10,000 satellites.
+        contacts = executor.submit(build_contact_plan, scenario, topology, table_end_s)
+        last_s = table_end_s if topology.contact_rows is None else contacts.result().end_s
+        _check_idle_load(energy, names, min(scenario.training.horizon_s, last_s), notices)
     return World(
         node_names=names + topology.station_names,
         satellite_count=len(names),
-        contacts=contacts,
+        contacts=contacts.result(),
         energy=energy,
         tiles_per_s=tiles_per_s,
         storage_bytes=storage_bytes,

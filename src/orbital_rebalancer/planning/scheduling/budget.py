@@ -1,7 +1,5 @@
 """How much energy each satellite may spend on relaying, training and transfers."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
@@ -97,7 +95,7 @@ class EnergyBudget:
         relay_w = np.minimum(
             RELAY_INCOME_SHARE * self.mean_income_w, 2 * self.leaf_wh * HOUR_S / 10
         )
-        self._relaying_energy = replace(energy, idle_w=energy.idle_w + relay_w)
+        self._relaying_energy = energy.add_idle_load(relay_w)
         self._downlink_reserves = -1, np.zeros(world.satellite_count)
 
     def get_relay_reserves(self, time_s: float | FloatArray) -> tuple[FloatArray, FloatArray]:
