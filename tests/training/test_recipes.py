@@ -111,6 +111,22 @@ def test_rare_class_widens_automatic_updates_only():
     assert get_update_bits(1, {"training.update_bits": 7}) == 7
 
 
+def test_imbalance_that_the_sampler_removes_does_not_widen_updates():
+    layout = ParameterLayout(8, 10, 1.0, ())
+
+    def get_update_bits(label_counts, sampler="auto"):
+        scenario = load_scenario(None, {"training.algorithm": "kfac", "training.sampler": sampler})
+        return list_recipes(scenario, layout, None, label_counts)[0].update_bits
+
+    base_bits = get_update_bits(np.full((9, 10), 1000))
+    imbalanced_counts = np.hstack([1000 * np.eye(9, dtype=int), np.full((9, 1), 9000)])
+    assert get_update_bits(imbalanced_counts) == base_bits
+    assert get_update_bits(imbalanced_counts, "uniform") >= base_bits + 4
+    # The class totals are equal, but one satellite holds all tiles of class 0.
+    concentrated_counts = np.array([[0] + [1000] * 9] * 99 + [[99_000] + [0] * 9])
+    assert get_update_bits(concentrated_counts) >= base_bits + 4
+
+
 def test_a_baseline_can_have_every_part_that_is_not_the_algorithm(load_recipes):
     keys = "algorithm=fedadam replay_share=0.5 whitening=true average_decay=0.9 weight_decay=0.1"
     [recipe] = load_recipes(*(f"training.{key}" for key in keys.split()))

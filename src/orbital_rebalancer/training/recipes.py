@@ -15,10 +15,13 @@ from orbital_rebalancer.training.algorithms.registry import WHITENING_SETTINGS, 
 from orbital_rebalancer.training.class_balance import compute_class_weights
 from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
 from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.sampler import compute_expected_samples
 
 DEFAULT_BITS = 8
 BITS_PER_WEIGHT_OCTAVE = 1.75
 """For each doubling of the largest class weight (journal/update-quantization.md)."""
+TYPICAL_SAMPLE_COUNT = 32
+"""Samples of each satellite in the round whose class weights determine update_bits."""
 MAX_AUTO_UPDATE_BITS = 18
 MIN_RARE_CLASS_BITS = 4
 RARE_CLASS_HEADROOM = 5.0
@@ -108,12 +111,19 @@ def list_recipes(
         recipes.append(build_recipe(name, training, common | bits | values))
     if label_counts is None or training.update_bits != "auto":
         return recipes
-    return [widen_updates(recipe, label_counts) for recipe in recipes]
+    return [widen_updates(recipe, training, label_counts) for recipe in recipes]
 
 
-def widen_updates(recipe: Recipe, label_counts: IntArray) -> Recipe:
-    """Add the bits that keep other updates precise on a grid that holds a rare class's update."""
+def widen_updates(recipe: Recipe, training: TrainingSettings, label_counts: IntArray) -> Recipe:
+    """Add the bits that keep other updates precise on a grid that holds a rare class's update.
+
+    A class has a large weight only if the sampler leaves it rare within a round.
+    """
     totals = label_counts.sum(axis=0)
+    if training.get_sampler(recipe.algorithm) == "pooled":
+        fixed_count = training.samples_per_round
+        sample_count = TYPICAL_SAMPLE_COUNT if fixed_count == "auto" else fixed_count
+        totals = compute_expected_samples(label_counts, sample_count, "pooled").sum(axis=0)
     weights = compute_class_weights(recipe, totals / totals.sum())
     if weights is None or recipe.update_bits >= MAX_AUTO_UPDATE_BITS:
         return recipe
