@@ -3,7 +3,7 @@ import contextlib
 import pytest
 
 from orbital_rebalancer.records.store import Account
-from orbital_rebalancer.runtime.disk_faults import corrupt_directory
+from orbital_rebalancer.runtime.disk_faults import copy_or_restore_directory, corrupt_directory
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
 from orbital_rebalancer.storage.part_store import PartStore
@@ -45,3 +45,14 @@ def test_corruption_of_parts_does_not_depend_on_the_saves_since_a_restart(tmp_pa
             assert store.save_parts({"role": b"state"})
         corrupt_directory(tmp_path, 24, "row-0")
         assert PartStore(disk).load_parts() == {}
+
+
+def test_corruption_that_a_resume_repeats_does_not_cancel_itself(tmp_path):
+    (directory := tmp_path / "store").mkdir()
+    (path := directory / "segment-1.tiles").write_bytes(bytes(range(256)))
+    contents = []
+    for _ in range(2):
+        copy_or_restore_directory(directory, tmp_path / "backup")
+        corrupt_directory(directory, 16, "row-0")
+        contents.append(path.read_bytes())
+    assert contents[0] == contents[1] != bytes(range(256))

@@ -142,7 +142,7 @@ class SatelliteMachine:
         """See LeaseHeader. None stands for all."""
         self.earlier_deadline_s = 0.0
         """Of the last plan or call. See LeaseHeader."""
-        self._tick_end_s = 0.0
+        self._tick_end_s = account.tick_end_s if account else 0.0
         self._verified: Ranges | None = None
         """The owned tiles whose handoff the last plan showed as committed on the ground."""
         self._execution: Execution | None = None
@@ -324,6 +324,8 @@ class SatelliteMachine:
             is_free = self._account.time_s <= tick.start_s
             self._reserved_epochs = tick.reserved_epochs if is_free else []
             self._tick_end_s = tick.end_s
+            account = yield from self.read_account(tick.start_s)
+            yield from self._save_account(replace(account, tick_end_s=tick.end_s), tick.start_s)
         buffer, interval_s = (yield GetTransferBuffer()), (tick.start_s, tick.end_s)
         self._unplanned_relay = self._build_tile_relay(interval_s, [], [], buffer)
         yield from self._unplanned_relay.start_streams()

@@ -137,6 +137,8 @@ class Account(msgspec.Struct, frozen=True, tag="account"):
     clock_s: float = 0.0
     """The time of the last debit outside a plan."""
     rival: Rival | None = None
+    tick_end_s: float = 0.0
+    """The deadline of the last epoch in which it served reservations without a plan."""
 
 
 class Gauge(NamedTuple):

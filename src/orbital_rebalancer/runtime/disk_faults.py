@@ -52,6 +52,11 @@ def copy_directory(directory: Path, destination: Path) -> None:
     temporary_directory.rename(destination)
 
 
+def copy_or_restore_directory(directory: Path, backup: Path) -> None:
+    """Copy directory to backup. If that exists, undo the changes to directory since."""
+    copy_directory(*((backup, directory) if backup.exists() else (directory, backup)))
+
+
 def replace_directory(directory: Path, old_copy: Path | None) -> None:
     """Replace directory with old_copy, or if that is None with an empty one."""
     shutil.rmtree(directory)

@@ -16,6 +16,7 @@ from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
 from orbital_rebalancer.runtime.disk_faults import (
     copy_directory,
+    copy_or_restore_directory,
     corrupt_directory,
     replace_directory,
 )
@@ -93,7 +94,8 @@ class Injector:
         if fault.kind in DISK_FAULT_KINDS:
             self._history.write(DiskDamaged(satellite, fault.kind))
             directory = self._host.directory.get_satellite_directory(satellite)
-            if fault.kind == "corrupt_disk":
+            if fault.kind == "corrupt_disk":  # a kill before the checkpoint repeats the fault
+                copy_or_restore_directory(directory, self._get_copy_path(fault_id, satellite))
                 corrupt_directory(
                     directory, self._host.job.dataset.spec.record_byte_count, fault_id
                 )
@@ -124,6 +126,9 @@ class Injector:
                 self._copy_once(f"undo-{begin.tag.epoch}", satellite)
             self._apply_fault(key, fault, satellite)
         _write_struct(self._checkpoint_path, self.schedule.checkpoint)
+        for key, fault, satellite in boundary.fired:
+            if fault.kind == "corrupt_disk":
+                shutil.rmtree(self._get_copy_path(key, satellite))
         _write_struct(self._host.armed_faults_path, ArmedFaults(begin.tag, boundary.armed))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":

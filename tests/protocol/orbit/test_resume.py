@@ -13,8 +13,9 @@ from orbit_support import (
     list_records,
 )
 
+from orbital_rebalancer.protocol.messages import Tag, Tick
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.log import Succession
+from orbital_rebalancer.records.log import Commit, Succession
 
 STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""
@@ -81,3 +82,22 @@ def test_restarts_during_random_faults_give_the_same_run(tmp_path, seed):
     assert len(cluster.log.read_terms()) > 10
     assert list_payloads(cluster) == list_payloads(expected)
     assert get_violation_codes(cluster) == set()
+
+
+def test_reservations_of_another_fork_occupy_a_satellite_after_a_restart(tmp_path):
+    cluster = build_cluster(build_mesh_job(tmp_path))
+    while len(list_records(cluster, Commit)) < 2:
+        cluster.run_step()
+    start_s = list_records(cluster, Commit)[-1].time_s
+    tick = Tick(
+        tag=Tag(1, 2, 1),
+        satellite=1,
+        start_s=start_s,
+        end_s=start_s + 30,
+        has_plan=False,
+        receivers=[],
+    )
+    cluster.satellites[1].handle_event(tick)
+    cluster.satellites[1] = cluster.start_satellite(1)
+    cluster.run_until_epoch(3)
+    assert list_records(cluster, Commit)[2].reported.tolist() == [True, False, True, True]
