@@ -20,7 +20,9 @@ class ChannelAffine(nn.Module):
         self.bias = nn.Parameter(torch.zeros(channel_count))
 
     def forward(self, values: torch.Tensor) -> torch.Tensor:
-        return torch.addcmul(self.bias[:, None, None], values, self.weight[:, None, None])
+        # With a mean of 0 and var + eps = 1, the fused kernel is faster than a broadcast product.
+        means, variances = torch.zeros_like(self.bias), torch.full_like(self.bias, 0.5)
+        return nn.functional.batch_norm(values, means, variances, self.weight, self.bias, eps=0.5)
 
 
 class ConvNet(nn.Module):
