@@ -1,6 +1,7 @@
 """The interface between a policy and the router."""
 
-from typing import Protocol, Self, runtime_checkable
+from collections.abc import Callable
+from typing import Self, TypeAlias
 
 import msgspec
 import numpy as np
@@ -115,12 +116,8 @@ class Demand(msgspec.Struct, frozen=True, kw_only=True):
         return not (self.request_counts.any((0, 2)) & self.offer_counts.any((0, 2))).any()
 
 
-@runtime_checkable
-class Policy(Protocol):
-    """Decides which tiles should move. The router decides from where, over what and when."""
-
-    def compute_demand(self, context: PolicyContext) -> Demand:
-        """Return the current demand. It must depend on context only, so that runs can resume."""
+Policy: TypeAlias = Callable[[PolicyContext], Demand]
+"""Decides which tiles should move. It must depend on the context only, so that runs can resume."""
 
 
 def _convert_counts(counts: ArrayLike, held_counts: IntArray, name: str) -> IntArray:

@@ -220,7 +220,7 @@ class Strategy:
             spare_wh=self.budget.compute_spare_energy(snapshot, start_s),
             tiles_per_s=world.tiles_per_s.copy(),
         )
-        return self._policy.compute_demand(context)
+        return self._policy(context)
 
     def _constrain_search(
         self, snapshot: PlannerInput, state: PlannerState, search: Search

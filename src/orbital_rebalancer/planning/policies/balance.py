@@ -1,9 +1,8 @@
-"""The baselines that move towards the global class mix: full, full-first and fraction."""
+"""The placement of the policies free, full and full-first."""
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.planning.demand import Demand, PolicyContext
 
 
 def compute_balanced_counts(counts: IntArray) -> IntArray:
@@ -16,15 +15,3 @@ def compute_balanced_counts(counts: IntArray) -> IntArray:
         balanced_counts[:, class_index] = np.diff(bounds, prepend=0)
         unassigned_counts -= balanced_counts[:, class_index]
     return balanced_counts
-
-
-class FractionPolicy:
-    """Moves the given share of every initial surplus over the global class mix."""
-
-    def __init__(self, share: float) -> None:
-        self._share = share
-
-    def compute_demand(self, context: PolicyContext) -> Demand:
-        initial_counts = context.initial_counts
-        changes = compute_balanced_counts(initial_counts) - initial_counts
-        return Demand.from_targets(context.held_counts, initial_counts + self._share * changes)

@@ -3,15 +3,14 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
+
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.planning.demand import Policy
-from orbital_rebalancer.planning.policies.balance import (
-    FractionPolicy,
-    compute_balanced_counts,
-)
-from orbital_rebalancer.planning.policies.floor import FloorPolicy, NearestBalancedPolicy
-from orbital_rebalancer.planning.policies.imported import ImportedPolicy
-from orbital_rebalancer.planning.policies.table import TablePolicy
+from orbital_rebalancer.planning.demand import Demand, Policy
+from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
+from orbital_rebalancer.planning.policies.imported import import_policy
+from orbital_rebalancer.planning.policies.nearest import compute_nearest_demand
+from orbital_rebalancer.planning.policies.table import read_target_counts
 from orbital_rebalancer.scenario.schema import Scenario
 
 
@@ -26,17 +25,19 @@ def build_policy(
         case ["planned" | "none" | "free"]:
             return None
         case ["full" | "full-first"]:
-            return FractionPolicy(1.0)
+            targets = compute_balanced_counts(label_counts)
         case ["nearest-balanced"]:
-            return NearestBalancedPolicy()
+            return compute_nearest_demand
         case ["fraction", share]:
-            return FractionPolicy(float(share))
+            changes = compute_balanced_counts(label_counts) - label_counts
+            targets = np.rint(label_counts + float(share) * changes).astype(np.int64)
         case ["floor", floor_count]:
-            return FloorPolicy(min(int(floor_count), int(label_counts.sum())))
+            targets = np.array(min(int(floor_count), int(label_counts.sum())))
         case ["table", path]:
-            return TablePolicy(Path(path), satellite_names, class_names, label_counts)
+            targets = read_target_counts(Path(path), satellite_names, class_names, label_counts)
         case _:
-            return ImportedPolicy(scenario.planner.policy)
+            return import_policy(scenario.planner.policy)
+    return lambda context: Demand.from_targets(context.held_counts, targets)
 
 
 def get_initial_counts(scenario: Scenario, label_counts: IntArray) -> IntArray:

@@ -7,47 +7,36 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.scenario.tables import read_table, write_table
 
 COLUMN_NAMES = ("source", "target", "class", "tile_count")
 
 
-class TablePolicy:
-    """Moves tiles until every satellite holds what the table's moves would leave it with."""
-
-    def __init__(
-        self,
-        path: Path,
-        satellite_names: Sequence[str],
-        class_names: Sequence[str],
-        label_counts: IntArray,
-    ) -> None:
-        table = read_table(path, COLUMN_NAMES)
-        sources = table.get_indices("source", satellite_names)
-        targets = table.get_indices("target", satellite_names)
-        classes = table.get_indices("class", class_names)
-        tile_counts = table.get_integers("tile_count")
-        table.require_valid(
-            sources != targets, "target", "expected a satellite other than the source."
+def read_target_counts(
+    path: Path, satellite_names: Sequence[str], class_names: Sequence[str], label_counts: IntArray
+) -> IntArray:
+    """Return the counts that the table's moves would leave each satellite with."""
+    table = read_table(path, COLUMN_NAMES)
+    sources = table.get_indices("source", satellite_names)
+    targets = table.get_indices("target", satellite_names)
+    classes = table.get_indices("class", class_names)
+    tile_counts = table.get_integers("tile_count")
+    table.require_valid(sources != targets, "target", "expected a satellite other than the source.")
+    table.require_valid(
+        tile_counts <= label_counts.sum(0)[classes],
+        "tile_count",
+        "more tiles than the scenario has of this class.",
+    )
+    target_counts = label_counts.copy()
+    np.subtract.at(target_counts, (sources, classes), tile_counts)
+    np.add.at(target_counts, (targets, classes), tile_counts)
+    for satellite, class_index in np.argwhere(target_counts < 0)[:1].tolist():
+        raise InputError(
+            f"{path}: {satellite_names[satellite]} sends "
+            f"{-target_counts[satellite, class_index]} more {class_names[class_index]} "
+            "tiles than it holds and receives. Was the table made for another scenario or seed?"
         )
-        table.require_valid(
-            tile_counts <= label_counts.sum(0)[classes],
-            "tile_count",
-            "more tiles than the scenario has of this class.",
-        )
-        self._target_counts = label_counts.copy()
-        np.subtract.at(self._target_counts, (sources, classes), tile_counts)
-        np.add.at(self._target_counts, (targets, classes), tile_counts)
-        for satellite, class_index in np.argwhere(self._target_counts < 0)[:1].tolist():
-            raise InputError(
-                f"{path}: {satellite_names[satellite]} sends "
-                f"{-self._target_counts[satellite, class_index]} more {class_names[class_index]} "
-                "tiles than it holds and receives. Was the table made for another scenario or seed?"
-            )
-
-    def compute_demand(self, context: PolicyContext) -> Demand:
-        return Demand.from_targets(context.held_counts, self._target_counts)
+    return target_counts
 
 
 def write_move_table(
