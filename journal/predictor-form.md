@@ -159,30 +159,39 @@ The first formula had 540 coefficients, was fitted to the biased codecs, and ign
 has 113 for eight algorithms:
 
     rounds = 3 + A · d^p · (s + (1 - s) · steps^-γ + B · d^q · e^(k · imbalance) / samples) · e^drift / (1 - absent)²
-    d = 0.08 / gap · (1 + (lost / gap)³)
+    d = 0.08 / gap · (1 + (lost / gap)⁵)
 
 `gap` is the model's ceiling minus the target. `lost` is the accuracy that absent classes and few distinct tiles cost. `B · d^q`
 is the critical batch. `drift` is zero for one gradient a round. For local steps it grows with the pairs of classes that no
 satellite samples together. A recall target r counts as an accuracy of 1 - (1 - r) / 2, because the worst class's error was 1.78 to
 2.0 times the mean (quartiles, `shampoo` on EuroSAT).
 
-It was fitted to 1,167 link-free trials, each observed at eight targets. These errors are from four folds. "Missed" counts
+It was fitted to 1,337 link-free trials, each observed at eight targets. These errors are from four folds. "Missed" counts
 targets that were predicted well before a lower bound on their rounds.
 
 | Algorithm | Targets reached | Median error | 90th percentile | Missed |
 |---|---|---|---|---|
-| `fedadam` | 218 | 20% | 68% | 19 |
-| `fedavgm` | 233 | 24% | 100% | 12 |
-| `kfac` | 941 | 16% | 54% | 124 |
-| `local_kfac` | 287 | 21% | 95% | 49 |
-| `local_muon` | 50 | 22% | 53% | 7 |
-| `local_soap` | 476 | 12% | 54% | 24 |
-| `shampoo` | 3606 | 11% | 46% | 230 |
-| `soap` | 492 | 15% | 57% | 47 |
+| `fedadam` | 218 | 20% | 64% | 15 |
+| `fedavgm` | 233 | 24% | 98% | 16 |
+| `kfac` | 1209 | 15% | 51% | 136 |
+| `local_kfac` | 287 | 20% | 88% | 47 |
+| `local_muon` | 50 | 26% | 89% | 6 |
+| `local_soap` | 476 | 14% | 53% | 29 |
+| `shampoo` | 4107 | 11% | 42% | 143 |
+| `soap` | 492 | 15% | 50% | 32 |
 
 - **Few tiles are a wall, not a slope.** With 150 tiles a class, `shampoo` reaches 0.795 as soon as with all, and did not reach 0.845.
   The first form, 1 + x + x², predicted 56 rounds for that. The cube, a flatter curve of tiles and three more terms lowered
   the 90th percentile of the error from 52% to 41%, on the first 462 trials.
+- **The cube was still too soft, and the mean over classes is right.** I suspected that averaging hides one scarce class, and
+  ran 288 trials with few or very unequal tiles (5 to 10,000 a class). They replace the earlier ones with few tiles, whose trainer
+  replayed. The plateau of `shampoo` is 0.90 - 0.37 x mean((1 + tiles / 10)^-0.75), with a deviation of 0.010. The old exponent of 0.55
+  gives 0.013, and a root mean square over the classes 0.0105. The table has the targets of `shampoo` that were predicted and missed.
+
+  | Exponent of the tiles | Power 3 | Power 5 | Power 8 |
+  |---|---|---|---|
+  | 0.55 | 217 | 168 | 151 |
+  | 0.75 | 171 | **143** | 133 |
 - **Classes that are absent in turn cost little:** about 1 / (1 - absent)². Fitted alone, that predicted 120 rounds for a ring that
   only ever has two classes. Lasting absence is therefore a separate rule, `limit_progress`.
 - **A trial that was cut off says more than "longer than this".** Every skewed `fedavgm` trial was cut off, so the fit predicted

@@ -7,7 +7,7 @@ from functools import cache
 from pathlib import Path
 
 import msgspec
-from designs import build_held_counts, build_scenario, draw_design, remove_absent_classes
+from designs import KINDS, build_held_counts, build_scenario, draw_design, remove_absent_classes
 from threadpoolctl import threadpool_limits
 
 from orbital_rebalancer.base.parallel import map_in_workers
@@ -31,6 +31,7 @@ def main():
     parser.add_argument("--sources", nargs="+", default=["eurosat"] * 4 + ["synthetic"])
     parser.add_argument("--models", nargs="+", default=["patch_cnn"] * 5 + ["mlp"])
     parser.add_argument("--algorithms", nargs="+", required=True)
+    parser.add_argument("--kinds", nargs="+", choices=sorted(set(KINDS)), default=KINDS)
     parser.add_argument("--max-cpu-s", type=float, default=20, help="per trial")
     parser.add_argument("--jobs", type=int, default=5)
     arguments = parser.parse_args()
@@ -43,7 +44,9 @@ def main():
         return inputs.dataset, render_tile_pool(inputs.scenario, inputs.dataset, inputs.world)
 
     def run_trial(seed):
-        design = draw_design(seed, arguments.sources, arguments.models, arguments.algorithms)
+        design = draw_design(
+            seed, arguments.sources, arguments.models, arguments.algorithms, arguments.kinds
+        )
         dataset, pool = load_source(design.source)
         scenario = build_scenario(design, paths[design.source])
         trainer = build_trainer(scenario, dataset.spec)

@@ -21,6 +21,7 @@ SKEWS = (
     {"data.skew": "shards", "data.classes_per_satellite": 2},
     {"data.skew": "shards", "data.classes_per_satellite": 4},
 )
+KINDS = ("plain", "plain", "absent_classes", "few_tiles", "scarce_classes", "water")
 COHORT_SAMPLE_COUNT = 5000
 """Samples for which the same classes are absent."""
 
@@ -41,9 +42,11 @@ class Design(NamedTuple):
     """Share of the satellites that start with water only."""
     absent_count: int = 0
     absent_round_count: int = 12
+    class_ratio: float = 1.0
+    """Each class keeps a log-uniform share of its tiles, between 1 / class_ratio and 1."""
 
 
-def draw_design(seed, sources, models, algorithms):
+def draw_design(seed, sources, models, algorithms, kinds):
     rng = np.random.default_rng(seed)
 
     def draw_count(low, high):
@@ -64,21 +67,27 @@ def draw_design(seed, sources, models, algorithms):
         sample_total=round(batch / satellite_count),
         skew=skew if satellite_count >= 20 else SKEWS[0],
     )
-    return [
-        design,
-        design,
-        design._replace(
+    return {
+        "plain": design,
+        "absent_classes": design._replace(
             skew=SKEWS[0],
             absent_count=draw_count(0.7, 6),
             absent_round_count=6 + COHORT_SAMPLE_COUNT // batch,
         ),
-        design._replace(tile_count=max(draw_count(300, 30_000) // satellite_count, 20)),
-        design._replace(
+        "few_tiles": design._replace(
+            tile_count=max(draw_count(300, 30_000) // satellite_count, 20)
+        ),
+        "scarce_classes": design._replace(
+            skew=SKEWS[0],
+            tile_count=draw_count(2000, 100_000) // satellite_count,
+            class_ratio=draw_count(5, 300),
+        ),
+        "water": design._replace(
             skew=SKEWS[0],
             water_share=round(rng.uniform(0.4, 0.95), 2),
             floor_count=draw_count(100, 3000) // satellite_count * (rng.random() < 0.5),
         ),
-    ][rng.integers(5)]
+    }[kinds[rng.integers(len(kinds))]]
 
 
 def build_scenario(design, source):
@@ -107,6 +116,8 @@ def build_held_counts(design):
     counts = build_label_counts(scenario, CLASS_NAMES, build_world(scenario))
     water_counts = design.tile_count * (np.array(CLASS_NAMES) == scenario.data.water_class)
     counts[: int(design.water_share * len(counts))] = water_counts
+    exponents = np.random.default_rng(design.seed).random(len(CLASS_NAMES))
+    counts = np.ceil(counts / design.class_ratio**exponents).astype(np.int64)
     return raise_to_floor(counts, design.floor_count)
 
 

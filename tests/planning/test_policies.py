@@ -124,7 +124,8 @@ def test_planned_fills_every_quota_when_tiles_are_small():
 
 
 def test_planned_moves_more_than_a_small_quota_so_that_tiles_are_not_reused():
-    counts, _ = run_policy("planned", overrides={"training.samples_per_round": 100})
+    overrides = {"training.samples_per_round": 100, "training.target_accuracy": 0.9}
+    counts, _ = run_policy("planned", overrides=overrides)
     assert np.median(counts) >= 40
 
 

@@ -28,8 +28,10 @@ PAIR_FLOOR = 0.03
 """Coverage of a pair of classes that no satellite samples together."""
 MAX_PARTNER_COUNT = 32
 """Each class is paired with at most this many others, which keeps the cost linear in classes."""
-SCARCE_TILE_COUNT, SCARCITY_EXPONENT = 10, 0.55
+SCARCE_TILE_COUNT, SCARCITY_EXPONENT = 10, 0.75
 """A class with n distinct tiles costs accuracy in proportion to (1 + n / count) ** -exponent."""
+LOSS_EXPONENT = 5
+"""The difficulty grows with this power of the lost accuracy, relative to the gap."""
 _TINY = 1e-9
 
 
@@ -86,9 +88,9 @@ def compute_rounds(summary: Summary, constants: Constants) -> Value:
     exp, gap = np.exp, constants["gap"]
     lost_accuracy = exp(constants["absence"]) * summary.absent_share
     lost_accuracy += exp(constants["reuse"]) * summary.scarcity
-    # A loss costs little until it nears the gap. The cube replaces a pole, which has no slope.
+    # A loss costs little until it nears the gap. The power replaces a pole, which has no slope.
     lost_share = lost_accuracy / gap
-    log_difficulty = np.log(REFERENCE_GAP / gap * (1 + lost_share**3))
+    log_difficulty = np.log(REFERENCE_GAP / gap * (1 + lost_share**LOSS_EXPONENT))
     critical_batch = exp(
         constants["batch"]
         + constants["batch_power"] * log_difficulty
