@@ -28,9 +28,6 @@ class Instance:
         self._snapshot = self.planner.build_initial_snapshot()
         schedule = self.planner.schedule_epoch(self._snapshot)
         self._planner_state = decode_state(advance_snapshot(self._snapshot, schedule, self.world))
-        self._remaining_work = self._planner_state.estimate_remaining_work(
-            scenario.training.horizon_s
-        )
 
     def build_state(self, held_counts, start_s, duration_s=None):
         duration_s = duration_s or self.epoch_s
@@ -46,9 +43,7 @@ class Instance:
             missing_counts=np.zeros_like(held_counts),
             free_tile_counts=capacities - held_counts.sum(1),
             energy_budgets_wh=min(self.budget_w * duration_s / 3600, 1e6) * ones,
-            energy_prices_s_per_wh=0 * ones,
             failed_links=(),
-            remaining_s=self._remaining_work.remaining_s,
         )
 
     def compute_demand(self, state):

@@ -7,11 +7,16 @@ import numpy as np
 
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.state import RoutingState
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HOP, HopKind
 
 TILE_BYTES = 12.5e6
 """One tile takes 0.1 s at 1 Gbps, and 6 J at each end."""
 TILE_WH = 6 / 3600
+
+
+def compute_hop_cost(satellite_count):
+    return 0.1 * TUNING.min_link_price / satellite_count
 
 
 def build_state(held_counts, start_s=0.0, end_s=20.0, **changes):
@@ -27,9 +32,7 @@ def build_state(held_counts, start_s=0.0, end_s=20.0, **changes):
         "missing_counts": np.zeros_like(held_counts),
         "free_tile_counts": np.full(count, 10**6),
         "energy_budgets_wh": np.full(count, 1e3),
-        "energy_prices_s_per_wh": np.zeros(count),
         "failed_links": (),
-        "remaining_s": 1000.0,
     }
     arrays = {key: np.array(value) for key, value in changes.items() if isinstance(value, list)}
     return RoutingState(**(fields | changes | arrays))

@@ -23,6 +23,7 @@ def compute_cost(duration_s, sample_count, predicted_rounds):
         sample_totals=np.array([sample_count]),
         duration_s=duration_s,
         predicted_rounds=predicted_rounds,
+        blocked_share=0,
     )
     return round_shape.compute_cost(candidate)
 

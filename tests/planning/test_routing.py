@@ -7,6 +7,7 @@ from planning.routing_cases import (
     apply_transfers,
     build_priced_demand,
     build_state,
+    compute_hop_cost,
     route_demand,
     validate_packing,
 )
@@ -87,12 +88,12 @@ def test_transfers_fill_the_time_around_a_reserved_hop():
     assert count_moved(packed) >= 158
 
 
-@pytest.mark.parametrize(("price", "expected"), [(0.0, 60), (30.0, 30), (300.0, 0)])
-def test_flow_stops_where_the_gain_no_longer_covers_the_cost(price, expected):
-    # Two hops cost 4 * TILE_WH * price: 0, 0.2 and 2 s.
+@pytest.mark.parametrize(("hop_count", "expected"), [(21, 60), (2.1, 30), (1.9, 0)])
+def test_flow_stops_where_the_gain_no_longer_covers_the_cost(hop_count, expected):
     _, router = build_router(3, LINE)
-    demand = build_priced_demand([[[0, 0]], [[0, 0]], [[30, 30]]], [1, 0.1], [[[99]], [[0]], [[0]]])
-    state = build_state([[99], [0], [0]], energy_prices_s_per_wh=[price] * 3)
+    gains_s = hop_count * compute_hop_cost(3) * np.array([1, 0.1])
+    demand = build_priced_demand([[[0, 0]], [[0, 0]], [[30, 30]]], gains_s, [[[99]], [[0]], [[0]]])
+    state = build_state([[99], [0], [0]])
     assert count_moved(route_demand(router, demand, state)) == expected
 
 
@@ -102,10 +103,10 @@ def test_a_sender_keeps_tiles_whose_loss_exceeds_the_gain():
     assert count_moved(route_demand(router, demand, build_state([[90], [0]]))) == 20
 
 
-def test_a_route_avoids_a_relay_with_expensive_energy():
-    held_counts, prices = [[500], [0], [0], [0]], [0.0, 5.0, 0.0, 0.0]
+def test_a_route_avoids_a_relay_without_energy():
+    held_counts, budgets_wh = [[500], [0], [0], [0]], [9.0, 0.0, 9.0, 9.0]
     packed = route_to_targets(
-        DIAMOND, held_counts, [[0], [0], [0], [50]], energy_prices_s_per_wh=prices
+        DIAMOND, held_counts, [[0], [0], [0], [50]], energy_budgets_wh=budgets_wh
     )
     assert packed.hops["target"].tolist() == [2, 3]
 
@@ -224,5 +225,5 @@ def test_a_congested_cheap_offer_does_not_hide_the_other_offers():
     demand = build_priced_demand(
         [[[0]], [[0]], [[150]]], 1, [[[30]], [[500]], [[0]]], [[[-50]], [[0.5]], [[0]]]
     )
-    state = build_state([[30], [500], [0]], remaining_s=1e5)
+    state = build_state([[30], [500], [0]])
     assert count_moved(route_demand(router, demand, state)) >= 149

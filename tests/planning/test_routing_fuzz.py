@@ -37,7 +37,6 @@ def draw_state(rng, world, held_counts, start_s):
         missing_counts=rng.choice([0, 0, 0, 0, 0, 0, 1, 700], held_counts.shape),
         free_tile_counts=rng.choice([0, 10, 10**4, 10**4], count),
         energy_budgets_wh=rng.choice([0, 1e-5, 0.1, 5, 5, 5], count),
-        energy_prices_s_per_wh=rng.choice([0, 0, 1e-3, 1e4], count),
         failed_links=(tuple(rng.integers(0, count + 1, 2).tolist()),),
         waits_for_contacts=bool(rng.integers(2)),
     )

@@ -8,6 +8,7 @@ from planning.routing_cases import (
     apply_transfers,
     build_priced_demand,
     build_state,
+    compute_hop_cost,
     route_demand,
 )
 from planning.scheduling_worlds import build_table_world, connect_pairs
@@ -18,9 +19,8 @@ from orbital_rebalancer.planning.routing.router import Router
 
 SATELLITE_COUNT, CLASS_COUNT = 16, 5
 LINK_CAPACITY = 200
-SEGMENT_COUNTS, GAINS_S = np.array([25, 50, 200]), np.array([4.0, 1.5, 0.5])
-PRICE_S_PER_WH = 30.0
-HOP_COST_S = 2 * TILE_WH * PRICE_S_PER_WH
+HOP_COST_S = compute_hop_cost(SATELLITE_COUNT)
+SEGMENT_COUNTS, GAINS_S = np.array([25, 50, 200]), HOP_COST_S * np.array([40, 15, 5])
 
 
 def solve_joint_program(links, is_holder, budget_wh):
@@ -63,12 +63,7 @@ def test_executable_transfers_are_within_three_percent_of_the_optimum(
         [(node, (node + step) % SATELLITE_COUNT) for node in range(16) for step in (1, 4)]
     )
     is_holder = rng.permutation(SATELLITE_COUNT)[:, None] % CLASS_COUNT == np.arange(CLASS_COUNT)
-    state = build_state(
-        5000 * is_holder,
-        energy_budgets_wh=[budget_wh] * SATELLITE_COUNT,
-        energy_prices_s_per_wh=[PRICE_S_PER_WH] * SATELLITE_COUNT,
-        remaining_s=20.0,
-    )
+    state = build_state(5000 * is_holder, energy_budgets_wh=[budget_wh] * SATELLITE_COUNT)
     demand = build_priced_demand(
         ~is_holder[..., None] * SEGMENT_COUNTS, GAINS_S, 5000 * is_holder[..., None]
     )

@@ -1,12 +1,13 @@
 """Plans the epochs after the target, which only poll the satellites and restore lost tiles."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import Router
-from orbital_rebalancer.planning.routing.state import RoutingState
+from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
 from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
@@ -42,23 +43,10 @@ class RestorationPlanner:
         forest = draft.forest
         probe_hops = build_probe_hops(world, snapshot, forest, draft.margins_wh)
         margins_wh = draft.margins_wh - compute_radio_energy(world, probe_hops)
-        is_member = np.isfinite(forest.arrivals_s[:count])
-        state = RoutingState(
-            start_s=snapshot.time_s,
-            end_s=forest.deadline_s,
-            window_start_s=np.where(is_member, forest.arrivals_s[:count], snapshot.time_s),
-            window_end_s=np.where(is_member, forest.departures_s[:count], snapshot.time_s),
-            reserved_hops=draft.hops,
-            held_counts=snapshot.held_counts,
-            missing_counts=snapshot.missing_counts,
-            free_tile_counts=np.zeros(count, np.int64),
-            energy_budgets_wh=np.maximum(SPENDABLE_ENERGY_SHARE * margins_wh, 0),
-            energy_prices_s_per_wh=np.zeros(count),
-            failed_links=snapshot.failed_links,
-            epoch=snapshot.epoch,
-            open_transfers=snapshot.open_transfers,
-            remaining_s=forest.deadline_s - snapshot.time_s,
-        )
+        budgets_wh = SPENDABLE_ENERGY_SHARE * margins_wh
+        state = build_routing_state(snapshot, forest, np.zeros(count, np.int64), budgets_wh)
+        # Tiles that arrive before the report need no further epoch for their handoff.
+        state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
         packed = self._router.pack(FlowPlan(), state)
         hops = np.concatenate([draft.hops, probe_hops, packed.hops])
         hops, transfers = limit_transfers(

@@ -42,10 +42,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """An action must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
     slots_per_contact: float = 3.0
     """Router slots in the median inter-satellite contact."""
-    interval_share: float = 0.25
+    interval_share: float = 0.125
     """Length of a solve interval relative to a slot, unless rounds or tiles need more."""
-    min_solve_count: float = 8.0
-    """Solve intervals that the remaining job has at least."""
     max_backoff_interval_count: float = 8.0
     """Solve intervals between solves that find nothing to move."""
     blocking_share: float = 0.1
@@ -65,19 +63,13 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """
     slot_surcharge: float = 0.5
     """Relative increase of a hop's cost per slot, so that nothing is deferred without a reason."""
-    closure_surcharge: float = 2.0
-    """Relative increase of a hop's cost per share of its slot in which the contact is closed."""
-    deferral_interval_count: float = 6.0
-    """Solve intervals by which a request that is not served is assumed to be delayed."""
     min_detour_hop_count: float = 2.0
     """Extra hops that any request of a mandatory demand may take."""
-    max_detour_ratio: float = 30.0
+    max_detour_ratio: float = 1000.0
     """Premium of the highest mandatory priority, relative to its least cost."""
     connected_share: float = 0.9
     """A mesh whose largest component has fewer of the satellites gets look-ahead slots."""
-    rarity_step_share: float = 0.025
-    """Routes are packed by log2 of the receiver's count, in this share of the mean count."""
-    min_span_share: float = 0.125
+    min_span_share: float = 0.02
     """Share of an epoch that a part of a tile must fill to be worth its rows in the plan."""
 
 

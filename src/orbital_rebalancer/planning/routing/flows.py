@@ -7,7 +7,7 @@ from orbital_rebalancer.planning.routing.decomposition import decompose_flow
 from orbital_rebalancer.planning.routing.flow_plan import Route
 from orbital_rebalancer.planning.routing.min_cost_flow import Arcs, solve_min_cost_flow
 from orbital_rebalancer.planning.routing.network import FlowNetwork
-from orbital_rebalancer.planning.routing.relaxation import build_energy_matrix, estimate_flows
+from orbital_rebalancer.planning.routing.relaxation import estimate_flows
 from orbital_rebalancer.planning.routing.supply_demand import Segments, SupplyAndDemand
 
 COST_STEPS_PER_HOP = 32
@@ -24,7 +24,7 @@ def solve_flows(network: FlowNetwork, supply_demand: SupplyAndDemand) -> list[Ro
     if not len(classes):
         return []
     estimates = estimate_flows(network, supply_demand, classes)
-    energy = build_energy_matrix(network)
+    energy = network.build_energy_matrix()
     links, costs, link_count = network.links, network.tile_costs, len(network.links.contact)
     residual_counts = network.capacities.copy()
     residual_wh = network.energy_budgets_wh.copy()

@@ -5,10 +5,6 @@ from msgspec.structs import replace
 from orbital_rebalancer.planning.routing.flow_plan import Route
 from orbital_rebalancer.planning.routing.reservations import Channel, Reservations
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.tuning import TUNING
-
-MAX_TRANSFERS_PER_ROUTE = 6
-"""Transfers into which a route may be split to fill the gaps of its links."""
 
 
 def pack_routes(
@@ -25,14 +21,15 @@ def pack_routes(
     available_counts = state.held_counts.tolist()
     free_counts = state.free_tile_counts.tolist()
     remaining_routes = []
-    for route in _sort_routes(routes, state):
+    # A long path fits worst, so it comes first in its slot.
+    for route in sorted(routes, key=lambda route: (route.slot, -len(route.contacts))):
         source, class_index, tile_count = route.source, route.class_index, route.tile_count
         contacts = route.contacts
         path, later = _split_route(source, contacts, reservations.channels)
         if later and not later_contacts.issuperset(later):
             continue
         sent_count = 0
-        for _ in range(MAX_TRANSFERS_PER_ROUTE if path else 0):
+        while path and sent_count < tile_count:  # Each transfer fills one gap.
             receiver = path[-1].target
             max_count = min(
                 tile_count - sent_count,
@@ -43,7 +40,7 @@ def pack_routes(
             available_counts[source][class_index] -= count
             free_counts[receiver] -= count
             sent_count += count
-            if not count or sent_count == tile_count:
+            if not count:
                 break
         if sent_count and later:
             remaining_routes.append(
@@ -52,18 +49,6 @@ def pack_routes(
         if sent_count < tile_count and later_contacts.issuperset(contacts):
             remaining_routes.append(replace(route, tile_count=tile_count - sent_count))
     return remaining_routes
-
-
-def _sort_routes(routes: tuple[Route, ...], state: RoutingState) -> list[Route]:
-    """Order by slot, then each receiver's rarest class, then the longest path, which fits worst."""
-    step = max(TUNING.rarity_step_share * float(state.held_counts.mean()), 1.0)
-    levels = (state.held_counts / step).astype(int).tolist()
-
-    def get_rank(route: Route) -> tuple[int, int, int]:
-        rarity_rank = levels[route.target][route.class_index].bit_length()
-        return route.slot, rarity_rank, -len(route.contacts)
-
-    return sorted(routes, key=get_rank)
 
 
 def _split_route(

@@ -16,15 +16,6 @@ MIN_CLASS_SHARE = 0.1
 """A class with less than this share of the largest flow on an arc gets none, to save transfers."""
 
 
-def build_energy_matrix(network: FlowNetwork) -> csr_array:
-    """Return the watt-hours that one tile on each arc (column) costs each satellite (row)."""
-    links = network.links
-    arcs = np.arange(len(links.contact))
-    indices = (np.concatenate([links.source, links.target]), np.tile(arcs, 2))
-    energies_wh = np.concatenate([network.tile_costs.transmit_wh, network.tile_costs.receive_wh])
-    return csr_array((energies_wh, indices), shape=(network.satellite_count, len(network.tails)))
-
-
 def build_linear_program(
     network: FlowNetwork, supply_demand: SupplyAndDemand, classes: IntArray
 ) -> LinearProgram:
@@ -42,7 +33,7 @@ def build_linear_program(
         rows = np.searchsorted(classes, segments.classes) * vertex_count + segments.satellites
         return _build_indicator(rows + vertex_offset, class_count * vertex_count)
 
-    energy = build_energy_matrix(network)
+    energy = network.build_energy_matrix()
     may_bind = np.flatnonzero(energy @ network.capacities > network.energy_budgets_wh)
     # In tiles, like the other rows.
     energy_unit_wh = float(energy.data.max(initial=1e-30))
@@ -88,11 +79,6 @@ def estimate_flows(
     totals = np.minimum(flows.sum(0), network.capacities)
     flows[flows < MIN_CLASS_SHARE * flows.max(0)] = 0
     flows *= totals / np.maximum(flows.sum(0), 1e-30)
-    energies_wh = build_energy_matrix(network) @ flows.sum(0)
-    shares = np.minimum(network.energy_budgets_wh / np.maximum(energies_wh, 1e-30), 1.0)
-    links = network.links
-    link_shares = np.minimum(shares[links.source], shares[links.target])
-    flows[:, : len(link_shares)] *= np.where(network.tile_costs.receive_wh > 0, link_shares, 1.0)
     return flows
 
 

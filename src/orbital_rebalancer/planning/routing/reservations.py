@@ -1,13 +1,15 @@
 """The free link time and energy of one epoch, and the spans that are reserved in it."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Sequence
 from typing import TypeAlias
 
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.routing.tile_links import (
@@ -23,7 +25,6 @@ from orbital_rebalancer.records.transfers import ROW_BITS
 GUARD_S = 1e-9
 """Added to every duration and forwarding delay, so that the invariants survive rounding."""
 
-MAX_FIT_ATTEMPTS = 8
 TILES_KIND = int(HopKind.TILES)
 
 
@@ -71,17 +72,15 @@ class Reservations:
             contact: Channel(contact, source, target, ((start_s, end_s),), *rest)
             for contact, source, target, start_s, end_s, _, *rest in zip(*columns, strict=True)
         }
-        self.energies_wh: list[float] = pad_ground(
-            state.energy_budgets_wh, self.node_count, np.inf
-        ).tolist()
+        guard_wh = 2 * GUARD_S * (world.energy.transmit_w + world.energy.receive_w) / HOUR_S
+        budgets_wh = pad_ground(state.energy_budgets_wh - guard_wh, self.node_count, np.inf)
+        self.energies_wh: list[float] = budgets_wh.tolist()
         self.max_start_s = math.inf
         """The latest time at which a hop of a new transfer may start."""
         self.transfers: list[tuple[int, int, int, int]] = []
         self._first_id, self._tile_bits = state.epoch << ROW_BITS, tile_bits
         self._timeout_s = TUNING.max_stalled_orbit_count * float(world.energy.period_s.max())
-        self._has_long_tiles = bool((self.min_spans_s < self.costs.tile_s).any())
         self._satellite_count = world.satellite_count
-        self._guard_count = 2 * GUARD_S / float(self.costs.tile_s.min(initial=np.inf))
         self._hops: list[tuple[int, bool, int, int, int, int, float, float, float]] = []
         self._spans: list[tuple[int, int, int, float, float, float]] = []
         reserved_hops = np.concatenate((state.reserved_hops, state.open_transfers.hops))
@@ -91,6 +90,13 @@ class Reservations:
                     if gap[0] < end_s and start_s < gap[1]:
                         channel.reserve_interval(index, start_s, end_s)
 
+    def sum_free_seconds(self, contacts: IntArray) -> FloatArray:
+        """Return the time that is left on each of contacts."""
+        gaps = (
+            self.channels[key].gaps if key in self.channels else () for key in contacts.tolist()
+        )
+        return np.array([sum([end_s - start_s for start_s, end_s in each]) for each in gaps], float)
+
     def reserve_transfer(self, path: Sequence[Channel], class_index: int, max_count: int) -> int:
         """Open one transfer of at most max_count tiles; return its size, or 0.
 
@@ -99,10 +105,9 @@ class Reservations:
         for channel in path:
             if not channel.gaps:
                 return 0
-        placements, count = self._fit_span(path, max_count * FRAGMENT_COUNT, FRAGMENT_COUNT, 1)
-        if not count and max_count > 0 and self._has_long_tiles:
-            min_count = _count_min_fragments(path)
-            placements, count = self._fit_span(path, FRAGMENT_COUNT - 1, 1, min_count)
+        placements, count = self._fit_span(path, max_count * FRAGMENT_COUNT, FRAGMENT_COUNT)
+        if not count and max_count > 0 and (step := _count_min_fragments(path)) < FRAGMENT_COUNT:
+            placements, count = self._fit_span(path, FRAGMENT_COUNT, step)
         if not count or placements[-1][2] > self.max_start_s:
             return 0
         tile_count, transfer_id = -(-count // FRAGMENT_COUNT), self._first_id + len(self.transfers)
@@ -115,8 +120,8 @@ class Reservations:
         """Reserve a tile's fragments from first on, as far as they fit. Return the next one."""
         earliest_s = -math.inf
         while remaining_count := FRAGMENT_COUNT - first:
-            min_count = min(_count_min_fragments(path), remaining_count)
-            placements, count = self._fit_span(path, remaining_count, 1, min_count, earliest_s)
+            step = min(_count_min_fragments(path), remaining_count)
+            placements, count = self._fit_span(path, remaining_count, step, earliest_s)
             if not count:
                 break
             self._add_span(placements, class_index, 0, (transfer_id, first, first + count))
@@ -129,38 +134,25 @@ class Reservations:
         return hops, transfers, np.array(self._spans, SPAN)
 
     def _fit_span(
-        self,
-        path: Sequence[Channel],
-        max_count: int,
-        step: int,
-        min_count: int,
-        earliest_s: float = -math.inf,
+        self, path: Sequence[Channel], max_count: int, step: int, earliest_s: float = -math.inf
     ) -> tuple[list[Placement], int]:
-        """Place a multiple of step fragments, between min_count and max_count, or none."""
-        count = self._count_affordable(path, max_count) if min_count <= max_count else 0
-        for _ in range(MAX_FIT_ATTEMPTS + len(path)):
-            count -= count % step
-            if count < min_count:
-                break
-            placements, fitting_size = _fit_hops(path, count / FRAGMENT_COUNT, earliest_s)
-            if placements:
-                return placements, count
-            count = min(int(fitting_size * FRAGMENT_COUNT), count - 1)
-        return [], 0
-
-    def _count_affordable(self, path: Sequence[Channel], count: int) -> int:
-        """Limit count fragments by the energy of each node on the path."""
-        receive_wh = 0.0
+        """Place max_count fragments, or the largest multiple of step that time and energy allow."""
+        count, tile_wh = max_count, {path[0].source: 0.0}
         for channel in path:
-            count = self._limit_count(channel.source, receive_wh + channel.transmit_wh, count)
-            receive_wh = channel.receive_wh
-        return self._limit_count(path[-1].target, receive_wh, count)
-
-    def _limit_count(self, node: int, tile_wh: float, count: int) -> int:
-        energy_wh = self.energies_wh[node]
-        if tile_wh and tile_wh * (count / FRAGMENT_COUNT + self._guard_count) > energy_wh:
-            return int((energy_wh / tile_wh - self._guard_count) * FRAGMENT_COUNT)
-        return count
+            tile_wh[channel.source] += channel.transmit_wh
+            tile_wh[channel.target] = channel.receive_wh
+        for node, energy_wh in tile_wh.items():
+            if energy_wh and energy_wh * count > self.energies_wh[node] * FRAGMENT_COUNT:
+                count = int(self.energies_wh[node] / energy_wh * FRAGMENT_COUNT) // step * step
+        if count < step:
+            return [], 0
+        if placements := _fit_hops(path, count, earliest_s):
+            return placements, count
+        if not _fit_hops(path, step, earliest_s):
+            return [], 0
+        counts = range(step, count, step)
+        count = step * bisect_left(counts, True, key=lambda n: not _fit_hops(path, n, earliest_s))
+        return _fit_hops(path, count, earliest_s), count
 
     def _add_span(
         self,
@@ -193,18 +185,15 @@ def _count_min_fragments(path: Sequence[Channel]) -> int:
     )
 
 
-def _fit_hops(
-    path: Sequence[Channel], size: float, start_s: float
-) -> tuple[list[Placement], float]:
-    """Return the earliest placement of each hop for size tiles, or a smaller size to try."""
+def _fit_hops(path: Sequence[Channel], count: int, start_s: float) -> list[Placement]:
+    """Return the earliest placement of each hop for count fragments, or none if one has no gap."""
     placements = []
-    end_s = -math.inf
-    previous_tile_s = 0.0
+    end_s, previous_tile_s = -math.inf, 0.0
     for channel in path:
         tile_s = channel.tile_s
         delay_s = (tile_s if tile_s > previous_tile_s else previous_tile_s) / FRAGMENT_COUNT
         delay_s += GUARD_S
-        duration_s = size * tile_s + GUARD_S
+        duration_s = count / FRAGMENT_COUNT * tile_s + GUARD_S
         earliest_s = (start_s if start_s > end_s - duration_s else end_s - duration_s) + delay_s
         for gap_index, (gap_start_s, gap_end_s) in enumerate(channel.gaps):
             hop_start_s = gap_start_s if gap_start_s > earliest_s else earliest_s
@@ -214,16 +203,5 @@ def _fit_hops(
                 end_s = start_s + duration_s
                 break
         else:
-            return [], _find_fitting_size(channel, start_s + delay_s, previous_tile_s)
-    return placements, size
-
-
-def _find_fitting_size(channel: Channel, earliest_s: float, previous_tile_s: float) -> float:
-    """Return the most tiles that fit into one gap if they arrive previous_tile_s apart."""
-    best_size = 0.0
-    for start_s, end_s in channel.gaps:
-        size = (end_s - 2 * GUARD_S - max(start_s, earliest_s)) / channel.tile_s
-        if previous_tile_s:
-            size = min(size, (end_s - 2 * GUARD_S - earliest_s) / previous_tile_s)
-        best_size = max(best_size, size)
-    return best_size
+            return []
+    return placements

@@ -31,12 +31,7 @@ def restore_missing_tiles(
     node_count, costs = reservations.node_count, reservations.costs
     stations = np.arange(len(held_counts), node_count)
     for _ in range(MAX_PASS_COUNT):
-        free_s = np.array(
-            [
-                max((end - start for start, end in each.gaps), default=0)
-                for each in channels.values()
-            ]
-        )
+        free_s = reservations.sum_free_seconds(links.contact)
         # A relay pays for two hops.
         affordable_counts = costs.count_affordable(links, np.array(reservations.energies_wh) / 2)
         capacities = np.minimum(free_s / costs.tile_s, affordable_counts)

@@ -24,7 +24,6 @@ from orbital_rebalancer.planning.routing.supply_demand import (
     build_supply_and_demand,
 )
 from orbital_rebalancer.planning.routing.tile_links import (
-    compute_hop_costs,
     compute_tile_costs,
     find_isolation_ends,
     find_tile_links,
@@ -33,7 +32,6 @@ from orbital_rebalancer.planning.routing.tile_links import (
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import HOP, SPAN, TRANSFER
-from orbital_rebalancer.records.transfers import count_transferred
 
 MAX_CONTACT_S = 240.0
 """Contacts that last longer count as this long."""
@@ -74,8 +72,7 @@ class Router:
     def estimate_hop_cost(self, state: RoutingState) -> float:
         """Return the median mission seconds that one tile costs on one hop in this epoch."""
         links = self._find_mesh_links(state, state.start_s, state.end_s)
-        costs = compute_tile_costs(self._world, links, self._tile_bits)
-        costs_s = compute_hop_costs(links, costs, state)
+        costs_s = self._tile_bits / links.rate_bps * TUNING.min_link_price / len(state.held_counts)
         return float(np.median(costs_s)) if len(costs_s) else 0.0
 
     def solve(self, demand: Demand, state: RoutingState, start_s: float, end_s: float) -> FlowPlan:
@@ -98,11 +95,8 @@ class Router:
 
     def pack(self, plan: FlowPlan, state: RoutingState) -> PackedTransfers:
         """Continue the open transfers, and then place the plan's routes and restorations."""
-        is_continuing = state.open_transfers.is_incomplete.any()
-        if not (plan.routes or state.missing_counts.any() or is_continuing):
-            return PackedTransfers(plan)
         end_s = max(state.end_s, plan.look_ahead_end_s)
-        state = _exclude_open_transfers(self._extend_windows(state, end_s))
+        state = self._extend_windows(state, end_s)
         links = find_tile_links(self._world, state, state.start_s, end_s)
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)
@@ -158,23 +152,11 @@ class Router:
         start_s = float(slot_bounds_s[0])
         links = self._find_mesh_links(state, start_s, float(slot_bounds_s[-1]))
         costs = compute_tile_costs(self._world, links, self._tile_bits)
-        network = build_network(links, costs, state, slot_bounds_s, end_s)
-        delay_s = TUNING.deferral_interval_count * (end_s - start_s)
-        deferral_ratio = delay_s / max(state.remaining_s, delay_s)
-        return network, build_supply_and_demand(demand, network, state, deferral_ratio)
+        reservations = Reservations(self._world, links, state, self._tile_bits)
+        free_s = reservations.sum_free_seconds(links.contact)
+        network = build_network(links, costs, free_s, state, slot_bounds_s, end_s)
+        return network, build_supply_and_demand(demand, network, state)
 
     def _find_mesh_links(self, state: RoutingState, start_s: float, end_s: float) -> Links:
         links = find_tile_links(self._world, state, start_s, end_s)
         return links.select(links.source < self._world.satellite_count)
-
-
-def _exclude_open_transfers(state: RoutingState) -> RoutingState:
-    """Return state without the tiles and the storage that the open transfers have locked."""
-    transfers = state.open_transfers.list_unsettled()
-    sent, received, restored = count_transferred(transfers, state.held_counts.shape)
-    return msgspec.structs.replace(
-        state,
-        held_counts=state.held_counts - sent,
-        missing_counts=state.missing_counts - restored,
-        free_tile_counts=state.free_tile_counts - received.sum(1),
-    )

@@ -11,7 +11,6 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.paths import build_graph
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
-from orbital_rebalancer.planning.tuning import TUNING
 
 
 class TileCosts(NamedTuple):
@@ -47,13 +46,6 @@ def compute_tile_costs(world: World, links: Links, tile_bits: float) -> TileCost
         tile_s * transmit_w[links.source] / HOUR_S,
         tile_s * world.energy.receive_w[links.target] / HOUR_S,
     )
-
-
-def compute_hop_costs(links: Links, costs: TileCosts, state: RoutingState) -> FloatArray:
-    """Return the mission seconds that one tile costs on each inter-satellite link."""
-    prices = state.energy_prices_s_per_wh
-    energy_s = costs.transmit_wh * prices[links.source] + costs.receive_wh * prices[links.target]
-    return np.asarray(energy_s + costs.tile_s * TUNING.min_link_price / len(prices))
 
 
 def pad_ground(values: FloatArray, node_count: int, ground_value: float) -> FloatArray:

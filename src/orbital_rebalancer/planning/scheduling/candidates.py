@@ -43,6 +43,8 @@ class RoundDemand(NamedTuple):
     """Shorter rounds have been evaluated already."""
     required_classes: tuple[int, ...] = ()
     """A round whose participants the planner chooses must sample one of these, if any is given."""
+    transfer_counts: IntArray | int = 0
+    """Adopted transfers at each satellite. They wait while it is outside the forest."""
 
     def has_required_class(self, held_counts: IntArray, trains: BoolArray) -> bool:
         classes = list(self.required_classes)
@@ -62,6 +64,8 @@ class Candidate(NamedTuple):
     duration_s: float = math.inf
     """Without the forest's slack. Infinite below min_participation."""
     predicted_rounds: float = math.inf
+    blocked_share: float = 0.0
+    """Share of RoundDemand.transfer_counts outside forest."""
 
 
 class CandidateBuilder:
@@ -166,7 +170,11 @@ class CandidateBuilder:
             return candidate
         duration_s -= forest.compute_slack(self.compute_training_times(candidate.sample_totals))
         rounds = self._predictor.predict_rounds(self.compute_samples(candidate.sample_totals))
-        return candidate._replace(duration_s=duration_s, predicted_rounds=rounds)
+        counts = self.demand.transfer_counts
+        share = (counts * np.isinf(return_s)).sum() / max(np.sum(counts), 1)
+        return candidate._replace(
+            duration_s=duration_s, predicted_rounds=rounds, blocked_share=share
+        )
 
     def _compute_affordable_samples(self, forest: Forest) -> FloatArray:
         """Return the samples that the energy up to each report buys after the model traffic."""

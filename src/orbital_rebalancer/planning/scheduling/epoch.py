@@ -91,6 +91,7 @@ def draft_round(
     """Return the best affordable round, or None. previous_s is the last round's duration."""
     training, cost = scenario.training, demand.cost
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
+    demand = demand._replace(transfer_counts=reservation.transfer_counts)
     step_s = 0.0
     standbys: tuple[int, ...] = ()
     if snapshot.leader is not None:

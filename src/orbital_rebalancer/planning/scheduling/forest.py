@@ -22,6 +22,8 @@ from orbital_rebalancer.planning.scheduling.tree import Tree, compute_hop_times
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 
+MAX_RETRY_COUNT = 3
+
 
 @dataclass(eq=False)
 class Forest:
@@ -86,12 +88,12 @@ class ForestSearch:
         is_charged = snapshot.levels_wh > world.energy.get_floors(self.start_s)
         self.may_join = np.pad(is_charged & ~snapshot.silent, (0, self._is_station.sum()))
         self._may_relay = self.may_join | self._is_station
-        self._broadcasts: dict[bytes, tuple[Broadcast, Links]] = {}
+        self._broadcasts: dict[bytes, Broadcast] = {}
 
     @property
     def arrivals_s(self) -> FloatArray:
         """Per satellite, the earliest arrival of the model."""
-        return self._search_broadcast(self.may_join)[0].model.arrivals_s[~self._is_station]
+        return self._search_broadcast(self.may_join).model.arrivals_s[~self._is_station]
 
     def restrict_roles(self, satellites: BoolArray, removes_leaves: bool = True) -> None:
         """Turn the relays of satellites[N] into leaves, and remove its leaves."""
@@ -113,32 +115,45 @@ class ForestSearch:
         deadline_s, may_join = min(deadline_s, self.world.contacts.end_s), self.may_join
         if deadline_s > self._links_end_s:
             self._load_links(deadline_s + min((deadline_s - self.start_s) / 2, self.max_wait_s))
-            self._broadcasts = {
-                key: (broadcast, self._reverse_links(broadcast))
-                for key, (broadcast, _) in self._broadcasts.items()
-            }
+        # The search only bounds the departures, and a long path's bound is far too early. So it
+        # must follow a node's ready_s only after the exact times have failed to.
+        is_bounded, retry_count = np.zeros_like(may_join), 0
         while True:
-            broadcast, links = self._search_broadcast(may_join)
-            # The earliest-arrival search runs backwards in time, from the deadline.
-            links = links.select(-links.end_s < deadline_s)
-            sender_count = int((broadcast.ready_s[~self._is_station] < deadline_s).sum())
-            departures_s, links = search_arrivals(
-                np.where(self._is_station, -deadline_s, np.inf),
-                links,
-                float(self.sizes.cost.count_sum_bits(sender_count)),
-                self.sizes.reports.compute_hop_bits(links),
-            )
-            if broadcast.includes_relays(is_member := np.isfinite(departures_s)):
-                trains = (is_member & np.isfinite(broadcast.model.arrivals_s))[~self._is_station]
-                return Forest(broadcast, links, self.sizes, deadline_s, trains)
-            may_join = is_member & self.may_join  # A relay that cannot report may not act.
+            broadcast = self._search_broadcast(may_join)
+            links = self._search_reduce(broadcast.ready_s, is_bounded, deadline_s)
+            is_member = self._is_station.copy()
+            is_member[links.target] = True
+            if not broadcast.includes_relays(is_member):
+                may_join = is_member & self.may_join  # A relay that cannot report may not act.
+                continue
+            trains = (is_member & np.isfinite(broadcast.model.arrivals_s))[~self._is_station]
+            ready_s = np.maximum(broadcast.ready_s[links.source], broadcast.ready_s[links.target])
+            links = links._replace(end_s=np.minimum(links.end_s, -ready_s - links.light_s))
+            forest = Forest(broadcast, links, self.sizes, deadline_s, trains)
+            is_early = forest.departures_s[links.target] < ready_s
+            if is_bounded.all() or not is_early.any():
+                return forest
+            is_bounded[links.source[is_early]] = is_bounded[links.target[is_early]] = True
+            is_bounded |= (retry_count := retry_count + 1) == MAX_RETRY_COUNT
+
+    def _search_reduce(self, ready_s: FloatArray, is_bounded: BoolArray, end_s: float) -> Links:
+        """Run the earliest-arrival search backwards in time, from end_s."""
+        links, is_ready = self.links, ready_s < end_s
+        is_usable = self.may_join[links.source] & self._may_relay[links.target]
+        links = links.select(is_usable & (links.start_s < end_s))
+        links = links.delay_until(np.where(is_ready & ~is_bounded, -np.inf, ready_s)).reverse_time()
+        sum_bits = float(self.sizes.cost.count_sum_bits(int(is_ready[~self._is_station].sum())))
+        roots_s = np.where(self._is_station, -end_s, np.inf)
+        return search_arrivals(
+            roots_s, links, sum_bits, self.sizes.reports.compute_hop_bits(links)
+        )[1]
 
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
         self.links = get_leader_links(self.world, self.snapshot, self.start_s, end_s)
 
-    def _search_broadcast(self, may_join: BoolArray) -> tuple[Broadcast, Links]:
-        """Return the broadcast to may_join[node], and the links for the reports after it."""
+    def _search_broadcast(self, may_join: BoolArray) -> Broadcast:
+        """Return the broadcast to may_join[node]."""
         if (key := may_join.tobytes()) not in self._broadcasts:
             links, end_s = self.links, self.start_s + self.max_wait_s
             is_usable = self._may_relay[links.source] & may_join[links.target]
@@ -146,9 +161,5 @@ class ForestSearch:
             links = links._replace(end_s=np.minimum(links.end_s, end_s - links.light_s))
             root_times_s = np.where(self._is_station, self.start_s, np.inf)
             broadcast = search_broadcast(links, root_times_s, self.sizes, self.snapshot.epoch)
-            self._broadcasts[key] = broadcast, self._reverse_links(broadcast)
+            self._broadcasts[key] = broadcast
         return self._broadcasts[key]
-
-    def _reverse_links(self, broadcast: Broadcast) -> Links:
-        is_usable = self.may_join[self.links.source] & self._may_relay[self.links.target]
-        return self.links.select(is_usable).delay_until(broadcast.ready_s).reverse_time()

@@ -31,7 +31,7 @@ def compute_cost(candidate: Candidate) -> float:
     """Return about the time to target with such rounds only. Infinite below min_participation."""
     shortfall = max(MIN_SAMPLE_COUNT / (int(candidate.sample_totals.sum()) + 1), 1)
     rounds = math.pow(candidate.predicted_rounds, ROUND_COUNT_EXPONENT)
-    return shortfall**2 * candidate.duration_s * rounds
+    return shortfall**2 * candidate.duration_s * rounds * (1 + candidate.blocked_share)
 
 
 def choose_candidate(builder: CandidateBuilder, previous_s: float) -> Candidate | None:
