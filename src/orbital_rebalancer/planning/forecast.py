@@ -91,11 +91,14 @@ def forecast_run(
     class_names: Sequence[str],
     profile: JobProfile,
     has_details: bool = False,
+    max_epoch_count: int = MAX_EPOCH_COUNT,
 ) -> Forecast:
     """Predict the run of scenario.planner.policy. Raise InfeasibleError if it cannot start."""
     planner = Planner(scenario, world, label_counts, class_names, profile)
     training, snapshots = scenario.training, [planner.build_initial_snapshot()]
-    schedules, stop_reason = _schedule_epochs(planner, snapshots, training.horizon_s)
+    schedules, stop_reason = _schedule_epochs(
+        planner, snapshots, training.horizon_s, max_epoch_count
+    )
     final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
     progresses = np.maximum.accumulate([state.progress.progress for state in states])
 
@@ -175,14 +178,14 @@ def forecast_run(
 
 
 def _schedule_epochs(
-    planner: Planner, snapshots: list[PlannerInput], horizon_s: float
+    planner: Planner, snapshots: list[PlannerInput], horizon_s: float, max_epoch_count: int
 ) -> tuple[list[Schedule], str | None]:
     """Extend snapshots. Return the schedules between them, and why the run stops, if it does."""
     schedules: list[Schedule] = []
     while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
         if snapshot.time_s >= horizon_s:
             return schedules, "the horizon has passed"
-        max_count = MAX_EPOCH_COUNT if snapshot.round_count else MAX_IDLE_EPOCH_COUNT
+        max_count = max_epoch_count if snapshot.round_count else MAX_IDLE_EPOCH_COUNT
         hop_count = sum(len(schedule.hops) for schedule in schedules) if snapshot.round_count else 0
         if len(schedules) >= max_count or hop_count >= MAX_HOP_COUNT:
             break

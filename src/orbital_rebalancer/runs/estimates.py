@@ -45,6 +45,10 @@ PLATEAU_ROUND_COUNT = 600
 """Of a run whose target is unreachable, whatever the forecast."""
 MOVED_TILE_MARGIN = 1.25
 DISK_MARGIN = 1.1
+LARGE_FLEET_SATELLITE_COUNT = 200
+LARGE_FLEET_EPOCH_COUNT = 16
+"""A workload's forecast schedules only this many epochs of such a fleet. Further ones refine the
+mission time, which no estimate uses (journal/planning-time.md)."""
 
 
 class Workload(NamedTuple):
@@ -65,10 +69,17 @@ def bound_workload(inputs: Inputs) -> Workload:
 def forecast_workload(inputs: Inputs) -> Workload:
     """Forecast the run. Raise InfeasibleError if it cannot start."""
     profile = inputs.profile
+    is_large = inputs.world.satellite_count >= LARGE_FLEET_SATELLITE_COUNT
+    max_epoch_count = LARGE_FLEET_EPOCH_COUNT if is_large else None
 
     def compute_workload() -> Workload:  # in a worker, since the launcher must not load solvers
         forecast = load_forecast(
-            inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
+            inputs.scenario,
+            inputs.world,
+            inputs.label_counts,
+            inputs.class_names,
+            profile,
+            max_epoch_count,
         )
         round_count = ROUND_COUNT_MARGIN * forecast.round_count
         if not forecast.reaches_target and inputs.scenario.training.stop_on_plateau:

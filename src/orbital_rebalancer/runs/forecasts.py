@@ -9,6 +9,7 @@ from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.cache import lock_entry
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -37,13 +38,19 @@ def load_forecast(
     label_counts: IntArray,
     class_names: Sequence[str],
     profile: JobProfile,
+    max_epoch_count: int | None = None,
 ) -> ForecastSummary:
-    """Return the cached forecast, or compute it, which imports the solvers."""
+    """Return the cached forecast, or compute it, which imports the solvers.
+
+    Call it in a worker process, because the heap keeps its peak size afterwards.
+    """
 
     def compute_summary() -> ForecastSummary:
-        from orbital_rebalancer.planning.forecast import forecast_run
+        from orbital_rebalancer.planning.forecast import MAX_EPOCH_COUNT, forecast_run
 
-        forecast = forecast_run(scenario, world, label_counts, class_names, profile)
+        retain_heap()
+        arguments = scenario, world, label_counts, class_names, profile
+        forecast = forecast_run(*arguments, max_epoch_count=max_epoch_count or MAX_EPOCH_COUNT)
         return ForecastSummary(
             forecast.mission_time_s,
             forecast.interval_s,
@@ -65,7 +72,9 @@ def load_forecast(
     }
     settings = describe_settings(scenario) | {"planner.pilot": None}  # profile has its result
     inputs = settings, table_hashes, label_counts.tolist(), list(map(ascii, class_names)), profile
-    key = xxh3_128_hexdigest(msgspec.json.encode(("forecast", inputs, hash_product_code())))
+    key = xxh3_128_hexdigest(
+        msgspec.json.encode(("forecast", inputs, max_epoch_count, hash_product_code()))
+    )
     with lock_entry(key) as entry:
         path = entry / "forecast.json"
         with suppress(FileNotFoundError, msgspec.DecodeError):
