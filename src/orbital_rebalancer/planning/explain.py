@@ -3,17 +3,18 @@
 import math
 import time
 from collections.abc import Sequence
-from typing import Literal
+from functools import partial
+from itertools import chain
 
 import msgspec
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.parallel import start_map
+from orbital_rebalancer.base.parallel import map_in_workers, start_call, start_map
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.scheduling.budget import TYPICAL_LINK_WINDOW_S
+from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -28,7 +29,7 @@ class AlgorithmEstimate(msgspec.Struct, frozen=True):
     """The best use of one algorithm if the whole job trained on one placement."""
 
     algorithm: str
-    placement: Literal["initial", "final"]
+    placement: str
     samples_per_round: int
     round_count: int
     round_s: float
@@ -79,16 +80,27 @@ def explain_plan(
         snapshot = planner.build_initial_snapshot()
         return planner.strategy.decide(snapshot, planner.restore_state(snapshot)).outcome
 
-    floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
-    names = [name for name in ("full", *floors, "none") if name != policy]
-    world.contacts.get_overlapping(0.0, TYPICAL_LINK_WINDOW_S)  # once, before the workers fork
-    with start_map(forecast_policy, names, len(names)) as other_forecasts:
+    def predict_budgets() -> list[Outcome]:
         base = predict_outcome(scenario.training.energy_budget_wh)
         budgets_wh = [share * base.energy_wh or None for share in CURVE_BUDGET_SHARES]
-        with start_map(predict_outcome, budgets_wh, len(budgets_wh)) as budget_outcomes:
-            started_s, chosen = time.perf_counter(), forecast_policy(policy)
-            planning_wall_s, outcomes = time.perf_counter() - started_s, list(budget_outcomes)
+        return [base, *map_in_workers(predict_outcome, budgets_wh, len(budgets_wh))]
+
+    floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
+    names = [name for name in ("full", *floors, "none") if name != policy]
+    planner = build_planner(scenario)  # generates the first contacts before the workers fork
+    with (
+        start_map(forecast_policy, names, len(names)) as other_forecasts,
+        start_call(predict_budgets) as await_outcomes,
+    ):
+        started_s, chosen = time.perf_counter(), forecast_policy(policy)
+        planning_wall_s = time.perf_counter() - started_s
+        # Without a predicted run there is no table, because the cost model would contradict it.
+        placements = ["initial", "final"][
+            : 1 + bool(chosen.moved_tile_count)
+        ] * chosen.reaches_target
+        tables = map_in_workers(partial(_compare_algorithms, planner, chosen), placements, 2)
         forecasts = dict(zip(names, other_forecasts, strict=True)) | {policy: chosen}
+        base, *outcomes = await_outcomes()
     budget_wh, time_s = scenario.training.energy_budget_wh, chosen.mission_time_s
     points = [EnergyPoint(budget_wh, chosen.energy_wh, time_s, chosen.reaches_target)]
     for share, outcome in zip(CURVE_BUDGET_SHARES, outcomes, strict=True):
@@ -96,26 +108,19 @@ def explain_plan(
             ratio, slowdown = outcome.energy_wh / base.energy_wh, outcome.time_s / base.time_s
             energies_wh = share * chosen.energy_wh, min(ratio, share) * chosen.energy_wh
             points.insert(0, EnergyPoint(*energies_wh, max(slowdown, 1) * time_s, ratio <= share))
-    algorithms = _compare_algorithms(build_planner(scenario), chosen)
-    return PlanExplanation(forecasts, tuple(points), algorithms, planning_wall_s)
+    return PlanExplanation(forecasts, tuple(points), tuple(chain(*tables)), planning_wall_s)
 
 
-def _compare_algorithms(planner: Planner, chosen: Forecast) -> tuple[AlgorithmEstimate, ...]:
-    """Without a predicted run there is no table, because the cost model would contradict it."""
-    placements: dict[Literal["initial", "final"], IntArray] = {"initial": planner.initial_counts}
-    if chosen.moved_tile_count:
-        placements["final"] = chosen.final_counts
-    estimates = []
-    for placement, counts in placements.items() if chosen.reaches_target else ():
-        snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), held_counts=counts)
-        state = planner.restore_state(snapshot)
-        search = planner.strategy.build_search(snapshot, state, chosen.mission_time_s)
-        for action in search.list_unmoved_actions(chosen.aggregator == "orbit"):
-            outcome = search.predict_outcome(action)
-            algorithm = planner.strategy.get_option(action).recipe.algorithm
+def _compare_algorithms(
+    planner: Planner, chosen: Forecast, placement: str
+) -> list[AlgorithmEstimate]:
+    counts = planner.initial_counts if placement == "initial" else chosen.final_counts
+    snapshot, estimates = build_initial_snapshot(planner.world, counts), []
+    state = planner.restore_state(snapshot)
+    search = planner.strategy.build_search(snapshot, state, chosen.mission_time_s)
+    for action in search.list_unmoved_actions(chosen.aggregator == "orbit"):
+        if (outcome := search.predict_outcome(action)).time_s < math.inf:
+            names = planner.strategy.get_option(action).recipe.algorithm, placement
             sizes = round(action.sample_total), round(outcome.round_count)
-            if outcome.time_s < math.inf:
-                estimates.append(
-                    AlgorithmEstimate(algorithm, placement, *sizes, outcome.round_s, outcome.time_s)
-                )
-    return tuple(estimates)
+            estimates.append(AlgorithmEstimate(*names, *sizes, outcome.round_s, outcome.time_s))
+    return estimates

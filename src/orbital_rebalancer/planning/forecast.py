@@ -14,11 +14,10 @@ from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Decision, Outcome
 from orbital_rebalancer.planning.cost_model import count_final_bits
-from orbital_rebalancer.planning.leadership import estimate_handover_arrival
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
-from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
@@ -59,8 +58,6 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     """The 90% interval of mission_time_s."""
     reaches_target: bool
     stop_reason: str
-    scheduled_s: float
-    """Mission time up to which epochs were scheduled. The cost model predicts the rest."""
     round_count: int
     samples_per_round: float
     trainers_per_round: float
@@ -74,7 +71,7 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     """Training, model traffic and transfers of all satellites, without the idle load."""
     transfer_energy_wh: float
     moves: RecordArray
-    """TRANSFER rows, up to scheduled_s."""
+    """TRANSFER rows of the scheduled epochs. The cost model predicts the rest."""
     move_details: tuple[MoveDetail, ...]
     """One for each row of moves, if they were requested."""
     move_reasons: tuple[MoveReason, ...]
@@ -107,7 +104,9 @@ def forecast_run(
         if (index := int(progresses.searchsorted(progress))) < len(snapshots):
             times_s = [snapshot.time_s for snapshot in snapshots]
             time_s = float(np.interp(progress, progresses, times_s))
-            return time_s + _estimate_downlink(scenario, world, snapshots[index]), Outcome(0.0)
+            ground, bits = world.satellite_count, count_final_bits(scenario)
+            arrival_s = estimate_arrival(world, snapshots[index], ground, bits)
+            return time_s + (arrival_s - times_s[index]), Outcome(0.0)
         if stop_reason:
             return math.inf, Outcome(0.0)
         state = msgspec.structs.replace(states[-1], remaining_progress=progress - progresses[-1])
@@ -153,7 +152,6 @@ def forecast_run(
         ),
         reaches_target=not stop_reason,
         stop_reason=stop_reason or "the target is predicted",
-        scheduled_s=final.time_s,
         round_count=len(rounds) + round(rest.round_count * end_s / time_s),
         samples_per_round=sum(int(epoch.sample_counts.sum()) for epoch in rounds)
         / max(trainer_count, 1),
@@ -197,17 +195,6 @@ def _schedule_epochs(
             raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if schedules else error) from error
         snapshots.append(advance_snapshot(snapshot, schedules[-1], planner.world))
     return schedules, None
-
-
-def _estimate_downlink(scenario: Scenario, world: World, snapshot: PlannerInput) -> float:
-    """Return the time that the last checkpoints take from the leader to the ground."""
-    wait_s, bits = 60.0, count_final_bits(scenario)
-    while snapshot.leader is not None:
-        arrival_s = estimate_handover_arrival(world, snapshot, world.satellite_count, bits, wait_s)
-        if arrival_s < math.inf or wait_s > scenario.training.horizon_s:
-            return arrival_s - snapshot.time_s
-        wait_s *= 8
-    return 0.0
 
 
 def _name_limit(

@@ -52,6 +52,14 @@ def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerIn
     )
 
 
+def estimate_arrival(world: World, snapshot: PlannerInput, target: int, bits: float) -> float:
+    """Return when bits from the leader reach target, or infinity. Near contacts are tried first."""
+    wait_s, arrival_s = 15.0, np.inf
+    while arrival_s == np.inf and wait_s < world.energy.end_s:
+        arrival_s = estimate_handover_arrival(world, snapshot, target, bits, wait_s := 4 * wait_s)
+    return arrival_s
+
+
 def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -> PlannerInput:
     """Return the state after every action of schedule succeeded. accuracies is unchanged."""
     energy, transfers = world.energy, snapshot.open_transfers
@@ -89,11 +97,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
     bits = LEASE_BITS if snapshot.leader is None else path.state_bits
     if path.uplink_s:
         snapshot = delay_snapshot(snapshot, world, path.uplink_s)
-    for max_wait_s in 60.0, 2 * float(world.energy.period_s.max()):
-        arrival_s = estimate_handover_arrival(world, snapshot, schedule.successor, bits, max_wait_s)
-        if arrival_s < np.inf:
-            break
-    arrival_s = min(arrival_s, world.energy.end_s)
+    arrival_s = min(estimate_arrival(world, snapshot, schedule.successor, bits), energy.end_s)
     leader = schedule.successor if schedule.successor < world.satellite_count else None
     snapshot = delay_snapshot(snapshot, world, max(arrival_s - snapshot.time_s, 0))
     return msgspec.structs.replace(snapshot, leader=leader)

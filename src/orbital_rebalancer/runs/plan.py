@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
@@ -28,6 +29,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     if moves_path is not None:
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
         require_replaceable(moves_path, get_input_paths(inputs.scenario).values())
+    retain_heap()
     explanation = explain_plan(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
