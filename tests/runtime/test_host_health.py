@@ -1,7 +1,6 @@
 from itertools import accumulate
 
 import pytest
-from msgspec.structs import replace
 
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.host_health import HostHealth, HostProblem
@@ -101,21 +100,3 @@ def test_suspended_host_rejoins_only_after_its_self_test():
         statuses[2] = HostStatus(1, {}, 0, False, 3.0, suspended, None, [], 3.0)
         health.update_problems(statuses, 0.1)
     assert health.problems == {2: HostProblem.STRAGGLER}
-
-
-def test_restarted_host_rejoins_only_after_all_its_satellites_have_answered():
-    health, running = HostHealth(3, 0, TIMEOUT_S), dict.fromkeys((0, 1), build_status())
-    health.update_problems(running, 0.1)
-    for status in replace(build_status(), term=0), build_status():
-        health.update_problems(running | {2: status}, 0.1)
-        assert health.problems == {2: HostProblem.RESTARTING}
-    health.update_problems(running | {2: build_status(self_test_s=5.0)}, 0.1)
-    assert health.problems == {}
-
-
-@pytest.mark.parametrize("earlier_hosts", [[0], [0, 1, 2]])
-def test_restarted_host_is_awaited_unless_the_job_has_gone_on_without_it(earlier_hosts):
-    health, restarted = HostHealth(3, 0, TIMEOUT_S), replace(build_status(), term=0)
-    for hosts in earlier_hosts, range(3):
-        health.update_problems(dict.fromkeys(hosts, restarted), 0.1)
-    assert health.problems == {}

@@ -24,7 +24,6 @@ class HostProblem(StrEnum):
     """Why a host is left out."""
 
     UNREACHABLE = "is unreachable"
-    RESTARTING = "is verifying its stores"
     SUSPENDED = "has satellites that do not run"
     PARTITIONED = "cannot reach another host"
     STRAGGLER = "is slow"
@@ -99,11 +98,9 @@ class HostHealth:
             if is_suspended or blocked_s > MAX_BLOCKED_TIMEOUT_FACTOR * self._timeout_s:
                 self._add_straggler(index, expected_s[index])
                 del self._loads[index]
-        optional = dict.fromkeys(self._stragglers, HostProblem.STRAGGLER)
-        optional |= dict.fromkeys(self._find_restarting(statuses), HostProblem.RESTARTING)
-        for index, problem in optional.items():
+        for index in self._stragglers:
             if has_majority(self._host_count - len(problems) - 1, self._host_count):
-                problems.setdefault(index, problem)
+                problems.setdefault(index, HostProblem.STRAGGLER)
         self.problems = problems
         slow_hosts = {index for index, window in enumerate(self._windows) if window and window[-1]}
         self.slow_hosts = (slow_hosts | expected_s.keys()) - problems.keys()
@@ -121,20 +118,6 @@ class HostHealth:
         self.update_problems(statuses, 0.0)
         self._loads = {index: loads[index] for index in statuses if index not in self.problems}
         self._initial_statuses = dict(statuses)
-
-    def _find_restarting(self, statuses: Mapping[int, HostStatus]) -> list[int]:
-        """Return the hosts that were left out, have restarted, and have passed no self-test since.
-
-        Their satellites read all tiles before they answer, which no round should wait for.
-        """
-        return [
-            index
-            for index, status in statuses.items()
-            if status.self_test_s is None
-            and index in self.problems
-            and (status.term == 0 or self.problems[index] == HostProblem.RESTARTING)
-            and self.has_quorum()
-        ]
 
     def _find_partitioned(self, statuses: Mapping[int, HostStatus]) -> list[int]:
         """Return a greedy vertex cover of the host pairs between which heartbeats are lost."""

@@ -165,7 +165,7 @@ class HostSimulation:
                 peer.heartbeats.record_heartbeat(Heartbeat(host.index, 0, coordinators))
         host.heartbeats.advance_time(TICK_S)
         host.status = HostStatus(
-            term=self.leadership.term,
+            term=0,
             coordinators=host.heartbeats.get_coordinators() | coordinators,
             contact_count=0,
             is_busy=host.has_work,
