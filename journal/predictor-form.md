@@ -198,5 +198,5 @@ targets that were predicted well before a lower bound on their rounds.
   630 short rounds for a job that was still at 0.78 after 1,787. Flat curves now count as up to three times their length.
 - `batch_norm`, `pretrained` and the slopes for local SGD's settings are carried over, not refitted.
 
-Ground training needed 135 tiles a class for 0.85, 300 for 0.88, and 560 for `conv_net` to 0.90. The three constants of
+Ground training needed 80 tiles a class for 0.85, 160 for 0.88, and 260 for `conv_net` to 0.90. The three constants of
 `prediction/ground_training.py` reproduce these three points, and nothing else tests them.

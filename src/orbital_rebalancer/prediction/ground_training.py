@@ -11,9 +11,9 @@ from orbital_rebalancer.prediction.defaults import MIN_GAP, get_effective_target
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.deep_recipes import is_deep
 
-REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 140, 1.1
+REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 80, 1.0
 """A target that far below the ceiling needs that many tiles a class (journal/predictor-form.md)."""
-DEEP_TILE_RATIO = 3.3
+DEEP_TILE_RATIO = 2.7
 EPOCH_COUNT = 20
 WINDOW_S = 1000.0
 MAX_SATELLITE_SECONDS = 1e7
