@@ -9,7 +9,8 @@ a checked row in OUTPUT_DIRECTORY/*.csv, so repeating it resumes. `ground` measu
 ground, which needs no cluster.
 
 On N machines, pass --shard I/N. Then copy every machine's OUTPUT_DIRECTORY/shards/*.csv into one
-OUTPUT_DIRECTORY/shards, and call `merge`.
+OUTPUT_DIRECTORY/shards, and call `merge`. The shards are balanced by costs.csv, which `costs`
+rewrites from the wall-clock times in OUTPUT_DIRECTORY.
 """
 
 import argparse
@@ -17,11 +18,12 @@ import csv
 from pathlib import Path
 
 import msgspec
-from design import LAB_TIMES_S, REFERENCE_TIMES_S, Run
-from execution import execute_runs, select_shard
+from design import DOVE, LAB_TIMES_S, REFERENCE_TIMES_S, Run
+from execution import execute_runs
 from ground_training import GroundResult, measure_ground_training
 from markdown_tables import format_tables
 from result_tables import is_counted, read_results, write_results
+from sharding import split_shards, update_costs
 from stages import STAGES
 
 from orbital_rebalancer.base.parallel import get_core_count
@@ -56,8 +58,7 @@ def run_ground_training(arguments: argparse.Namespace) -> None:
     )
     finished = {Run(result.scenario, seed=result.seed) for result in results}
     runs = [run for run in select_runs(arguments, ["planned"]) if run not in finished]
-    job_count = arguments.jobs or get_core_count() // 2
-    results += measure_ground_training(runs, arguments.data_directory.absolute(), job_count)
+    results += measure_ground_training(runs, arguments.data_directory.absolute(), arguments.cores)
     path.parent.mkdir(parents=True, exist_ok=True)
     write_table(path, GroundResult._fields, sorted(results))
 
@@ -67,13 +68,15 @@ def run_stages(arguments: argparse.Namespace) -> None:
     shard_index, shard_count = map(int, arguments.shard.split("/"))
     if not 0 <= shard_index < shard_count:
         raise SystemExit(f"--shard {arguments.shard}: expected 0 <= I < N.")
+    if arguments.cores < 1:
+        raise SystemExit(f"--cores {arguments.cores}: expected at least 1.")
     (output_directory / "shards").mkdir(parents=True, exist_ok=True)
     results = read_results(output_directory.glob("*.csv"))
     runs = select_runs(arguments, arguments.stage or list(STAGES))
     pending = [run for run in runs if not is_counted(run, results)]
-    if shard := select_shard(pending, shard_index, shard_count):
+    if shard := split_shards(pending, shard_count)[shard_index]:
         path = output_directory / "shards" / f"shard{shard_index}.csv"
-        execute_runs(shard, arguments.data_directory.absolute(), path, arguments.jobs)
+        execute_runs(shard, arguments.data_directory.absolute(), path, arguments.cores)
     if shard_count == 1:
         merge_shards(output_directory)
 
@@ -90,14 +93,18 @@ def main() -> None:
         command.add_argument(
             "--scenario",
             action="append",
-            choices=[*REFERENCE_TIMES_S, *LAB_TIMES_S],
+            choices=[*REFERENCE_TIMES_S, *LAB_TIMES_S, DOVE],
             help="default: all",
         )
         command.add_argument("--seeds", type=parse_seeds, help="replaces the measurement seeds")
-        command.add_argument("--jobs", type=int, help="simultaneous runs; default: half the cores")
+        command.add_argument("--cores", type=int, default=get_core_count(), help="default: all")
     run_parser.add_argument("--stage", action="append", choices=STAGES, help="default: all")
     run_parser.add_argument("--shard", default="0/1", metavar="I/N")
-    for name, description in [("merge", "add shards/*.csv"), ("tables", "print the tables")]:
+    for name, description in [
+        ("merge", "add shards/*.csv"),
+        ("costs", "rewrite costs.csv"),
+        ("tables", "print the tables"),
+    ]:
         commands.add_parser(name, help=description).add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
     if arguments.command == "run":
@@ -106,6 +113,8 @@ def main() -> None:
         run_ground_training(arguments)
     elif arguments.command == "merge":
         merge_shards(arguments.output_directory)
+    elif arguments.command == "costs":
+        update_costs(read_results(arguments.output_directory.glob("*.csv")))
     else:
         results = read_results(arguments.output_directory.glob("*.csv"))
         for title, table in format_tables(results, read_ground_results(arguments.output_directory)):

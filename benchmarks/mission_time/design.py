@@ -4,10 +4,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbital_rebalancer.experiments.seeds import apply_seed
-from orbital_rebalancer.scenario.loader import load_scenario, parse_value
+from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario, parse_value
 from orbital_rebalancer.scenario.schema import Scenario
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
+CALIBRATION_DIRECTORY = Path(__file__).resolve().with_name("calibrations")
+ORBIT_ALGORITHM_PREFIX = "published:ORBIT_"
 REFERENCE_TIMES_S = {
     "ocean": 1500, "low_energy": 2500, "water_only": 1500, "mixed_incomes": 6000, "fast": 450,
     "deep": 900, "sparse": 2500, "pairwise": 14000, "rings": 3300,
@@ -21,10 +23,13 @@ LAB_TIMES_S = {
     "lab/fixed_trainer": 724,
 }  # fmt: skip
 """The scenarios of lab.toml, with the mission times of version 0.2.0."""
+DOVE = "dove"
+"""The scenario of dove.toml."""
+SPLIT_MESHES = ("sparse", "pairwise", "rings", "lab/sparse", "lab/one_station", DOVE)
+"""Few satellites take part in a round, so a run uses few cores, and varies much by seed."""
 DEEP_SCENARIOS = ("deep", "lab/deep_slow_uplink", "lab/deep", "lab/batch_norm")
 COMPETITOR_HORIZON_RATIO = 10
 """A competitor stops at this multiple of REFERENCE_TIMES_S, and then gives a lower bound."""
-RELATIVE_COSTS = {"sparse": 2, "pairwise": 5, "rings": 3, "lab/fixed_trainer": 3}
 
 
 class Run(NamedTuple):
@@ -56,12 +61,11 @@ def build_scenario(run: Run, data_directory: Path) -> Scenario:
     for setting in run.overrides.split():
         key, value = setting.split("=")
         overrides[key] = parse_value(value)
-    path = EXAMPLES_DIRECTORY / ("orbit.toml" if name == run.scenario else "lab.toml")
-    variants = [] if name == "ocean" else [name]
-    return apply_seed(load_scenario(path, overrides, variants), run.seed, True)
-
-
-def estimate_cost(run: Run) -> float:
-    """Return the run's approximate cost relative to a short run, to balance the shards."""
-    cost = 8 if run.scenario in DEEP_SCENARIOS else RELATIVE_COSTS.get(run.scenario, 1)
-    return cost * (3 if "training.algorithm" in run.overrides else 1)
+    stem = DOVE if name == DOVE else "orbit" if name == run.scenario else "lab"
+    path, variants = EXAMPLES_DIRECTORY / f"{stem}.toml", [] if name in ("ocean", DOVE) else [name]
+    scenario = load_scenario(path, overrides, variants)
+    if scenario.training.algorithm.startswith(ORBIT_ALGORITHM_PREFIX):
+        # The default constants predict 25 times their rounds, and the planner moves too much.
+        path = CALIBRATION_DIRECTORY / f"{scenario.training.target_accuracy}.json"
+        scenario = apply_overrides(scenario, {"planner.calibration": str(path)}, validate=False)
+    return apply_seed(scenario, run.seed, True)

@@ -1,77 +1,107 @@
-"""Execution of one shard of a list of runs, each followed by `check`."""
+"""Execution of a list of runs on one machine, each followed by `check`."""
 
-import itertools
+import os
+import shutil
 import sys
+import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import pandas as pd
-from design import Run, build_scenario, estimate_cost
+from design import Run, build_scenario
 from result_tables import COUNTED_STATUSES, Outcome, Results, write_results
+from sharding import count_reserved_cores, estimate_cost_s, group_by_tiles
 
-from orbital_rebalancer.experiments.grid import Cell, CellResult, GridOptions, run_grid
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.cache import DIRECTORY_VARIABLE
+from orbital_rebalancer.experiments.cells import DisturbedRunError, read_cell_record
+from orbital_rebalancer.experiments.grid import MAX_ATTEMPT_COUNT
+from orbital_rebalancer.experiments.worker import POLL_INTERVAL_S, Worker, WorkerError
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fingerprint import Fingerprinter
 
-MAX_BATCH_COST = 4.0
+MAX_CACHE_COUNT = 2
+"""The sets of tiles that are on disk at a time. One of 600 satellites takes 9.3 GB."""
 
 
-def select_shard(runs: Sequence[Run], shard_index: int, shard_count: int) -> list[Run]:
-    """Return one of shard_count parts of similar cost. Runs with equal tiles stay in batches."""
+class Attempt(NamedTuple):
+    worker: Worker
+    directory: Path
+    start_s: float
 
-    def get_tile_key(run: Run) -> tuple[str, int]:
-        return run.scenario, run.seed
 
-    batches: list[list[Run]] = []
-    for _, group in itertools.groupby(sorted(sorted(runs), key=get_tile_key), get_tile_key):
-        batches.append([])
-        for run in group:
-            if sum(map(estimate_cost, batches[-1])) >= MAX_BATCH_COST:
-                batches.append([])
-            batches[-1].append(run)
-    shards: list[list[Run]] = [[] for _ in range(shard_count)]
-    costs = [0.0] * shard_count
-    for batch in sorted(batches, key=lambda batch: -sum(map(estimate_cost, batch))):
-        index = costs.index(min(costs))
-        shards[index] += batch
-        costs[index] += sum(map(estimate_cost, batch))
-    return shards[shard_index]
+def start_attempt(run: Run, data_directory: Path, directory: Path, cache_name: str) -> Attempt:
+    scenario = build_scenario(run, data_directory)
+    run_directory = directory / Fingerprinter().compute_fingerprint(scenario)
+    os.environ[DIRECTORY_VARIABLE] = str(directory / cache_name)
+    return Attempt(Worker("run_cell", [scenario], run_directory), run_directory, time.monotonic())
 
 
 def execute_runs(
-    runs: Sequence[Run], data_directory: Path, results_path: Path, job_count: int | None
+    runs: Sequence[Run], data_directory: Path, results_path: Path, core_count: int
 ) -> None:
-    """Execute runs in a grid beside results_path, and rewrite that file after each of them."""
-    # With the seed as the only label, the grid validates one scenario instead of all of them.
-    cells = [Cell({"seed": run.seed}, build_scenario(run, data_directory)) for run in runs]
+    """Execute runs beside results_path, longest first, and rewrite that file after each of them.
+
+    The runs that provision the same tiles share a cache, which is deleted after the last of them.
+    """
+    directory = results_path.absolute().with_suffix("")
+    directory.mkdir(parents=True, exist_ok=True)
+    groups = {f"cache{index}": group for index, group in enumerate(group_by_tiles(runs))}
+    cache_names = {run: name for name, group in groups.items() for run in group}
+    reserved_counts = {run: count_reserved_cores(run, core_count) for run in runs}
+    attempts: dict[Run, Attempt] = {}
+    attempt_counts: Counter[Run] = Counter()
     results: Results = {}
+    while groups:
+        cached_groups = list(groups.values())[:MAX_CACHE_COUNT]
+        pending = [run for group in cached_groups for run in group if run not in attempts]
+        for run in sorted(pending, key=estimate_cost_s, reverse=True):
+            if sum(reserved_counts[other] for other in (run, *attempts)) > core_count:
+                continue
+            attempts[run] = start_attempt(run, data_directory, directory, cache_names[run])
+            attempt_counts[run] += 1
+        time.sleep(POLL_INTERVAL_S)
+        for run in [run for run, attempt in attempts.items() if not attempt.worker.is_running()]:
+            outcome = collect_outcome(attempts.pop(run))
+            results[run] = outcome._replace(core_count=reserved_counts[run])
+            write_results(results_path, results)
+            print(f"{len(results)}/{len(runs)}", *results[run][:3], *run, file=sys.stderr)
+            if results[run].status == "disturbed" and attempt_counts[run] < MAX_ATTEMPT_COUNT:
+                continue
+            groups[cache_names[run]].remove(run)
+            if not groups[cache_names[run]]:
+                del groups[cache_names[run]]
+                shutil.rmtree(directory / cache_names[run], ignore_errors=True)
 
-    def record_progress(cell_results: Sequence[CellResult], index: int | None) -> None:
-        for run, result in zip(runs, cell_results, strict=True):
-            if result.status != "pending" and run not in results:
-                results[run] = build_outcome(result)
-                reason = "" if result.status == "reached" else result.summary.get("reason", "")
-                print(f"{len(results)}/{len(runs)}", result.status, *run, reason, file=sys.stderr)
-        write_results(results_path, results)
 
-    options = GridOptions(
-        output_directory=results_path.with_suffix(""),
-        job_count=job_count,
-        on_progress=record_progress,
-    )
-    run_grid("sweep", cells, options, ())
+def collect_outcome(attempt: Attempt) -> Outcome:
+    try:
+        with attempt.worker as worker:
+            worker.wait_for_result()
+    except (InputError, WorkerError, DisturbedRunError) as error:
+        print(f"{attempt.directory}: {error}", file=sys.stderr)
+        is_disturbed = isinstance(error, DisturbedRunError) or attempt.worker.was_killed()
+        return Outcome("disturbed" if is_disturbed else "failed")
+    finally:
+        shutil.rmtree(RunDirectory(attempt.directory).satellites, ignore_errors=True)
+    return build_outcome(attempt.directory, time.monotonic() - attempt.start_s)
 
 
-def build_outcome(result: CellResult) -> Outcome:
-    if result.status not in COUNTED_STATUSES:
-        return Outcome(result.status)
-    summary = result.summary
-    algorithms = pd.read_csv(result.directory / "rounds.csv")["algorithm"].unique()
+def build_outcome(directory: Path, wall_time_s: float) -> Outcome:
+    record = read_cell_record(directory)
+    if record["status"] not in COUNTED_STATUSES:
+        return Outcome(record["status"])
+    summary = record["summary"]
+    algorithms = pd.read_csv(directory / "rounds.csv")["algorithm"].unique()
     predicted_low_s, predicted_high_s = summary["predicted_interval_s"] or (None, None)
 
     def round_optional(value: float | None, digit_count: int = 1) -> float | None:
         return None if value is None else round(value, digit_count)
 
     return Outcome(
-        status=result.status,
+        status=record["status"],
         mission_time_s=round(summary["mission_time_s"], 2),
         round_count=summary["round_count"],
         trained_sample_count=summary["trained_sample_count"],
@@ -87,4 +117,5 @@ def build_outcome(result: CellResult) -> Outcome:
         max_planning_wall_s=round(summary["max_planning_wall_s"], 2),
         max_plan_age_s=round(summary["max_plan_age_s"]),
         model_sha256_prefix=summary["model_sha256"][:8],
+        wall_time_s=round(wall_time_s),
     )

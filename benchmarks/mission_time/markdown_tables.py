@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from statistics import fmean, median
 
 import stages
-from design import LAB_PREFIX, LAB_TIMES_S, REFERENCE_TIMES_S, Run
+from design import DOVE, LAB_PREFIX, LAB_TIMES_S, REFERENCE_TIMES_S, Run
 from ground_training import GroundResult
 from result_tables import Outcome, Results
 from summaries import Sample, collect_sample, find_fastest, format_ratio, format_table, format_time
@@ -18,6 +18,17 @@ def format_name(scenario: str) -> str:
 
 def format_energy(sample: Sample) -> str:
     return f"{sample.compute_geometric_mean('energy_wh'):,.0f}" if sample.outcomes else "not run"
+
+
+def list_competitors(scenario: str, results: Results, is_published: bool) -> list[Run]:
+    """Return the settings of scenario in results, with or without a published algorithm."""
+    return sorted({
+        Run(*run[:-1])
+        for run in results
+        if run.scenario == scenario
+        if Run(scenario, overrides=run.overrides) not in stages.MAP_POINTS
+        if any(name in run.overrides.lower() for name in ("fedadam", "fedavgm")) == is_published
+    })  # fmt: skip
 
 
 def format_defaults(results: Results) -> str:
@@ -36,10 +47,11 @@ def format_defaults(results: Results) -> str:
 
 
 def format_policies(results: Results) -> str:
-    rows, policies = [], ("none", *stages.FIXED_POLICIES, "free")
+    rows, policies = [], (*stages.FIXED_POLICIES, "free")
     for scenario in REFERENCE_TIMES_S:
         planned = collect_sample(Run(scenario), results)
-        best_unmoved = find_fastest(stages.list_unmoved_settings(scenario), results)
+        settings = list_competitors(scenario, results, False)
+        best_unmoved = find_fastest([run for run in settings if run.policy == "none"], results)
         others = [collect_sample(Run(scenario, policy), results) for policy in policies]
         rows.append([
             format_name(scenario), format_time(planned),
@@ -48,6 +60,22 @@ def format_policies(results: Results) -> str:
         ])  # fmt: skip
     names = ["Scenario", "`planned` (s)", "Best `none`", *(f"`{name}`" for name in policies)]
     return format_table([*names, "Wh: `planned` / `none` / `full`"], rows)
+
+
+def format_fixed_policies(results: Results) -> str:
+    """Compare planned with each scenario's fastest fixed policy, and over the reference set."""
+    pairs, rows = [], []
+    for scenario in (*REFERENCE_TIMES_S, DOVE):
+        best = find_fastest([Run(scenario, name) for name in stages.FIXED_POLICIES], results)
+        pairs.append((best, planned := collect_sample(Run(scenario), results)))
+        energies_wh = (sample.compute_mean("transfer_energy_wh") for sample in (planned, best))
+        rows.append([
+            format_name(scenario), format_time(planned), f"`{best.setting.policy}`",
+            format_ratio(pairs[-1:]), " / ".join(f"{energy:,.0f}" for energy in energies_wh),
+        ])  # fmt: skip
+    rows.insert(-1, ["All of `orbit.toml`", "", "", format_ratio(pairs[:-1]), ""])
+    names = "Scenario,`planned` (s),Best fixed policy,Its ratio,Transfer Wh: `planned` / best"
+    return format_table(names.split(","), rows)
 
 
 def format_ground_training(results: Results, ground_results: Sequence[GroundResult]) -> str:
@@ -76,9 +104,13 @@ def format_ground_training(results: Results, ground_results: Sequence[GroundResu
 def format_baselines(results: Results) -> str:
     rows = []
     for scenario in REFERENCE_TIMES_S:
-        groups = [stages.list_baselines(scenario, aggregator) for aggregator in stages.BASELINES]
+        settings = list_competitors(scenario, results, True)
+        groups = [
+            [run for run in settings if f"aggregator={name}" in run.overrides]
+            for name in ("ground", "orbit")
+        ]
         times = [format_time(find_fastest(group, results), False) for group in groups]
-        best = find_fastest([setting for group in groups for setting in group], results)
+        best = find_fastest(settings, results)
         if best.outcomes:
             ratio = format_ratio([(best, collect_sample(Run(scenario), results))], False)
             rows.append([format_name(scenario), *times, ratio, format_energy(best)])
@@ -142,6 +174,7 @@ def format_tables(
 ) -> Iterator[tuple[str, str]]:
     yield "Defaults", format_defaults(results)
     yield "Policies", format_policies(results)
+    yield "The best fixed policy", format_fixed_policies(results)
     yield "When moving pays", format_map(results)
     yield "Ground training", format_ground_training(results, ground_results)
     yield "Published algorithms", format_baselines(results)

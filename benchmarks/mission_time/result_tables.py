@@ -1,4 +1,4 @@
-"""The per-run result tables: one CSV file for each stage."""
+"""The result tables, which have one row for each run."""
 
 import csv
 from collections.abc import Iterable
@@ -31,6 +31,10 @@ class Outcome(NamedTuple):
     max_planning_wall_s: float | None = None
     max_plan_age_s: float | None = None
     model_sha256_prefix: str | None = None
+    wall_time_s: float | None = None
+    """Of the run and its check, beside the machine's other runs."""
+    core_count: int | None = None
+    """The cores that were reserved for the run. It was not confined to them."""
 
 
 Results = dict[Run, Outcome]
@@ -42,7 +46,7 @@ def read_results(paths: Iterable[Path]) -> Results:
         with path.open(newline="") as file:
             for row in csv.DictReader(file):
                 run = msgspec.convert([row[name] for name in Run._fields], Run, strict=False)
-                values = [row[name] or None for name in Outcome._fields]
+                values = [row.get(name) or None for name in Outcome._fields]
                 results[run] = msgspec.convert(values, Outcome, strict=False)
     return results
 

@@ -1,35 +1,68 @@
-"""The runs of each stage."""
+"""The runs of each stage. journal/mission-time-benchmark.md says how the settings were chosen."""
 
-from design import LAB_TIMES_S, REFERENCE_TIMES_S, Run, expand_seeds
+from design import (
+    DEEP_SCENARIOS,
+    DOVE,
+    LAB_TIMES_S,
+    REFERENCE_TIMES_S,
+    SPLIT_MESHES,
+    Run,
+    expand_seeds,
+)
 
-FIXED_POLICIES = ("full", "floor:100")
+FIXED_POLICIES = ("none", "full", "floor:100")
 REDISTRIBUTION_SCENARIOS = ("water_only", "mixed_incomes", "pairwise", "rings")
 """Chosen because moving tiles should pay in them."""
-UNMOVED_SEARCH = (
-    "training.aggregator=orbit",
-    "training.update_bits=20",
-    "training.algorithm=kfac training.update_bits=20",
-    "training.algorithm=shampoo training.aggregator=orbit training.samples_per_round=8",
-)
-"""The manual search of the policy none."""
+ENERGY_SCENARIOS = ("low_energy", "mixed_incomes")
+"""In these, a fixed policy would spend the energy that training needs."""
 SHORT_SEED_COUNT = 3
+LONG_LAB_SCENARIOS = (*DEEP_SCENARIOS, "lab/fixed_trainer")
 
-BASELINE_KEYS = (
-    "algorithm", "samples_per_round", "batch_size", "learning_rate", "gradient_clip",
-    "logit_adjustment", "server_learning_rate", "server_momentum", "average_decay", "weight_decay",
-)  # fmt: skip
-BASELINES = {
-    "ground": [
-        ("fedavgm", 50, 2, 0.12, 1.5, "true", 1.7, 0.91, 0.9, 0.0003),
-        ("fedadam", 30, 2, 0.07, 2, "true", 0.05, 0.82, 0.9, 0.01),
-    ],
-    "orbit": [
-        ("fedavgm", 2, 4096, 1, 1000, "false", 0.05, 0.96, 0.95, 0.002),
-        ("fedadam", 2, 4096, 1, 1000, "false", 0.015, 0.8, 0.95, 0.006),
-        ("fedadam", 1, 4096, 1, 1000, "false", 0.015, 0.9, 0.95, 0.01),
-    ],
-}
-"""By aggregator, the tuned values of BASELINE_KEYS. journal/mission-time-benchmark.md says how."""
+
+def build_setting(scenario: str, policy: str, training_keys: str) -> Run:
+    return Run(scenario, policy, " ".join(f"training.{pair}" for pair in training_keys.split()))
+
+
+UNMOVED_SEARCH = [
+    build_setting(scenario, "none", f"aggregator=orbit {keys}")
+    for scenario in REDISTRIBUTION_SCENARIOS
+    for keys in (
+        "update_bits=20",
+        "" if scenario in ("pairwise", "rings") else "update_bits=20 samples_per_round=1",
+    )
+]
+"""The finalists of the manual search of the policy none."""
+
+ORBIT_KEYS = "aggregator=orbit sampler=pooled algorithm=published:ORBIT_FEDADAM"
+DEEP_ORBIT_KEYS = (
+    "aggregator=orbit sampler=pooled algorithm=published:ORBIT_DEEP_FEDADAM samples_per_round=2 "
+    "horizon_s=1300"
+)
+ORBIT_BASELINES = [
+    *(build_setting(name, "planned", ORBIT_KEYS) for name in REFERENCE_TIMES_S if name != "deep"),
+    *(build_setting(name, "full", ORBIT_KEYS) for name in ("sparse", "rings")),
+    build_setting("deep", "planned", DEEP_ORBIT_KEYS),
+]
+
+GROUND_KEYS = "aggregator=ground algorithm=published:GROUND_FEDADAM"
+FAST_PROCESSOR_KEYS = "samples_per_round=128 batch_size=6 learning_rate=0.06"
+GROUND_BASELINES = [
+    build_setting(
+        name, "planned" if name in ENERGY_SCENARIOS else "floor:200", f"{GROUND_KEYS} {keys}"
+    )
+    for name, keys in {
+        "ocean": "samples_per_round=60 horizon_s=160000",
+        "low_energy": "samples_per_round=60 horizon_s=160000",
+        "water_only": "samples_per_round=60 horizon_s=160000",
+        "mixed_incomes": "samples_per_round=60 horizon_s=400000",
+        "fast": f"{FAST_PROCESSOR_KEYS} horizon_s=40000",
+        "deep": f"{FAST_PROCESSOR_KEYS} server_learning_rate=0.008 horizon_s=10000",
+        "sparse": f"{FAST_PROCESSOR_KEYS} horizon_s=160000",
+        "pairwise": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=400000",
+        "rings": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=250000",
+    }.items()
+]
+"""Each horizon bounds the wall-clock time of a run to about ten minutes on 8 cores."""
 
 MAP_POINTS = [
     *(Run("rings", overrides=f"links.cross_plane_share={share}") for share in (0.1, 0.5)),
@@ -45,24 +78,6 @@ SMALL_FLEET = "constellation.planes=6 constellation.satellites_per_plane=10 link
 SMALL_FLEET_SETTINGS = [Run(scenario, overrides=SMALL_FLEET) for scenario in ("ocean", "fast")]
 
 
-def list_baselines(scenario: str, aggregator: str) -> list[Run]:
-    """Return the published algorithms, which move no tiles."""
-    settings = []
-    for values in BASELINES[aggregator]:
-        keys = {"aggregator": aggregator, **dict(zip(BASELINE_KEYS, values, strict=True))}
-        if aggregator == "ground":  # Its rounds are few, so a long horizon is affordable.
-            keys["horizon_s"] = 86400
-        overrides = " ".join(f"training.{key}={value}" for key, value in keys.items())
-        settings.append(Run(scenario, "none", overrides))
-    return settings
-
-
-def list_unmoved_settings(scenario: str) -> list[Run]:
-    """Return `none` under the defaults, and then the candidates of its manual search."""
-    search = UNMOVED_SEARCH if scenario in REDISTRIBUTION_SCENARIOS else ()
-    return [Run(scenario, "none", overrides) for overrides in ("", *search)]
-
-
 def expand_settings(
     settings: list[Run], policies: tuple[str, ...] = (), seed_count: int | None = SHORT_SEED_COUNT
 ) -> list[Run]:
@@ -76,22 +91,18 @@ def expand_settings(
 
 
 REFERENCE_SETTINGS = list(map(Run, REFERENCE_TIMES_S))
+SHORT_LAB_SETTINGS = [Run(name) for name in LAB_TIMES_S if name not in LONG_LAB_SCENARIOS]
 STAGES = {
     "planned": expand_settings(REFERENCE_SETTINGS, ("planned",), None),
-    "none": expand_settings(REFERENCE_SETTINGS, ("none",), None),
-    "policies": expand_settings(REFERENCE_SETTINGS, (*FIXED_POLICIES, "free"), None),
-    "none-search": expand_settings(
-        [run for name in REDISTRIBUTION_SCENARIOS for run in list_unmoved_settings(name)]
-    ),
-    "baselines": expand_settings(
-        [
-            run
-            for name in REFERENCE_TIMES_S
-            for key in BASELINES
-            for run in list_baselines(name, key)
-        ]
-    ),
+    "policies": expand_settings(REFERENCE_SETTINGS, FIXED_POLICIES, None),
+    "free": expand_settings(REFERENCE_SETTINGS, ("free",), 5),
+    "none-search": expand_settings(UNMOVED_SEARCH, (), 5),
+    "orbit-baselines": expand_settings(ORBIT_BASELINES, (), 2)
+    + expand_settings([run for run in ORBIT_BASELINES if run.scenario in SPLIT_MESHES], (), 4),
+    "ground-baselines": expand_settings(GROUND_BASELINES, (), 1),
+    "dove": expand_settings([Run(DOVE)], ("planned", *FIXED_POLICIES), None),
     "map": expand_settings(MAP_POINTS, ("planned", "none")),
-    "small": expand_settings(SMALL_FLEET_SETTINGS),
-    "lab": expand_settings(list(map(Run, LAB_TIMES_S)), ("planned", "none")),
+    "small": expand_settings(SMALL_FLEET_SETTINGS, (), None),
+    "lab": expand_settings(list(map(Run, LAB_TIMES_S)), ("planned", "none"))
+    + expand_settings(SHORT_LAB_SETTINGS, ("planned",), None),
 }

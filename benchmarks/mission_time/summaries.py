@@ -49,7 +49,8 @@ def find_fastest(settings: Sequence[Run], results: Results) -> Sample:
         missed_share = fmean(map(sample.is_missed, sample.outcomes)) if sample.outcomes else 2.0
         return missed_share, sample.compute_geometric_mean()
 
-    return min((collect_sample(setting, results) for setting in settings), key=get_rank)
+    samples = (collect_sample(setting, results) for setting in settings)
+    return min(samples, key=get_rank, default=Sample(Run(""), {}))
 
 
 def format_time(sample: Sample, has_interval: bool = True) -> str:

@@ -1,7 +1,10 @@
+import importlib
 import re
 import subprocess
 import sys
 from pathlib import Path
+
+import pytest
 
 ROOT = Path(__file__).parents[2]
 BENCHMARK_DIRECTORY = ROOT / "benchmarks" / "mission_time"
@@ -15,3 +18,18 @@ def test_documented_tables_follow_from_the_published_results():
     assert tables
     assert [table for table in tables if table not in output] == []
     assert "not run" not in page
+
+
+@pytest.fixture
+def import_benchmark(monkeypatch):
+    monkeypatch.syspath_prepend(BENCHMARK_DIRECTORY)
+    return importlib.import_module
+
+
+def test_shards_hold_each_run_once_and_have_similar_costs(import_benchmark):
+    sharding = import_benchmark("sharding")
+    runs = sorted({run for stage in import_benchmark("stages").STAGES.values() for run in stage})
+    shards = sharding.split_shards(runs, 20)
+    assert sorted(run for shard in shards for run in shard) == runs
+    costs_s = [sum(map(sharding.estimate_cost_s, shard)) for shard in shards]
+    assert max(costs_s) < 1.15 * min(costs_s)
