@@ -9,8 +9,8 @@ from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.planning.routing import min_cost_flow, router
 
 def solve_example():
-    arcs = min_cost_flow.Arcs(*np.array([[0, 0, 1], [2, 1, 2], [3, 9, 9], [1, 1, 1]]))
-    return min_cost_flow.solve_min_cost_flow([arcs], np.array([5, 0, -5]))[0].tolist()
+    arcs = np.array([[0, 0, 1], [2, 1, 2], [3, 9, 9], [1, 1, 1]])
+    return min_cost_flow.solve_min_cost_flow(arcs, np.array([5, 0, -5])).tolist()
 
 min_cost_flow.NEEDS_SOLVER_PROCESS = True
 assert solve_example() == call_in_worker(solve_example) == solve_example() == [3, 2, 2]

@@ -68,9 +68,7 @@ class Redistributor:
         epoch_s = draft.forest.deadline_s - snapshot.time_s
         start_s = snapshot.time_s + epoch_s * max(math.ceil(planning_s / epoch_s), 1)
         remaining = packed.remaining
-        if start_s + state.round_s / 2 < (
-            remaining.end_s if remaining.routes else state.next_solve_s
-        ):
+        if start_s + epoch_s / 2 < (remaining.end_s if remaining.routes else state.next_solve_s):
             return None
         # Solve from the state that the flows already under way will leave.
         held_counts = apply_transfers(snapshot, packed.transfers).held_counts
@@ -121,10 +119,8 @@ class Redistributor:
         state.next_solve_s = plan.is_empty * (start_s + state.backoff_count * interval_s)
         if demand.is_empty:
             return None
-        wall_s = time.perf_counter() - wall_start_s
-        ready_s = snapshot.time_s + self._strategy.charge_planning(
-            routing.leader is not None, wall_s
-        )
+        wall_s, is_in_orbit = time.perf_counter() - wall_start_s, snapshot.leader is not None
+        ready_s = snapshot.time_s + self._strategy.charge_planning(is_in_orbit, wall_s)
         is_displaced = np.minimum(self.compute_plan_energy(plan), budgets_wh) > surplus_wh
         displaced = tuple(np.flatnonzero(is_displaced).tolist())
         return SolvedFlows(plan.to_bytes(), snapshot.time_s, ready_s, displaced, demand.reason)
@@ -196,18 +192,15 @@ class Redistributor:
         self, plan: FlowPlan, displaced_satellites: Sequence[int], snapshot: PlannerInput
     ) -> TransferReservation:
         """Return what the next round must leave to the plan."""
-        is_displaced = np.isin(np.arange(self._world.satellite_count), displaced_satellites)
+        count = self._world.satellite_count
+        is_displaced = np.isin(np.arange(count), displaced_satellites)
         energy_wh = self.compute_plan_energy(plan) * is_displaced if displaced_satellites else 0.0
-        return TransferReservation(energy_wh, self.count_routes(plan, snapshot))
-
-    def count_routes(self, plan: FlowPlan, snapshot: PlannerInput) -> IntArray:
-        """Return how many hops of plan and of partial tiles start or end at each satellite."""
         paths = [route.contacts for route in plan.routes]
         paths += snapshot.open_transfers.routes.values()
         last_s = float(snapshot.open_transfers.hops["end_s"].max(initial=snapshot.time_s))
         rows = self._get_contact_rows(paths, max(plan.look_ahead_end_s, last_s))
-        count = self._world.satellite_count
-        return np.bincount(np.append(rows["source"], rows["target"]), minlength=count)[:count]
+        counts = np.bincount(np.append(rows["source"], rows["target"]), minlength=count)[:count]
+        return TransferReservation(energy_wh, counts, plan.bottlenecks)
 
     def _get_contact_rows(self, paths: list[tuple[int, ...]], time_s: float) -> RecordArray:
         """Return the rows of the contacts in paths, which start before time_s."""

@@ -65,7 +65,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Relative increase of a hop's cost per slot, so that nothing is deferred without a reason."""
     min_detour_hop_count: float = 2.0
     """Extra hops that any request of a mandatory demand may take."""
-    max_detour_ratio: float = 1000.0
+    max_detour_ratio: float = 200.0
     """Premium of the highest mandatory priority, relative to its least cost."""
     connected_share: float = 0.9
     """A mesh whose largest component has fewer of the satellites gets look-ahead slots."""

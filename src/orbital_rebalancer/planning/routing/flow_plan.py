@@ -30,6 +30,8 @@ class FlowPlan(msgspec.Struct, frozen=True, kw_only=True):
     """End of the interval that the routes were solved for."""
     look_ahead_end_s: float = 0.0
     """Every contact of the routes starts before this time."""
+    bottlenecks: tuple[int, ...] = ()
+    """The contacts whose capacity limits the most valuable routes."""
 
     @property
     def is_empty(self) -> bool:

@@ -6,10 +6,14 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.routing.tile_links import TileCosts, clip_to_windows
+from orbital_rebalancer.planning.routing.tile_links import TileCosts
 from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
+
+OVERBOOKING_RATIO = 1.2
+"""A later epoch may leave a link more time than this one, and should have routes to fill it."""
 
 
 class FlowNetwork(NamedTuple):
@@ -43,16 +47,11 @@ class FlowNetwork(NamedTuple):
 
 
 def build_network(
-    links: Links,
-    costs: TileCosts,
-    free_s: FloatArray,
-    state: RoutingState,
-    slot_bounds_s: FloatArray,
-    end_s: float,
+    links: Links, epoch: Reservations, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
 ) -> FlowNetwork:
-    """Expand links, which have free_s in this epoch, over the slots. Budgets last until end_s."""
+    """Expand links, which are those of epoch, over the slots. The budgets last until end_s."""
     satellite_count, tile_count = len(state.held_counts), int(state.held_counts.sum())
-    usable_s = _compute_usable_seconds(links, free_s, state, slot_bounds_s)
+    costs, usable_s = epoch.costs, _compute_usable_seconds(links, epoch, state, slot_bounds_s)
     # A tile that takes longer than a slot can begin on a link that is free for much of the slot.
     can_begin = usable_s >= TUNING.min_span_share * np.diff(slot_bounds_s)[:, None]
     capacities = np.maximum(usable_s / costs.tile_s, can_begin).clip(max=tile_count)
@@ -83,17 +82,17 @@ def build_network(
 
 
 def _compute_usable_seconds(
-    links: Links, free_s: FloatArray, state: RoutingState, bounds_s: FloatArray
+    links: Links, epoch: Reservations, state: RoutingState, bounds_s: FloatArray
 ) -> FloatArray:
     """Return seconds[slot, link], if later epochs have the windows and the hops of this one."""
 
     def split_over_slots(starts_s: FloatArray, ends_s: FloatArray) -> FloatArray:
         return np.diff(np.clip(bounds_s[:, None], starts_s, ends_s), axis=0)
 
-    clipped = clip_to_windows(links, state, len(state.held_counts))
+    clipped, free_s = epoch.links, epoch.sum_free_seconds()
     open_s = np.maximum(clipped.end_s - clipped.start_s, 1e-30)
     windows_s = state.window_end_s - state.window_start_s
     later_s = np.minimum(windows_s[links.source], windows_s[links.target]) - (open_s - free_s)
     seconds = split_over_slots(np.maximum(links.start_s, state.end_s), links.end_s)
-    seconds *= later_s.clip(0) / (state.end_s - state.start_s)
+    seconds *= OVERBOOKING_RATIO * later_s.clip(0) / (state.end_s - state.start_s)
     return np.asarray(seconds + split_over_slots(clipped.start_s, clipped.end_s) * free_s / open_s)

@@ -1,70 +1,71 @@
-"""Trimming of a flow plan against the head state, and its placement in one epoch."""
+"""The order in which partial tiles and the routes of a flow plan get one epoch's link time."""
 
+from functools import cache
+from itertools import takewhile
+
+import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.planning.routing.flow_plan import Route
-from orbital_rebalancer.planning.routing.reservations import Channel, Reservations
+from orbital_rebalancer.planning.routing.paths import ShortestPaths
+from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.state import RoutingState
 
 
+def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
+    """Continue each transfer, oldest first, on its last route or else on the shortest one."""
+    transfers, channels = state.open_transfers, reservations.channels
+    stations = np.arange(len(state.held_counts), reservations.node_count)
+
+    @cache
+    def search_paths(source: int) -> ShortestPaths:
+        roots = stations if source in stations else np.array([source])
+        is_free = reservations.sum_free_seconds() > 0
+        links, costs = reservations.links.select(is_free), reservations.costs.tile_s[is_free]
+        return ShortestPaths(links, costs, roots, reservations.node_count)
+
+    rows = transfers.rows[transfers.is_incomplete]
+    is_idle = ~np.isin(rows["id"], transfers.spans["transfer_id"])
+    rows = rows[is_idle & (state.window_end_s > state.start_s)[rows["target"]]]
+    columns = ["id", "source", "target", "class_index", "reserved_count"]
+    for transfer_id, source, target, class_index, first in rows[columns].tolist():
+        contacts = transfers.routes.get(transfer_id, ())
+        is_open = bool(contacts) and all(contact in channels for contact in contacts)
+        # The model changes uplinks from round to round. A move waits for its own route instead.
+        if not is_open or (source in stations and not channels[contacts[0]].gaps):
+            _, contacts = search_paths(source).trace_path(target)
+        if contacts:
+            path = [channels[contact] for contact in contacts]
+            reservations.continue_transfer(path, class_index, transfer_id, first)
+
+
 def pack_routes(
-    routes: tuple[Route, ...],
-    state: RoutingState,
-    reservations: Reservations,
-    later_contacts: set[int],
+    routes: tuple[Route, ...], state: RoutingState, reservations: Reservations, later: set[int]
 ) -> list[Route]:
     """Reserve as much of the routes as fits, and return what a later epoch can still execute.
 
-    later_contacts are usable after this epoch. A route whose next contact is one of them and is
-    not open now hands its tiles off at the satellite where they wait.
+    later holds the contacts that are usable after this epoch. A route whose next contact is one of
+    them and is not open now hands its tiles off at the satellite where they wait.
     """
-    available_counts = state.held_counts.tolist()
-    free_counts = state.free_tile_counts.tolist()
-    remaining_routes = []
+    held_counts, free_counts = state.held_counts.tolist(), state.free_tile_counts.tolist()
+    channels, remaining = reservations.channels, []
     # A long path fits worst, so it comes first in its slot.
     for route in sorted(routes, key=lambda route: (route.slot, -len(route.contacts))):
-        source, class_index, tile_count = route.source, route.class_index, route.tile_count
-        contacts = route.contacts
-        path, later = _split_route(source, contacts, reservations.channels)
-        if later and not later_contacts.issuperset(later):
+        path = [channels[contact] for contact in takewhile(channels.__contains__, route.contacts)]
+        if not later.issuperset(rest := route.contacts[len(path) :]):
             continue
-        sent_count = 0
-        while path and sent_count < tile_count:  # Each transfer fills one gap.
-            receiver = path[-1].target
-            max_count = min(
-                tile_count - sent_count,
-                available_counts[source][class_index],
-                free_counts[receiver],
-            )
-            count = reservations.reserve_transfer(path, class_index, max_count)
-            available_counts[source][class_index] -= count
-            free_counts[receiver] -= count
-            sent_count += count
-            if not count:
+        held, unsent_count = held_counts[route.source], route.tile_count
+        while path and unsent_count:  # Each transfer fills one gap.
+            max_count = min(unsent_count, held[route.class_index], free_counts[path[-1].target])
+            if not (count := reservations.reserve_transfer(path, route.class_index, max_count)):
                 break
-        if sent_count and later:
-            remaining_routes.append(
-                replace(route, source=path[-1].target, tile_count=sent_count, contacts=later)
+            held[route.class_index] -= count
+            free_counts[path[-1].target] -= count
+            unsent_count -= count
+        if rest and (count := route.tile_count - unsent_count):
+            remaining.append(
+                replace(route, source=path[-1].target, tile_count=count, contacts=rest)
             )
-        if sent_count < tile_count and later_contacts.issuperset(contacts):
-            remaining_routes.append(replace(route, tile_count=tile_count - sent_count))
-    return remaining_routes
-
-
-def _split_route(
-    source: int, contacts: tuple[int, ...], channels: dict[int, Channel]
-) -> tuple[list[Channel], tuple[int, ...]]:
-    """Return the leading contacts that are open in this epoch, without loops, and the rest."""
-    path: list[Channel] = []
-    nodes = [source]
-    for index, contact in enumerate(contacts):
-        channel = channels.get(contact)
-        if channel is None:
-            return path, contacts[index:]
-        if channel.target in nodes:
-            length = nodes.index(channel.target)
-            del path[length:], nodes[length + 1 :]
-        else:
-            path.append(channel)
-            nodes.append(channel.target)
-    return path, ()
+        if unsent_count and later.issuperset(route.contacts):
+            remaining.append(replace(route, tile_count=unsent_count))
+    return remaining

@@ -21,40 +21,36 @@ class LinearProgram(NamedTuple):
 
     costs: FloatArray
     upper_bounds: FloatArray
-    matrix: csr_array
     limits: FloatArray
+    matrix: csr_array
     equality_count: int
 
 
-def approximate_solution(program: LinearProgram, primal_weight: float) -> Float32Array:
-    """Return an x that is within its bounds and nearly feasible and optimal.
+def approximate_solution(program: LinearProgram, weight: float) -> list[Float32Array]:
+    """Return an x that is within its bounds and nearly feasible and optimal, and the duals.
 
     Steps are diagonally preconditioned, reflected and averaged with the last restart point.
-    primal_weight is the initial ratio of the primal to the dual step size. Each restart adjusts
+    weight is the initial ratio of the primal to the dual step size. Each restart adjusts
     it so that both sides would travel the same distance. No BLAS routine is called, so the result
     does not depend on the core count.
     """
-    magnitudes = abs(program.matrix)
-    primal_steps = primal_weight / np.maximum(magnitudes.sum(0), 1e-9)
-    dual_steps = 1 / primal_weight / np.maximum(magnitudes.sum(1), 1e-9)
-    primal_matrix = _scale_rows(csr_array(program.matrix.T), primal_steps)
-    dual_matrix = _scale_rows(program.matrix, dual_steps)
-    costs = (primal_steps * program.costs).astype(np.float32)
-    limits = (dual_steps * program.limits).astype(np.float32)
-    upper_bounds = program.upper_bounds.astype(np.float32)
+    # 32-bit values and indices halve the memory traffic.
+    matrix = program.matrix.astype(np.float32)
+    matrix.indices, matrix.indptr = matrix.indices.astype(np.int32), matrix.indptr.astype(np.int32)
+    costs, upper_bounds, limits = (values.astype(np.float32) for values in program[:3])
+    transpose, magnitudes = matrix.T.tocsr(), abs(matrix)
+    primal_steps = weight / np.maximum(magnitudes.sum(0), 1e-9)
+    dual_steps = 1 / weight / np.maximum(magnitudes.sum(1), 1e-9)
     primal, dual, zeros = np.zeros_like(costs), np.zeros_like(limits), np.zeros_like(costs)
     inequalities = slice(program.equality_count, None)
     restart_count = WORK_BUDGET // (ITERATIONS_PER_RESTART * program.matrix.nnz)
     for _ in range(min(max(restart_count, MIN_RESTART_COUNT), MAX_RESTART_COUNT)):
         primal_anchor, dual_anchor = primal, dual
         for iteration in range(ITERATIONS_PER_RESTART):
-            next_primal = primal - costs
-            next_primal -= primal_matrix @ dual
-            np.minimum(
-                np.maximum(next_primal, zeros, out=next_primal), upper_bounds, out=next_primal
-            )
+            next_primal = primal - primal_steps * (costs + transpose @ dual)
+            np.minimum(np.maximum(next_primal, zeros), upper_bounds, out=next_primal)
             primal = 2 * next_primal - primal
-            next_dual = dual - limits + dual_matrix @ primal
+            next_dual = dual + dual_steps * (matrix @ primal - limits)
             np.maximum(next_dual[inequalities], 0, out=next_dual[inequalities])
             dual = 2 * next_dual - dual
             for point, anchor in (primal, primal_anchor), (dual, dual_anchor):
@@ -66,15 +62,5 @@ def approximate_solution(program: LinearProgram, primal_weight: float) -> Float3
         dual_distance = np.sqrt((np.square(dual - dual_anchor) / dual_steps).sum())
         if primal_distance > 0 and dual_distance > 0:
             ratio = float(np.clip(primal_distance / dual_distance, 0.01, 100))
-            for values in primal_steps, primal_matrix.data, costs:
-                values *= ratio
-            for values in dual_steps, dual_matrix.data, limits:
-                values /= ratio
-    return primal
-
-
-def _scale_rows(matrix: csr_array, scales: FloatArray) -> csr_array:
-    """Return a copy with 32-bit values and indices, which halves the memory traffic."""
-    values = (matrix.data * np.repeat(scales, np.diff(matrix.indptr))).astype(np.float32)
-    arrays = (values, matrix.indices.astype(np.int32), matrix.indptr.astype(np.int32))
-    return csr_array(arrays, shape=matrix.shape)
+            primal_steps, dual_steps = primal_steps * ratio, dual_steps / ratio
+    return [primal, dual]

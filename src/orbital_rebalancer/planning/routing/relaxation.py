@@ -14,6 +14,7 @@ PRIMAL_WEIGHT = 0.5
 """Initial ratio of primal to dual step size, in median request counts per median request gain."""
 MIN_CLASS_SHARE = 0.1
 """A class with less than this share of the largest flow on an arc gets none, to save transfers."""
+BOTTLENECK_SHARE = 0.05
 
 
 def build_linear_program(
@@ -68,18 +69,20 @@ def build_linear_program(
 
 def estimate_flows(
     network: FlowNetwork, supply_demand: SupplyAndDemand, classes: IntArray
-) -> FloatArray:
-    """Return approximately optimal fractional flows[class, arc] of the joint problem."""
+) -> tuple[FloatArray, IntArray]:
+    """Return nearly optimal flows[class, arc], and the contacts with the highest dual price."""
     shape = (len(classes), len(network.tails))
     requests = supply_demand.requests
     gain_s = max(float(np.median(requests.values_s)), network.hop_cost_s)
     weight = PRIMAL_WEIGHT * float(np.median(requests.counts)) / gain_s
-    solution = approximate_solution(build_linear_program(network, supply_demand, classes), weight)
+    program = build_linear_program(network, supply_demand, classes)
+    solution, duals = approximate_solution(program, weight)
     flows = solution[: shape[0] * shape[1]].reshape(shape).astype(np.float64)
     totals = np.minimum(flows.sum(0), network.capacities)
     flows[flows < MIN_CLASS_SHARE * flows.max(0)] = 0
     flows *= totals / np.maximum(flows.sum(0), 1e-30)
-    return flows
+    prices = duals[program.equality_count :][: len(network.links.contact)]
+    return flows, network.links.contact[prices > np.quantile(prices, 1 - BOTTLENECK_SHARE)]
 
 
 def _build_indicator(rows: IntArray, row_count: int) -> csr_array:

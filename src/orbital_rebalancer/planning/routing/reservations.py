@@ -8,15 +8,11 @@ from typing import TypeAlias
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.routing.tile_links import (
-    clip_to_windows,
-    compute_tile_costs,
-    pad_ground,
-)
+from orbital_rebalancer.planning.routing.tile_links import TileCosts
 from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HOP, SPAN, TRANSFER, HopKind
@@ -36,9 +32,9 @@ class Channel(msgspec.Struct, gc=False):
     target: int
     gaps: tuple[tuple[float, float], ...]
     """Free intervals in time order, each longer than min_span_s."""
-    light_s: float
     min_span_s: float
     """The time of one tile, or of the smallest part of a tile that is worth its rows in a plan."""
+    light_s: float
     tile_s: float
     transmit_wh: float
     receive_wh: float
@@ -60,21 +56,30 @@ class Reservations:
     """Places spans first-fit around the reserved hops and within the energy budgets."""
 
     def __init__(self, world: World, links: Links, state: RoutingState, tile_bits: float) -> None:
-        self.node_count = len(world.node_names)
+        def pad_stations(values: FloatArray, station_value: float) -> FloatArray:
+            return np.append(values, np.full(self.node_count - len(values), station_value))
+
+        self.node_count, energy = len(world.node_names), world.energy
+        source, target, tile_s = links.source, links.target, tile_bits / links.rate_bps
+        powers_w = pad_stations(energy.transmit_w, 0)[source], energy.receive_w[target]
+        self.costs = TileCosts(tile_s, *(power_w * tile_s / HOUR_S for power_w in powers_w))
         durations_s = np.minimum(links.end_s - links.start_s, state.end_s - state.start_s)
-        min_spans_s = np.minimum(tile_bits / links.rate_bps, TUNING.min_span_share * durations_s)
-        links = clip_to_windows(links, state, self.node_count)
-        is_usable = links.end_s - links.start_s > min_spans_s
-        self.links, self.min_spans_s = links.select(is_usable), min_spans_s[is_usable]
-        self.costs = compute_tile_costs(world, self.links, tile_bits)
-        columns = (column.tolist() for column in (*self.links, self.min_spans_s, *self.costs))
+        self.min_spans_s = np.minimum(tile_s, TUNING.min_span_share * durations_s)
+        starts_s = pad_stations(state.window_start_s, state.start_s)
+        ends_s = pad_stations(state.window_end_s, state.end_s)
+        self.links = links._replace(
+            start_s=np.max([links.start_s, starts_s[source], starts_s[target]], 0),
+            end_s=np.min([links.end_s, ends_s[source], ends_s[target] - links.light_s], 0),
+        )
+        """Restricted to the windows of both ends. Empty ones have no channel."""
+        columns = (column.tolist() for column in (self.min_spans_s, *self.links, *self.costs))
         self.channels = {
-            contact: Channel(contact, source, target, ((start_s, end_s),), *rest)
-            for contact, source, target, start_s, end_s, _, *rest in zip(*columns, strict=True)
+            contact: Channel(contact, tail, head, ((start_s, end_s),), min_s, *rest)
+            for min_s, contact, tail, head, start_s, end_s, _, *rest in zip(*columns, strict=True)
+            if end_s - start_s > min_s
         }
-        guard_wh = 2 * GUARD_S * (world.energy.transmit_w + world.energy.receive_w) / HOUR_S
-        budgets_wh = pad_ground(state.energy_budgets_wh - guard_wh, self.node_count, np.inf)
-        self.energies_wh: list[float] = budgets_wh.tolist()
+        guard_wh = 2 * GUARD_S * (energy.transmit_w + energy.receive_w) / HOUR_S
+        self.energies_wh = pad_stations(state.energy_budgets_wh - guard_wh, np.inf).tolist()
         self.max_start_s = math.inf
         """The latest time at which a hop of a new transfer may start."""
         self.transfers: list[tuple[int, int, int, int]] = []
@@ -82,7 +87,7 @@ class Reservations:
         self._timeout_s = TUNING.max_stalled_orbit_count * float(world.energy.period_s.max())
         self._satellite_count = world.satellite_count
         self._hops: list[tuple[int, bool, int, int, int, int, float, float, float]] = []
-        self._spans: list[tuple[int, int, int, float, float, float]] = []
+        self._spans: list[tuple[float, ...]] = []
         reserved_hops = np.concatenate((state.reserved_hops, state.open_transfers.hops))
         for contact, start_s, end_s in reserved_hops[["contact", "start_s", "end_s"]].tolist():
             if channel := self.channels.get(contact):
@@ -90,11 +95,10 @@ class Reservations:
                     if gap[0] < end_s and start_s < gap[1]:
                         channel.reserve_interval(index, start_s, end_s)
 
-    def sum_free_seconds(self, contacts: IntArray) -> FloatArray:
-        """Return the time that is left on each of contacts."""
-        gaps = (
-            self.channels[key].gaps if key in self.channels else () for key in contacts.tolist()
-        )
+    def sum_free_seconds(self) -> FloatArray:
+        """Return the time that is left on each link."""
+        channels = map(self.channels.get, self.links.contact.tolist())
+        gaps = (channel.gaps if channel else () for channel in channels)
         return np.array([sum([end_s - start_s for start_s, end_s in each]) for each in gaps], float)
 
     def reserve_transfer(self, path: Sequence[Channel], class_index: int, max_count: int) -> int:
@@ -102,11 +106,10 @@ class Reservations:
 
         If no whole tile fits, the transfer has one tile and only a part of it is reserved.
         """
-        for channel in path:
-            if not channel.gaps:
-                return 0
+        if max_count <= 0 or not all(channel.gaps for channel in path):
+            return 0
         placements, count = self._fit_span(path, max_count * FRAGMENT_COUNT, FRAGMENT_COUNT)
-        if not count and max_count > 0 and (step := _count_min_fragments(path)) < FRAGMENT_COUNT:
+        if not count and (step := _count_min_fragments(path)) < FRAGMENT_COUNT:
             placements, count = self._fit_span(path, FRAGMENT_COUNT, step)
         if not count or placements[-1][2] > self.max_start_s:
             return 0
@@ -155,11 +158,7 @@ class Reservations:
         return _fit_hops(path, count, earliest_s), count
 
     def _add_span(
-        self,
-        placements: list[Placement],
-        class_index: int,
-        tile_count: int,
-        span: tuple[int, int, int],
+        self, placements: list[Placement], class_index: int, tile_count: int, span: tuple[int, ...]
     ) -> None:
         """span is the transfer's id, and the offsets [first, stop) of the fragments."""
         row, energies_wh = len(self.transfers), self.energies_wh
@@ -180,9 +179,7 @@ class Reservations:
 
 
 def _count_min_fragments(path: Sequence[Channel]) -> int:
-    return math.ceil(
-        FRAGMENT_COUNT * min([channel.min_span_s / channel.tile_s for channel in path])
-    )
+    return math.ceil(FRAGMENT_COUNT * min(channel.min_span_s / channel.tile_s for channel in path))
 
 
 def _fit_hops(path: Sequence[Channel], count: int, start_s: float) -> list[Placement]:

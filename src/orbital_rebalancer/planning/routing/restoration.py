@@ -31,10 +31,9 @@ def restore_missing_tiles(
     node_count, costs = reservations.node_count, reservations.costs
     stations = np.arange(len(held_counts), node_count)
     for _ in range(MAX_PASS_COUNT):
-        free_s = reservations.sum_free_seconds(links.contact)
         # A relay pays for two hops.
         affordable_counts = costs.count_affordable(links, np.array(reservations.energies_wh) / 2)
-        capacities = np.minimum(free_s / costs.tile_s, affordable_counts)
+        capacities = np.minimum(reservations.sum_free_seconds() / costs.tile_s, affordable_counts)
         is_open = capacities * costs.tile_s >= 2 * reservations.min_spans_s
         paths = ShortestPaths(links.select(is_open), 1 / capacities[is_open], stations, node_count)
         contact_capacities = dict(zip(links.contact.tolist(), capacities.tolist(), strict=True))

@@ -4,18 +4,17 @@ import math
 from functools import cached_property
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.demand import Demand
-from orbital_rebalancer.planning.routing.continuation import continue_transfers
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.flows import solve_flows
 from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import FlowNetwork, build_network
-from orbital_rebalancer.planning.routing.packing import pack_routes
+from orbital_rebalancer.planning.routing.packing import continue_transfers, pack_routes
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.restoration import PRIORITY_SHARE, restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
@@ -23,12 +22,7 @@ from orbital_rebalancer.planning.routing.supply_demand import (
     SupplyAndDemand,
     build_supply_and_demand,
 )
-from orbital_rebalancer.planning.routing.tile_links import (
-    compute_tile_costs,
-    find_isolation_ends,
-    find_tile_links,
-    label_components,
-)
+from orbital_rebalancer.planning.routing.tile_links import find_isolation_ends, label_components
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import HOP, SPAN, TRANSFER
@@ -71,7 +65,7 @@ class Router:
 
     def estimate_hop_cost(self, state: RoutingState) -> float:
         """Return the median mission seconds that one tile costs on one hop in this epoch."""
-        links = self._find_mesh_links(state, state.start_s, state.end_s)
+        links = self._find_links(state, state.start_s, state.end_s)
         costs_s = self._tile_bits / links.rate_bps * TUNING.min_link_price / len(state.held_counts)
         return float(np.median(costs_s)) if len(costs_s) else 0.0
 
@@ -81,23 +75,23 @@ class Router:
             return FlowPlan(end_s=end_s)
         bounds_s = self.choose_slots(state, start_s, end_s)
         if demand.ignores_load:
-            links = self._find_mesh_links(state, start_s, end_s)
+            links = self._find_links(state, start_s, end_s)
             middle_s = (start_s + end_s) / 2
             is_open = (links.start_s <= middle_s) & (middle_s < links.end_s)
-            routes = route_to_nearest(demand, links.select(is_open))
+            plan = FlowPlan(routes=tuple(route_to_nearest(demand, links.select(is_open))))
         else:
-            routes = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
-        if not routes and state.waits_for_contacts:
+            plan = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
+        if plan.is_empty and state.waits_for_contacts:
             period_s = float(self._world.energy.period_s.max())
             bounds_s = np.append(start_s, end_s + np.linspace(0, period_s, WAITING_SLOT_COUNT + 1))
-            routes = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
-        return FlowPlan(routes=tuple(routes), end_s=end_s, look_ahead_end_s=float(bounds_s[-1]))
+            plan = solve_flows(*self.build_problem(demand, state, bounds_s, end_s))
+        return replace(plan, end_s=end_s, look_ahead_end_s=float(bounds_s[-1]))
 
     def pack(self, plan: FlowPlan, state: RoutingState) -> PackedTransfers:
         """Continue the open transfers, and then place the plan's routes and restorations."""
         end_s = max(state.end_s, plan.look_ahead_end_s)
         state = self._extend_windows(state, end_s)
-        links = find_tile_links(self._world, state, state.start_s, end_s)
+        links = self._find_links(state, state.start_s, end_s, has_uplinks=state.leader is None)
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)
         if plan.routes and state.missing_counts.any():  # moves must not starve the restorations
@@ -114,7 +108,7 @@ class Router:
         if state.missing_counts.any():
             restore_missing_tiles(state, reservations)
         is_expired = plan.end_s - state.end_s < (state.end_s - state.start_s) / 2
-        remaining = msgspec.structs.replace(plan, routes=() if is_expired else tuple(routes))
+        remaining = replace(plan, routes=() if is_expired else tuple(routes))
         return PackedTransfers(remaining, *reservations.build_tables())
 
     def _extend_windows(self, state: RoutingState, end_s: float) -> RoutingState:
@@ -122,12 +116,9 @@ class Router:
         if end_s <= state.end_s or state.leader is not None:
             return state
         times_s = np.linspace(state.end_s, end_s, WAITING_SLOT_COUNT)
-        window_end_s = np.where(
-            state.window_end_s >= state.end_s,
-            np.maximum(find_isolation_ends(self._world, times_s), state.end_s),
-            state.window_end_s,
-        )
-        return msgspec.structs.replace(state, window_end_s=window_end_s)
+        ends_s = find_isolation_ends(self._world, times_s)
+        ends_s[state.window_end_s < state.end_s] = -np.inf
+        return replace(state, window_end_s=np.maximum(ends_s, state.window_end_s))
 
     def choose_slots(self, state: RoutingState, start_s: float, end_s: float) -> FloatArray:
         """Return the slot bounds of [start_s, end_s], and of a look-ahead in a split mesh."""
@@ -137,7 +128,7 @@ class Router:
             min(round(duration_s / self.slot_s), max_slot_count, MAX_SLOT_COUNT - 1), 1
         )
         bounds_s = np.linspace(start_s, end_s, slot_count + 1)
-        links = self._find_mesh_links(state, start_s, float(bounds_s[1]))
+        links = self._find_links(state, start_s, float(bounds_s[1]))
         satellite_count = self._world.satellite_count
         components = label_components(links, satellite_count)
         if np.bincount(components).max() >= TUNING.connected_share * satellite_count:
@@ -150,13 +141,14 @@ class Router:
     ) -> tuple[FlowNetwork, SupplyAndDemand]:
         """Return the flow problem over the slots, of which those before end_s are executed."""
         start_s = float(slot_bounds_s[0])
-        links = self._find_mesh_links(state, start_s, float(slot_bounds_s[-1]))
-        costs = compute_tile_costs(self._world, links, self._tile_bits)
-        reservations = Reservations(self._world, links, state, self._tile_bits)
-        free_s = reservations.sum_free_seconds(links.contact)
-        network = build_network(links, costs, free_s, state, slot_bounds_s, end_s)
+        links = self._find_links(state, start_s, float(slot_bounds_s[-1]))
+        epoch = Reservations(self._world, links, state, self._tile_bits)
+        network = build_network(links, epoch, state, slot_bounds_s, end_s)
         return network, build_supply_and_demand(demand, network, state)
 
-    def _find_mesh_links(self, state: RoutingState, start_s: float, end_s: float) -> Links:
-        links = find_tile_links(self._world, state, start_s, end_s)
-        return links.select(links.source < self._world.satellite_count)
+    def _find_links(
+        self, state: RoutingState, start_s: float, end_s: float, has_uplinks: bool = False
+    ) -> Links:
+        links = get_links(self._world, start_s, end_s, state.failed_links)
+        ends = links.target if has_uplinks else np.maximum(links.source, links.target)
+        return links.select((ends < self._world.satellite_count) & (links.rate_bps > 0))

@@ -58,6 +58,7 @@ class TransferReservation(NamedTuple):
     energy_wh: float | FloatArray = 0.0
     transfer_counts: int | IntArray = 0
     """Transfers at each satellite, whose rows enlarge its plan and report."""
+    bottlenecks: tuple[int, ...] = ()
 
 
 class RoundDraft(NamedTuple):
@@ -116,6 +117,7 @@ def draft_round(
 
     for wait_s in waits_s:
         search = ForestSearch(world, snapshot, sizes, wait_s)
+        search.bottlenecks = reservation.bottlenecks
         if snapshot.missing_counts.any():
             # Relaying would use up the income that a depleted satellite needs for its restoration.
             is_depleted = budget.compute_spare_energy(snapshot, snapshot.time_s) < 0

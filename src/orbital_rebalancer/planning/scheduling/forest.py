@@ -89,6 +89,8 @@ class ForestSearch:
         self.may_join = np.pad(is_charged & ~snapshot.silent, (0, self._is_station.sum()))
         self._may_relay = self.may_join | self._is_station
         self._broadcasts: dict[bytes, Broadcast] = {}
+        self.bottlenecks: tuple[int, ...] = ()
+        """Contacts that tiles need. The search counts a sum twice there, and so avoids them."""
 
     @property
     def arrivals_s(self) -> FloatArray:
@@ -144,9 +146,9 @@ class ForestSearch:
         links = links.delay_until(np.where(is_ready & ~is_bounded, -np.inf, ready_s)).reverse_time()
         sum_bits = float(self.sizes.cost.count_sum_bits(int(is_ready[~self._is_station].sum())))
         roots_s = np.where(self._is_station, -end_s, np.inf)
-        return search_arrivals(
-            roots_s, links, sum_bits, self.sizes.reports.compute_hop_bits(links)
-        )[1]
+        bits = self.sizes.reports.compute_hop_bits(links)
+        bits += sum_bits * np.isin(links.contact, self.bottlenecks)
+        return search_arrivals(roots_s, links, sum_bits, bits)[1]
 
     def _load_links(self, end_s: float) -> None:
         self._links_end_s = end_s
