@@ -6,6 +6,7 @@ from round_support import SPEC, Fleet
 
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.interface import ServerTask
+from orbital_rebalancer.training.algorithms.kfac import ORTHOGONALIZATION_DAMPING
 from orbital_rebalancer.training.algorithms.soap import ServerSoap
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 
@@ -167,6 +168,32 @@ def test_kfac_matches_the_natural_gradient_of_the_pooled_samples(max_factor_size
         vector = vector + momentum
         assert fleet.run_round(recipe).loss == pytest.approx(loss, rel=1e-3)
     assert_same_change(fleet, initial, vector)
+
+
+def test_kfac_without_output_factors_matches_the_svd_of_the_whitened_gradient():
+    fleet = Fleet()
+    recipe = Recipe(
+        algorithm="kfac",
+        logit_adjustment=0.0,
+        server_learning_rate=0.05,
+        statistics_share=1.0,
+        input_damping=0.05,
+        output_damping=0.0,
+    )
+    tiles, labels = np.concatenate(fleet.tiles), np.concatenate(fleet.labels)
+    initial, weights = get_parameters(fleet), torch.ones(len(labels)).double()
+    loss, gradient, inputs, tile_gradients = differentiate_loss(initial, tiles, labels)
+    steps = []
+    for index, layer_gradient in enumerate(split_layers(gradient)):
+        input_factor, _ = compute_factors(inputs[index], tile_gradients[index], weights)
+        whitening = torch.linalg.cholesky(damp_factor(input_factor, 0.05)).inverse()
+        left, values, right = torch.linalg.svd(whitening @ layer_gradient, full_matrices=False)
+        damping = ORTHOGONALIZATION_DAMPING * values.square().sum() / layer_gradient.shape[1]
+        gains = values / (values.square() + damping).sqrt()
+        scale = 0.05 * (loss / (gains @ values) / gains.norm()).sqrt()
+        steps.append((scale * whitening.T @ (left * gains) @ right).flatten())
+    fleet.run_round(recipe)
+    assert_same_change(fleet, initial, initial - torch.cat(steps))
 
 
 def test_local_kfac_matches_preconditioned_steps():

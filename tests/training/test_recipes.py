@@ -98,6 +98,13 @@ def test_example_algorithm_learns(load_recipes, monkeypatch):
     assert [fleet.run_round(recipe) for _ in range(8)][-1].recalls.mean() > 0.9
 
 
+def test_kfac_without_output_factors_learns_from_a_narrow_broadcast(load_recipes):
+    [recipe] = load_recipes("training.algorithm=kfac", "training.broadcast_bits=4")
+    assert recipe.output_damping == 0
+    fleet = Fleet(sample_counts=np.full((2, 3), 40))
+    assert [fleet.run_round(recipe) for _ in range(8)][-1].recalls.mean() > 0.9
+
+
 def test_rare_class_widens_automatic_updates_only():
     layout = ParameterLayout(8, 10, 1.0, ())
 

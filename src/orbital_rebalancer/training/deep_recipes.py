@@ -3,7 +3,7 @@
 from typing import Any
 
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, TWO_FACTOR_SETTINGS
 from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_SHALLOW_MATRIX_COUNT = 4
@@ -27,6 +27,7 @@ SOAP_SETTINGS = {
     "output_damping": 0.001,
 }
 KFAC_SETTINGS = {
+    **TWO_FACTOR_SETTINGS,
     "batch_size": 64,
     "update_bits": 12,
     "server_learning_rate": 0.06,

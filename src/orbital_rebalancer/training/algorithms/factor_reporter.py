@@ -35,7 +35,7 @@ class FactorReporter(ClientAlgorithm):
         estimator = FactorEstimator(self.recipe, len(batch))
         estimator.compute_gradient(replace(task), batch)
         task.model.parameters[:] = parameters  # restores the buffers
-        task.statistics |= estimator.pack_factors(self.layout)
+        task.statistics = estimator.pack_factors(self.layout) | task.statistics
         return change
 
     def get_batch_size(self, sample_count: int) -> int:
@@ -53,10 +53,12 @@ class FactorReporter(ClientAlgorithm):
 def ensure_factors(client: ClientAlgorithm) -> ClientAlgorithm:
     """Return a client that sends both factors, in the blocks that its recipe defines."""
     layout, recipe = client.layout, client.recipe
-    names = get_factor_shapes(layout, recipe).keys()
-    if recipe.output_damping and names <= client.get_statistic_shapes().keys():
+    has_factors = get_factor_shapes(layout, recipe).keys() <= client.get_statistic_shapes().keys()
+    if recipe.output_damping and has_factors:
         return client
-    recipe = msgspec.structs.replace(recipe, output_damping=1.0, max_factor_size=MAX_FACTOR_SIZE)
+    # The server of a client that sends input factors expects them in the recipe's own blocks.
+    max_size = recipe.max_factor_size if has_factors else MAX_FACTOR_SIZE
+    recipe = msgspec.structs.replace(recipe, output_damping=1.0, max_factor_size=max_size)
     return FactorReporter(layout, recipe, client)
 
 

@@ -6,6 +6,8 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray
 from orbital_rebalancer.training.algorithms.factors import (
+    INPUT_AXIS,
+    OUTPUT_AXIS,
     Block,
     FactorEstimator,
     apply_inverses,
@@ -13,6 +15,7 @@ from orbital_rebalancer.training.algorithms.factors import (
     get_factor_shapes,
     get_layer_ratio,
     list_blocks,
+    split_axis,
     unpack_factor,
 )
 from orbital_rebalancer.training.algorithms.gradient import OneGradient
@@ -24,6 +27,8 @@ FACTOR_RAMP_ROUNDS = 8
 """The factors change fastest at first, so their average lengthens with the steps."""
 MIN_WEIGHT_NORM = 1.0
 """Lets a matrix that starts at zero move despite max_relative_step."""
+ORTHOGONALIZATION_DAMPING = 0.15
+"""Added to the squared singular values, relative to their mean."""
 
 
 class KfacClient(OneGradient):
@@ -49,7 +54,11 @@ class KfacClient(OneGradient):
 
 
 class KfacServer(ServerOptimizer):
-    """Every matrix takes a natural-gradient step of the same length in the factors' metric."""
+    """Every matrix takes a natural-gradient step of the same length in the factors' metric.
+
+    With an output_damping of 0, satellites send no output factors, and the server orthogonalizes
+    the gradient in the metric of the input factor instead (journal/kfac-input-factors.md).
+    """
 
     is_normalized = True
 
@@ -72,14 +81,27 @@ class KfacServer(ServerOptimizer):
         blocks, change = list_blocks(matrix, self.recipe), matrix.read(task.change)
         inverses = {block.name: self._invert_factor(task, block) for block in blocks}
         direction = apply_inverses(change, blocks, inverses)
-        slope = abs(float(np.vdot(direction, change))) + 1e-20
         rate = task.learning_rate * get_layer_ratio(self.layout, self.recipe, matrix)
+        if output_blocks := self._list_orthogonalized_blocks(matrix):
+            direction, length = _orthogonalize_direction(direction, change, output_blocks)
+            slope = _compute_slope(direction, change)
+            # The geometric mean of a step of fixed length and Polyak's step.
+            scale = rate * math.sqrt(max(task.loss, 0) / (slope * length))
+        else:
+            slope = _compute_slope(direction, change)
+            scale = rate / math.sqrt(len(self.layout.matrices) * slope)
         # The metric vanishes with the loss, so a fixed length in it would grow without bound.
         # No step may predict more decrease than there is loss (Polyak's step size).
-        direction *= min(rate / math.sqrt(len(self.layout.matrices) * slope), task.loss / slope)
+        direction *= min(scale, task.loss / slope)
         weight_norm = max(float(np.linalg.norm(matrix.read(task.parameters))), MIN_WEIGHT_NORM)
         max_norm = self.recipe.max_relative_step * weight_norm
         return direction / max(1.0, float(np.linalg.norm(direction)) / max_norm)
+
+    def _list_orthogonalized_blocks(self, matrix: Matrix) -> tuple[Block, ...]:
+        """Return the blocks of the output axis if the satellites send only the input factor."""
+        if self.recipe.output_damping or not matrix.rows_per_tile:
+            return ()
+        return split_axis(matrix, OUTPUT_AXIS, self.recipe.max_factor_size)
 
     def _invert_factor(self, task: ServerTask, block: Block) -> Float32Array:
         recipe, triangle = self.recipe, task.statistics[block.name]
@@ -87,13 +109,45 @@ class KfacServer(ServerOptimizer):
         if decay := min(recipe.second_moment_decay, ramp):
             triangle = triangle + decay * (task.state[block.name] - triangle)
         task.state[block.name] = triangle
-        values, vectors = np.linalg.eigh(unpack_factor(triangle, block.size).astype(np.float64))
-        damping = (recipe.input_damping, recipe.output_damping)[block.axis] * abs(values.mean())
-        # A negative eigenvalue is rounding noise, so smaller ones than its size mean nothing.
-        values = np.maximum(values, 0) + max(damping, -values[0], 1e-12)
-        return np.asarray((vectors / values) @ vectors.T, np.float32)
+        damping = (recipe.input_damping, recipe.output_damping)[block.axis]
+        return _compute_inverse_power(unpack_factor(triangle, block.size), damping, 1)
 
     def count_flops(self) -> float:
         flops = count_factor_flops(self.layout, self.recipe)
         # An eigendecomposition and its product take 11 n^3 operations, an inversion 8/3 n^3.
-        return 33 / 8 * flops.inversion + flops.application + super().count_flops()
+        orthogonalization = sum(
+            block.size**2 * (11 * block.size + 6 * matrix.shape[INPUT_AXIS])
+            for matrix in self.layout.matrices
+            for block in self._list_orthogonalized_blocks(matrix)
+        )
+        preconditioning = 33 / 8 * flops.inversion + flops.application
+        return preconditioning + orthogonalization + super().count_flops()
+
+
+def _compute_slope(direction: Float32Array, change: Float32Array) -> float:
+    return abs(float(np.vdot(direction, change))) + 1e-20
+
+
+def _compute_inverse_power(factor: Float32Array, damping: float, power: float) -> Float32Array:
+    """Return the damped factor to the -power. damping is relative to the mean eigenvalue."""
+    values, vectors = np.linalg.eigh(factor.astype(np.float64))
+    # A negative eigenvalue is rounding noise, so smaller ones than its size mean nothing.
+    values = np.maximum(values, 0) + max(damping * abs(values.mean()), -values[0], 1e-12)
+    return np.asarray((vectors / values**power) @ vectors.T, np.float32)
+
+
+def _orthogonalize_direction(
+    direction: Float32Array, change: Float32Array, blocks: tuple[Block, ...]
+) -> tuple[Float32Array, float]:
+    """Equalize the large singular values that direction = A^-1 change has in the metric of A.
+
+    Return the result, and its length in that metric.
+    """
+    inverse_roots = {
+        block.name: _compute_inverse_power(
+            direction[:, block.indices].T @ change[:, block.indices], ORTHOGONALIZATION_DAMPING, 0.5
+        )
+        for block in blocks
+    }
+    result = apply_inverses(direction, blocks, inverse_roots)
+    return result, math.sqrt(_compute_slope(result, apply_inverses(change, blocks, inverse_roots)))

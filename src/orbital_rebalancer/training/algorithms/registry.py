@@ -16,6 +16,13 @@ from orbital_rebalancer.training.algorithms.soap import ServerSoap
 
 WHITENING_SETTINGS = {"whitening_power": 0.4, "initial_scale": 0.45}
 """What training.whitening turns on or off."""
+TWO_FACTOR_SETTINGS = {
+    **WHITENING_SETTINGS,
+    "initial_scale": 0.8,
+    "average_ramp": 9,
+    "pooled_weight": 2.0,
+}
+"""What the recipes of kfac with an output_damping above 0 have in common."""
 
 ALGORITHMS = {
     "fedavg": Algorithm(LocalSgd, ServerMomentum, {"server_momentum": 0.0}),
@@ -33,27 +40,29 @@ ALGORITHMS = {
         KfacClient,
         KfacServer,
         {
-            **WHITENING_SETTINGS,
-            "initial_scale": 0.8,
+            "whitening_power": 0.44,
+            "initial_scale": 0.7,
             "replay_share": 0.6,
-            "update_bits": 10,
+            "update_bits": 12,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
-            "server_learning_rate": 0.11,
-            "server_momentum": 0.43,
+            "server_learning_rate": 0.3,
+            "server_momentum": 0.45,
             "second_moment_decay": 0.9,
-            "weight_decay": 0.12,
-            "rate_decay": 0.12,
+            "weight_decay": 0.04,
+            "rate_decay": 0.07,
             "rate_decay_power": 0.5,
             "average_decay": 0.9,
-            "first_layer_ratio": 0.7,
-            "last_layer_ratio": 0.85,
+            "average_ramp": 15,
+            "first_layer_ratio": 0.55,
+            "last_layer_ratio": 0.8,
             "vector_ratio": 0.2,
             "max_factor_size": 65,
-            "statistics_share": 0.3,
-            "input_damping": 0.0005,
-            "output_damping": 0.2,
-            "max_relative_step": 0.65,
+            "statistics_share": 0.25,
+            "pooled_weight": 2.7,
+            "input_damping": 0.0012,
+            "output_damping": 0.0,
+            "max_relative_step": 0.33,
         },
     ),
     "shampoo": Algorithm(
