@@ -11,13 +11,11 @@ from orbital_rebalancer.planning.scheduling.links import Links
 def route_to_nearest(demand: Demand, links: Links) -> list[Route]:
     """Give each request to the nearest satellite that offers its class."""
     requests, offers = demand.request_counts.sum(2), demand.offer_counts.sum(2)
-    routes = []
+    paths, routes = ShortestPaths(links, 1 / links.rate_bps, len(offers)), []
     for class_index in np.flatnonzero(requests.any(0) & offers.any(0)).tolist():
-        paths = ShortestPaths(
-            links, 1 / links.rate_bps, np.flatnonzero(offers[:, class_index]), len(offers)
-        )
+        roots = tuple(np.flatnonzero(offers[:, class_index]).tolist())
         for target in np.flatnonzero(requests[:, class_index]).tolist():
-            source, contacts = paths.trace_path(target)
+            source, contacts = paths.trace_path(roots, target)
             tile_count = int(min(requests[target, class_index], offers[source, class_index]))
             if contacts and tile_count:
                 offers[source, class_index] -= tile_count

@@ -1,6 +1,5 @@
 """The order in which partial tiles and the routes of a flow plan get one epoch's link time."""
 
-from functools import cache
 from itertools import takewhile
 
 import numpy as np
@@ -15,25 +14,19 @@ from orbital_rebalancer.planning.routing.state import RoutingState
 def continue_transfers(state: RoutingState, reservations: Reservations) -> None:
     """Continue each transfer, oldest first, on its last route or else on the shortest one."""
     transfers, channels = state.open_transfers, reservations.channels
-    stations = np.arange(len(state.held_counts), reservations.node_count)
-
-    @cache
-    def search_paths(source: int) -> ShortestPaths:
-        roots = stations if source in stations else np.array([source])
-        is_free = reservations.sum_free_seconds() > 0
-        links, costs = reservations.links.select(is_free), reservations.costs.tile_s[is_free]
-        return ShortestPaths(links, costs, roots, reservations.node_count)
-
     rows = transfers.rows[transfers.is_incomplete]
-    is_idle = ~np.isin(rows["id"], transfers.spans["transfer_id"])
-    rows = rows[is_idle & (state.window_end_s > state.start_s)[rows["target"]]]
+    rows = rows[~np.isin(rows["id"], transfers.spans["transfer_id"])]
+    stations = range(len(state.held_counts), reservations.node_count)
+    links = reservations.links.select(reservations.sum_free_seconds() > 0)
+    rows = rows[np.isin(rows["target"], links.target)]
+    paths = ShortestPaths(links, 1 / links.rate_bps, reservations.node_count)
     columns = ["id", "source", "target", "class_index", "reserved_count"]
     for transfer_id, source, target, class_index, first in rows[columns].tolist():
         contacts = transfers.routes.get(transfer_id, ())
         is_open = bool(contacts) and all(contact in channels for contact in contacts)
         # The model changes uplinks from round to round. A move waits for its own route instead.
         if not is_open or (source in stations and not channels[contacts[0]].gaps):
-            _, contacts = search_paths(source).trace_path(target)
+            _, contacts = paths.trace_path(stations if source in stations else [source], target)
         if contacts:
             path = [channels[contact] for contact in contacts]
             reservations.continue_transfer(path, class_index, transfer_id, first)

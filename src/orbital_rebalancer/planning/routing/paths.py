@@ -1,5 +1,8 @@
 """Shortest paths over links."""
 
+from collections.abc import Sequence
+from functools import cache, partial
+
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
@@ -19,21 +22,20 @@ def build_graph(
 
 
 class ShortestPaths:
-    """The shortest path to every node from the nearest of several roots."""
+    """Shortest paths over links. Each set of roots is searched once."""
 
-    def __init__(self, links: Links, costs: FloatArray, roots: IntArray, node_count: int) -> None:
+    def __init__(self, links: Links, costs: FloatArray, node_count: int) -> None:
         graph = build_graph(links.source, links.target, costs, node_count)
-        predecessors = dijkstra(graph, indices=roots, return_predecessors=True, min_only=True)[1]
-        tree = np.flatnonzero(predecessors[links.target] == links.source)
+        search = partial(dijkstra, graph, return_predecessors=True, min_only=True)
+        self._find_predecessors = cache(lambda roots: search(indices=roots)[1])
         # Of parallel links, the cheapest comes last and so remains in the dictionary.
-        tree_links = links.select(tree[np.argsort(-costs[tree], kind="stable")])
-        steps = zip(tree_links.source.tolist(), tree_links.contact.tolist(), strict=True)
-        self._steps = dict(zip(tree_links.target.tolist(), steps, strict=True))
+        rows = np.column_stack(links[:3])[np.argsort(-costs, kind="stable")].tolist()
+        self._contacts = {(source, target): contact for contact, source, target in rows}
 
-    def trace_path(self, node: int) -> tuple[int, tuple[int, ...]]:
-        """Return the root and the contacts from it to node; no contacts if it is unreachable."""
-        contacts = []
-        while node in self._steps:
-            node, contact = self._steps[node]
-            contacts.append(contact)
+    def trace_path(self, roots: Sequence[int], node: int) -> tuple[int, tuple[int, ...]]:
+        """Return the nearest of roots and the contacts from it to node; none if unreachable."""
+        predecessors, contacts = self._find_predecessors(tuple(roots)), []
+        while (source := int(predecessors[node])) >= 0:
+            contacts.append(self._contacts[source, node])
+            node = source
         return node, tuple(reversed(contacts))

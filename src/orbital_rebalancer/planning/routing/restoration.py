@@ -29,18 +29,18 @@ def restore_missing_tiles(
     state = msgspec.structs.replace(state, missing_counts=missing_counts)
     links, channels = reservations.links, reservations.channels
     node_count, costs = reservations.node_count, reservations.costs
-    stations = np.arange(len(held_counts), node_count)
+    stations = range(len(held_counts), node_count)
     for _ in range(MAX_PASS_COUNT):
         # A relay pays for two hops.
         affordable_counts = costs.count_affordable(links, np.array(reservations.energies_wh) / 2)
         capacities = np.minimum(reservations.sum_free_seconds() / costs.tile_s, affordable_counts)
         is_open = capacities * costs.tile_s >= 2 * reservations.min_spans_s
-        paths = ShortestPaths(links.select(is_open), 1 / capacities[is_open], stations, node_count)
+        paths = ShortestPaths(links.select(is_open), 1 / capacities[is_open], node_count)
         contact_capacities = dict(zip(links.contact.tolist(), capacities.tolist(), strict=True))
         restored_count = 0
         targets = np.flatnonzero(missing_counts.any(1))
         for target in targets[np.argsort(held_counts[targets].sum(1), kind="stable")].tolist():
-            _, contacts = paths.trace_path(target)
+            _, contacts = paths.trace_path(stations, target)
             if not contacts:
                 continue
             path = [channels[contact] for contact in contacts]
