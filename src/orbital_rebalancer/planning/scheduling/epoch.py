@@ -25,7 +25,7 @@ from orbital_rebalancer.planning.scheduling.candidates import (
 from orbital_rebalancer.planning.scheduling.control_size import has_control_capacity, reserve_sizes
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
-from orbital_rebalancer.planning.scheduling.round_shape import CONNECTED_SHARE, choose_candidate
+from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration, reserve_roles
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -33,6 +33,9 @@ from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
+
+CONNECTED_SHARE = 0.95
+"""No longer wait is tried once the model reaches this share of the satellites."""
 
 MAX_REROUTE_COUNT = 12
 """Attempts to route around relays over their energy budget before an epoch has no round."""

@@ -17,9 +17,6 @@ ROUND_COUNT_EXPONENT = 1.05
 MIN_SAMPLE_COUNT = 48
 """A smaller round costs more, because the predictor is not fitted to it."""
 
-CONNECTED_SHARE = 0.95
-"""If a ground-led round reaches fewer satellites, a much longer one may be better."""
-
 TIGHT_RATIO = 1.01
 """Margin of a deadline over the time that nearly all trainers need."""
 
@@ -43,10 +40,7 @@ def choose_candidate(builder: CandidateBuilder, previous_s: float) -> Candidate 
         return None
     training, (lowest_s, highest_s) = builder.training, builder.compute_duration_range()
     start_s = min(max(previous_s + builder.sample_s / 2, lowest_s), highest_s)
-    start = builder.build_candidate(start_s)
     is_local = previous_s > 0 and builder.has_participation(start_s)
-    if builder.search.snapshot.leader is None:
-        is_local &= start.forest.trains.sum() >= CONNECTED_SHARE * builder.search.may_join.sum()
     if not is_local and (training.min_participation, training.samples_per_round) != ("auto",) * 2:
         builder.exclude_late_returns()
     if training.samples_per_round != "auto":
@@ -54,7 +48,7 @@ def choose_candidate(builder: CandidateBuilder, previous_s: float) -> Candidate 
         if duration_s := find_duration(partial(_count_complete, builder), quota_s, highest_s):
             return builder.build_candidate(duration_s)
     elif is_local:
-        return _search_local_minimum(builder, start, highest_s)
+        return _search_local_minimum(builder, builder.build_candidate(start_s), highest_s)
     if not (duration_s := find_duration(builder.has_participation, lowest_s, highest_s)):
         return None
     best = builder.build_candidate(duration_s)
