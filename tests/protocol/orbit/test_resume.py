@@ -14,8 +14,9 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.protocol.messages import Tag, Tick
-from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.log import Commit, Succession
+from orbital_rebalancer.protocol.orbit import orbit_leader
+from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.log import Commit, Plan, Succession
 
 STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""
@@ -101,3 +102,20 @@ def test_reservations_of_another_fork_occupy_a_satellite_after_a_restart(tmp_pat
     cluster.satellites[1] = cluster.start_satellite(1)
     cluster.run_until_epoch(3)
     assert list_records(cluster, Commit)[2].reported.tolist() == [True, False, True, True]
+
+
+def test_rewound_plan_keeps_its_hash_after_an_upgrade_has_added_a_field(tmp_path, monkeypatch):
+    def encode_without_field(record):
+        fields = build_decoder(dict).decode(encode(record))
+        fields.get("schedule", {}).pop("path_search_s", None)
+        return encode(fields)
+
+    cluster = build_cluster(build_mesh_job(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setattr(orbit_leader, "encode", encode_without_field)
+        while len(list_records(cluster, Plan)) < 2:
+            cluster.run_step()
+    cluster.restart_job()
+    cluster.run_until_epoch(3)
+    assert [plan.epoch for plan in list_records(cluster, Plan)][:3] == [1, 2, 3]
+    assert get_violation_codes(cluster) == set()

@@ -129,8 +129,10 @@ class OrbitLeader:
             if not isinstance(result, Plan):
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
+        # Encoding a rewound plan again would change its hash if Plan has gained a field since.
+        payload, tag = call.entries[0] if journaled else encode(plan), Tag(term, plan.epoch, 0)
         try:
-            tenure.stop = yield from self._run_plan(plan, Tag(term, plan.epoch, 0), slot, journaled)
+            tenure.stop = yield from self._run_plan(plan, payload, tag, slot, journaled)
         except DivergenceError as error:
             tenure.stop = "diverged", str(error)
         return True
@@ -215,7 +217,7 @@ class OrbitLeader:
         )
 
     def _run_plan(
-        self, plan: Plan, tag: Tag, slot: int, journaled: list[LogRecord]
+        self, plan: Plan, payload: bytes, tag: Tag, slot: int, journaled: list[LogRecord]
     ) -> Effects[Stop | None]:
         """journaled holds what an interrupted execution of plan has appended."""
         config, replica, tenure, schedule = self._config, self._replica, self._tenure, plan.schedule
@@ -227,7 +229,7 @@ class OrbitLeader:
         predicted = predict_commit(config.energy, corrected, plan)
         self._outbox.reserve_energy(predicted.energy_wh)
         yield from self._outbox.report_progress(schedule.deadline_s)
-        append_entry(replica, payload := encode(plan))
+        append_entry(replica, payload)
         takeovers_s = yield from self._outbox.replicate_plan(plan, self.last_sum)
         tenure.due_s, self.last_sum = schedule.deadline_s, b""
         next_state = replace_fields(
