@@ -7,7 +7,7 @@ from planning.scheduling_worlds import build_profile, build_sgd_predictor
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.prediction.defaults import GENERIC_ERROR_MODEL
 from orbital_rebalancer.prediction.placements import predict_held_rounds
-from orbital_rebalancer.prediction.predictor import build_predictor
+from orbital_rebalancer.prediction.predictor import bind_held_counts, build_predictor
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario, TrainingSettings
 from orbital_rebalancer.training.recipes import build_recipe
@@ -46,6 +46,23 @@ def test_a_class_recall_target_counts_only_if_it_is_the_harder_one():
         for recall in (None, 0.3, 0.7)
     ]
     assert rounds[0] == rounds[1] < rounds[2] / 2
+
+
+def test_one_scarce_class_costs_more_with_a_class_recall_target():
+    held = np.array([[1] + [500] * 9] * 4)
+    mean_rounds = predict_shampoo_rounds(held, 50, target_accuracy=0.8)
+    recall_rounds = predict_shampoo_rounds(held, 50, target_accuracy=0.75, target_class_recall=0.6)
+    assert recall_rounds > 2 * mean_rounds
+
+
+def test_a_job_that_overruns_its_prediction_needs_more_distinct_tiles():
+    predictor, samples = build_image_predictor(), np.full((20, 10), 4.0)
+    few, many = (
+        [bind_held_counts(predictor, held, overrun).predict_rounds(samples) for overrun in (1, 3)]
+        for held in (samples, 1000 * samples)
+    )
+    assert few[1] > 2 * few[0]
+    assert many[1] == pytest.approx(many[0], rel=0.01)
 
 
 def test_absent_classes_and_satellites_with_one_class_cost_rounds():

@@ -17,8 +17,9 @@ from planning.scheduling_worlds import (
     run_epochs,
 )
 
-from orbital_rebalancer.planning.cost_model import select_trainers
+from orbital_rebalancer.planning.cost_model import STOCK, select_trainers
 from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.runs.inputs import load_inputs
@@ -142,23 +143,15 @@ def test_time_without_energy_is_reported_as_such():
     assert time_use.energy_wait_s > 2 * time_use.arithmetic_s
 
 
-def test_a_lease_to_a_small_cohort_needs_a_larger_gain():
-    risks = []
-    for terminal_count in 4, 1:
-        planner = build_planner(*build_walker_case(AUTO | {"links.terminal_count": terminal_count}))
-        snapshot = planner.build_initial_snapshot()
-        search = planner.strategy.build_search(snapshot, planner.restore_state(snapshot), 0.0)
-        action = search.list_unmoved_actions(True)[0]
-        risks.append(search.compute_cost(action) - np.log(search.predict_outcome(action).time_s))
-    assert risks[1] > risks[0] + np.log(1.4)
-
-
 def test_tiles_that_travel_with_the_leader_count_for_its_lease():
     overrides = {"data.source": "synthetic", "training.target_accuracy": 0.92}
     scenario = load_scenario(
         Path(__file__).parents[2] / "examples/orbit.toml", overrides, ["pairwise"]
     )
-    assert decide_first(scenario, build_world(scenario), build_shard_counts(600)).action.is_in_orbit
+    assert (
+        decide_first(scenario, build_world(scenario), build_shard_counts(600)).action.target_name
+        == STOCK
+    )
 
 
 def test_a_few_selected_trainers_hold_every_class():
@@ -173,12 +166,15 @@ def test_time_before_the_first_contact_is_reported_as_waiting():
 
 
 def test_trainers_that_have_exhausted_their_tiles_wait_for_others():
-    contacts = connect_pairs([(3, 0)]) + connect_pairs([(3, 1), (3, 2)], 9000)
+    contacts = connect_pairs([(3, 0)]) + connect_pairs([(3, 1), (3, 2)], 900)
     overrides = GROUND | {"training.algorithm": "shampoo", "training.max_contact_wait_s": 10}
-    schedules, _ = run_epochs(*build_table_world(3, contacts, overrides), np.full((3, 10), 2), 140)
-    trainer_counts = [len(schedule.training) for schedule in schedules]
-    assert 60 <= trainer_counts.count(1) < 70
-    assert trainer_counts[-1] == 3
+    schedules, _ = run_epochs(*build_table_world(3, contacts, overrides), np.full((3, 10), 2), 320)
+    rounds = [schedule for schedule in schedules if len(schedule.training)]
+    starts_s = np.array([schedule.start_s for schedule in rounds if len(schedule.training) == 1])
+    assert starts_s[59] < 1.1 * starts_s[58]
+    # Later rounds only make further versions, at growing intervals.
+    assert len(starts_s) > 63 and (starts_s[62:] > 1.25 * starts_s[61:-1]).all()
+    assert len(rounds[-1].training) == 3
 
 
 def test_a_cohort_in_orbit_waits_for_classes_without_which_it_makes_no_progress():
@@ -201,7 +197,7 @@ def test_the_lease_of_a_pretrained_model_waits_for_its_weights():
 
 def test_a_fixed_policy_leads_from_orbit_if_ground_rounds_would_outlast_a_pass():
     overrides = {
-        "planner.policy": "full",
+        "planner.policy": "none",
         "training.aggregator": "auto",
         "training.tiles_per_s": 50,
         "data.tile_bytes": 27e6,
@@ -213,3 +209,43 @@ def test_a_fixed_policy_leads_from_orbit_if_ground_rounds_would_outlast_a_pass()
     }
     inputs = load_inputs(load_scenario(None, overrides))
     assert decide_first(inputs.scenario, inputs.world, inputs.label_counts).action.is_in_orbit
+
+
+def test_a_leader_does_not_train_alone_because_a_model_hop_outlasts_its_last_round():
+    contacts = connect_pairs([(2, 0)]) + connect_pairs([(0, 1)], rate_bps=1e7)
+    overrides = {"training.aggregator": "orbit", "planner.policy": "none"}
+    overrides |= {"training.algorithm": "shampoo", "training.tiles_per_s": 500}
+    scenario, world = build_table_world(2, contacts, AUTO | overrides)
+    planner = build_planner(scenario, world, [[20] * 10, [2000] * 10])
+    snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
+    state = planner.restore_state(snapshot)
+    state.round_s, state.path = 1.0, LeaderPath((0.0,), (0,), expiry_s=1e4)
+    state.adopt_decision(planner.strategy.decide(snapshot, state), 0.0)
+    snapshot = msgspec.structs.replace(snapshot, planner_state=state.to_bytes())
+    assert len(planner.schedule_epoch(snapshot).training) == 2
+
+
+def test_a_round_does_not_wait_for_the_return_of_a_class_that_has_just_trained():
+    contacts = connect_pairs([(2, 0)]) + connect_pairs([(2, 1)], 0, 20)
+    contacts += [(2, 1, 20, 25, 1e9), *connect_pairs([(2, 1)], 250)]
+    overrides = GROUND | {"training.algorithm": "shampoo", "training.tiles_per_s": 500}
+    label_counts = np.array([[2000] * 9 + [0], [2000] * 10])
+    schedules, _ = run_epochs(*build_table_world(2, contacts, overrides), label_counts, 20)
+    assert next(epoch for epoch in schedules if epoch.deadline_s > 20).deadline_s < 30
+
+
+def test_the_first_move_needs_a_gain_above_the_error_of_the_cost_model():
+    counts, gains = np.where(np.arange(60)[:, None] < 18, WATER_ONLY_COUNTS[1], 2000), []
+    for tile_bytes in np.arange(2e9, 7e9, 5e8).tolist():
+        overrides = {"data.tile_bytes": tile_bytes, "data.storage_bytes": 1e16}
+        decision = decide_first(*build_walker_case(SLOW_ARITHMETIC | overrides)[:2], counts)
+        gains += [decision.unmoved_s / decision.outcome.time_s] if decision.reason else []
+    assert 1.05 < min(gains) < 1.1
+
+
+def test_a_leader_stops_training_long_after_the_predicted_end_until_it_gets_accuracies():
+    overrides = {"training.aggregator": "orbit", "training.algorithm": "shampoo"}
+    overrides |= {"training.target_accuracy": 0.6, "training.samples_per_round": 2000}
+    case = build_table_world(1, connect_pairs([(1, 0)], end_s=2e4), AUTO | overrides)
+    _, snapshots = run_epochs(*case, np.full((1, 10), 20_000), 200)
+    assert 9 < decode_state(snapshots[-1]).progress.progress < 12

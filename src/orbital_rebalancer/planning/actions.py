@@ -1,6 +1,7 @@
 """What the search chooses between, and what it predicts for a choice."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -9,6 +10,10 @@ from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.training.cost import RoundCost
+
+HOP_LATENCY_S = 0.01
+"""Light time of one hop, there and back. A cohort of n satellites is sqrt(n) hops deep."""
 
 
 class TrainingOption(NamedTuple):
@@ -17,6 +22,13 @@ class TrainingOption(NamedTuple):
     recipe: Recipe
     predictor: Predictor
     demand: RoundDemand
+
+
+def estimate_link_time(cost: RoundCost, cohort_size: float, rates_bps: Sequence[float]) -> float:
+    """Return the seconds that a round spends on links, at the rates of its broadcast and sums."""
+    sum_bits = cost.update_bits + cost.carry_bits * math.log2(cohort_size)
+    latency_s = HOP_LATENCY_S * math.sqrt(cohort_size)
+    return latency_s + cost.broadcast_bits / rates_bps[0] + sum_bits / rates_bps[-1]
 
 
 class Action(NamedTuple):
@@ -32,6 +44,8 @@ class Action(NamedTuple):
     """Tiles of every class that the satellite with the most samples to draw is raised to."""
     target_name: str | None = None
     """Names a fixed placement to move towards instead, up to floor_count if that is set."""
+    is_direct: bool = False
+    """Whether rounds avoid the inter-satellite links, and so have fewer trainers."""
 
 
 class Outcome(NamedTuple):
@@ -46,6 +60,8 @@ class Outcome(NamedTuple):
     transfer_wh: float = 0.0
     delivery_s: float = 0.0
     receiver_count: int = 0
+    expected_s: float = math.inf
+    """The geometric mean of time_s over the predictor's error. A longer job may miss a pass."""
 
     @property
     def energy_wh(self) -> float:
@@ -66,4 +82,10 @@ class Decision(msgspec.Struct, frozen=True):
     turnover: float = 1.0
     reason: MoveReason | None = None
     """Set if moving saves time."""
+    progress: float = 0.0
+    """The job's progress at search_s."""
+    due_s: float = math.inf
+    """When the job should have ended at the latest, as the ground last predicted."""
+    ends_lease: bool = False
+    """Whether the ground leads the rest of the job, because a lease has proved slow."""
     search_s: float | None = None

@@ -2,7 +2,6 @@
 
 from functools import cached_property
 from itertools import pairwise
-from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -13,32 +12,31 @@ from orbital_rebalancer.planning.timeline import Timeline
 from orbital_rebalancer.planning.tuning import TUNING
 
 
-class Mesh(NamedTuple):
-    """The satellites that are in the cohort at some time of a period."""
-
-    satellites: IntArray
-    bits: csr_array
-    """[target, source]: what their links can carry meanwhile."""
-
-
 class Cohorts:
     """The cohort is the leader's component or, without a path, every component with an uplink.
 
-    The time in which it is not empty is cut into periods. The first are the shortest, since later
-    searches can still react to later contacts.
+    With is_direct, it has only the leader or the satellites with an uplink. The time in which it is
+    not empty is cut into periods. The first are the shortest, since later searches can still react.
     """
 
-    def __init__(self, timeline: Timeline, path: LeaderPath | None) -> None:
-        self.timeline, times_s = timeline, timeline.bounds_s
+    def __init__(self, timeline: Timeline, path: LeaderPath | None, is_direct: bool) -> None:
+        self.timeline, self.path, self.is_direct = timeline, path, is_direct
+        times_s = timeline.bounds_s
         self._slot_s = max(float(times_s[1] - times_s[0]), 1e-9)
         is_root = timeline.uplink_bps > 0
         if path is not None:
             leaders = path.get_leaders(times_s[:-1] + self._slot_s / 2)
             is_root = leaders[:, None] == np.arange(is_root.shape[1])
-        self.is_member = timeline.sum_components(is_root.astype(float)) > 0
+        self.is_member = (
+            is_root if is_direct else timeline.sum_components(is_root.astype(float)) > 0
+        )
         self._slot_counts = self.is_member.cumsum(0, np.int32)
         self._active_s = self._slot_s * np.append(0, self.is_member.any(1).cumsum())
         self.active_bounds_s = self._active_s[-1] * np.linspace(0, 1, TUNING.period_count + 1) ** 2
+        self.bounds_s = list(map(self.get_time, self.active_bounds_s))
+        self.mean_size = float(max(self.is_member.sum(), 1) / max(self.is_member.any(1).sum(), 1))
+        self.turnover = float(max(self.is_member.any(0).sum() / self.mean_size, 1))
+        """The satellites that are in the cohort at some time, relative to those at one time."""
 
     def get_time(self, active_s: float) -> float:
         """Return the mission time by which the cohort has not been empty for active_s."""
@@ -63,17 +61,16 @@ class Cohorts:
         return np.asarray(samples / max(samples.max(), 1e-30))
 
     @cached_property
-    def meshes(self) -> list[Mesh]:
-        """One for each period."""
-        edges, count = self.timeline.graph.tocoo(), self.is_member.shape[1]
-        bounds_s, meshes = list(map(self.get_time, self.active_bounds_s)), []
+    def meshes(self) -> list[tuple[IntArray, csr_array]]:
+        """Per period: the satellites in the cohort, and their links' bits[target, source]."""
+        edges, count, meshes = self.timeline.graph.tocoo(), self.is_member.shape[1], []
         slots, rates_bps = edges.row // count, edges.data * self.is_member.ravel()[edges.row]
-        for start_s, end_s in pairwise(bounds_s):
+        for start_s, end_s in pairwise(self.bounds_s):
             bits = rates_bps * np.diff(self.timeline.bounds_s.clip(start_s, end_s))[slots]
             rows = np.flatnonzero(bits)
             satellites, ends = np.unique(
                 np.append(edges.row[rows], edges.col[rows]) % count, return_inverse=True
             )
             graph = csr_array((bits[rows], ends.reshape(2, -1)), shape=(len(satellites),) * 2)
-            meshes.append(Mesh(satellites, graph))
+            meshes.append((satellites, graph))
         return meshes

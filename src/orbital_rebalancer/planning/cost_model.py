@@ -2,22 +2,27 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
+from statistics import geometric_mean
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.actions import Action, Outcome, TrainingOption
+from orbital_rebalancer.planning.actions import Action, Outcome, TrainingOption, estimate_link_time
 from orbital_rebalancer.planning.cohorts import Cohorts
 from orbital_rebalancer.planning.leader_path import compute_downlink_times
 from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO
 from orbital_rebalancer.planning.moves import estimate_delivery
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration
+from orbital_rebalancer.planning.snapshots import estimate_arrival
 from orbital_rebalancer.planning.tuning import TUNING
+from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.prediction.progress import limit_progress
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -30,6 +35,18 @@ MIN_TRAINER_COUNT = 8
 
 IDEAL = "ideal"
 """As Action.target_name: every satellite holds max_floor_counts, at once and at no cost."""
+
+STOCK = "stock"
+"""As Action.target_name: tiles travel with the leader, at the pace that its path predicts."""
+
+LENGTH_RATIOS = 0.69, 0.9, 1.11, 1.45
+"""Equally likely ratios of a job's real to its predicted rounds: the middles of the quartiles."""
+SLACK_WEIGHT = 0.05
+"""Weight of the training time itself. Of two actions that make the same pass, one is safer."""
+LEADER_LINK_COUNT = 3
+"""A leader pays for that many trainers' model traffic: for children, standbys and checkpoints."""
+MAX_GAP_S = 3840.0
+"""A longer wait for a station counts as this, because distant contacts are slow to generate."""
 
 
 def select_trainers(held_counts: IntArray, share: float) -> BoolArray:
@@ -56,7 +73,7 @@ def count_distinct_tiles(
     return np.asarray(held_counts + (turnover - 1) * np.minimum(held_counts, initial_counts))
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class CostModel:
     """The model of one snapshot and one aggregator."""
 
@@ -70,19 +87,31 @@ class CostModel:
     remaining_progress: Mapping[int, float]
     """Per candidate option: the remaining rounds, as a share of those predicted for a whole job."""
     missed_progress: Sequence[float]
-    fixed_targets: Mapping[str, IntArray]
+    fixed_targets: dict[str, IntArray]
     planning_s: float
+    overrun: float
+    option_index: int
+    """The option that is training."""
 
     def predict_outcome(self, action: Action) -> Outcome:
         """Roll the placement, the batteries and the progress forward, period by period."""
         option, start_s = self.options[action.option_index], self.snapshot.time_s
-        link_s, round_s = self._estimate_round(action)
+        (cost, _, server_s), path = option.demand[:3], self.cohorts.path
+        if path and action.target_name == STOCK:
+            ideal = self.predict_outcome(action._replace(target_name=IDEAL))
+            time_s = max(path.finish_s - start_s, ideal.time_s)
+            return ideal._replace(time_s=time_s, expected_s=time_s)
+        server_s = compute_step_duration(self.scenario, cost) if path else server_s
+        link_s = estimate_link_time(cost, self.cohorts.mean_size, self._rates_bps[:2])
+        training_s = float(compute_work(cost, action.sample_total)) / self._tiles_per_s
+        round_s, turnover = link_s + server_s + training_s, self.cohorts.turnover
         counts = first_counts = self.snapshot.held_counts.astype(np.float64)
         if action.target_name == IDEAL:
             counts = first_counts = np.broadcast_to(self.max_floor_counts, counts.shape)
         is_trainer = select_trainers(self.snapshot.held_counts, action.trainer_share)
-        cost = option.demand.cost
         radio_wh = self._bit_wh * (cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits)
+        leader_wh = server_s * self.world.energy.compute_w.mean() / HOUR_S + 1e-30
+        leader_wh += min(self.cohorts.mean_size - 1, LEADER_LINK_COUNT) * radio_wh.mean()
         radio_wh = radio_wh / is_trainer.mean() ** 0.15  # Sparse trainers need relays.
         remaining, spent_wh = self.remaining_progress[action.option_index], np.zeros(len(counts))
         has_move = action.floor_count or action.target_name in self.fixed_targets
@@ -100,14 +129,14 @@ class CostModel:
                 samples = compute_expected_samples(
                     counts, totals, self.scenario.training.get_sampler(option.recipe.algorithm)
                 )
-                distinct_counts = count_distinct_tiles(counts, self.initial_counts, self.turnover)
-                predictor = bind_held_counts(option.predictor, distinct_counts)
+                distinct_counts = count_distinct_tiles(counts, self.initial_counts, turnover)
+                predictor = bind_held_counts(option.predictor, distinct_counts, self.overrun)
                 last = counts, totals, predictor.predict_rounds(samples) if samples.any() else 1e30
             return last[2]
 
         for period, (first_s, last_s) in enumerate(pairwise(self.cohorts.active_bounds_s.tolist())):
             duration_s, earlier_counts, unmoved_share = last_s - first_s, counts, 0.0
-            if last_s > self.planning_s and has_move:
+            if last_s > self.planning_s and has_move and sums[-1][0] < remaining:
                 counts, energy_wh, time_share = self._predict_move(action, period, counts, spent_wh)
                 if counts is not earlier_counts:
                     delay_s = max(self.planning_s + round_s - first_s, 0)
@@ -119,7 +148,8 @@ class CostModel:
             presence = self.cohorts.measure_presence(middle_s, round_s)
             presence *= is_trainer & (presence * round_s >= link_s / 2)
             totals = np.minimum(self.count_samples(action, presence), np.einsum("nc->n", counts))
-            round_count = duration_s / round_s
+            affordable_count = max(self._leaders_wh[period] / leader_wh - sums[-1][2], 0)
+            round_count = min(duration_s / round_s, affordable_count)
             energy_wh = compute_work(cost, totals) * self.budget.sample_wh + radio_wh * (totals > 0)
             energy_wh = round_count * energy_wh + 1e-30
             duty = ((self._spare_wh[period] - spent_wh) / energy_wh).clip(0, 1)
@@ -138,23 +168,25 @@ class CostModel:
             )
             work = round_count, duty @ energy_wh, round_count * (duty @ totals)
             sums.append(sums[-1] + (progress, duration_s, *work))
-            if sums[-1][0] >= remaining:
+            if sums[-1][0] >= LENGTH_RATIOS[-1] * remaining:
                 break
-        # A job that outlasts the timeline goes on as in its later periods.
-        step = sums[-1] - sums[-2 if sums[-1][0] >= remaining else len(sums) // 2]
-        if step[0] < 1e-20:
+        else:  # A job that outlasts the timeline goes on as in its later periods.
+            sums.append(sums[-1] + 1e12 * (sums[-1] - sums[len(sums) // 2]))
+        if sums[-1][0] < LENGTH_RATIOS[-1] * remaining:
             return Outcome(round_s=round_s)
-        _, active_s, *final = sums[-1] + step * (remaining - sums[-1][0]) / step[0]
-        ratio = max(active_s / self.cohorts.active_bounds_s[-1], 1)
-        time_s = ratio * (self.cohorts.get_time(active_s) - start_s)
-        time_s += action.is_in_orbit and self._lease_s
-        values = time_s, *final, round_s, tile_count, transfer_wh, delivery_s
-        return Outcome._make((*map(float, values), int((counts > first_counts).any(1).sum())))
+        progresses, active_s, *columns = np.transpose(sums)
+        ends_s = np.interp(remaining * np.append(1, LENGTH_RATIOS), progresses, active_s)
+        time_s, *times_s = (self._predict_arrival(end_s) - start_s + 1e-9 for end_s in ends_s)
+        expected_s = geometric_mean(times_s) * (1 + SLACK_WEIGHT * ends_s[0] / time_s)
+        final = (np.interp(remaining, progresses, column) for column in columns)
+        values = map(float, (time_s, *final, round_s, tile_count, transfer_wh, delivery_s))
+        return Outcome._make((*values, int((counts > first_counts).any(1).sum()), expected_s))
 
     def count_samples(self, action: Action, presence: FloatArray | float) -> FloatArray:
         """Return what each satellite draws if it is in the cohort for that share of a round."""
         training, cost = self.scenario.training, self.options[action.option_index].demand.cost
-        work = compute_work(cost, action.sample_total + 1e-3) * self._relative_speeds
+        work = compute_work(cost, action.sample_total + 1e-3) / self._tiles_per_s
+        work = work * self.world.tiles_per_s
         return np.minimum(count_samples(cost, work * presence), training.sample_limit)
 
     def compute_targets(self, action: Action, start_s: float, end_s: float) -> FloatArray:
@@ -168,83 +200,93 @@ class CostModel:
         return np.asarray(np.rint(shares[:, None] * floor_counts))
 
     @cached_property
-    def lease_risk(self) -> float:
-        """The log of the gain that a leader in orbit must predict, since a lease is seldom undone.
-
-        If the job takes longer than predicted, a small cohort may have lost its classes or its
-        downlink. A job that the ground has begun needs a clear reason to change.
-        """
-        isolation = 1 - self._cohort_size / self.world.satellite_count
-        return TUNING.lease_tolerance * max(isolation, 0.6 if self.snapshot.round_count else 0.3)
+    def direct(self) -> "CostModel":
+        """The model of the rounds that use no inter-satellite link."""
+        return replace(self, cohorts=Cohorts(self.cohorts.timeline, self.cohorts.path, True))
 
     @cached_property
     def max_floor_counts(self) -> FloatArray:
         """Per class: what each member of a typical cohort would hold if it had all the tiles."""
-        return np.asarray(self.snapshot.held_counts.sum(0) / self._cohort_size)
+        return np.asarray(self.snapshot.held_counts.sum(0) / self.cohorts.mean_size)
 
     def _predict_move(
         self, action: Action, period: int, counts: FloatArray, spent_wh: FloatArray
     ) -> tuple[FloatArray, FloatArray, float]:
         """Return the counts after the period, and its transfers' energy and share of the time."""
         (satellites, bits), tile_bytes = self.cohorts.meshes[period], self.scenario.data.tile_bytes
-        start_s, end_s = map(self.cohorts.get_time, self.cohorts.active_bounds_s[period:][:2])
+        start_s, end_s = self.cohorts.bounds_s[period : period + 2]
         surpluses = (counts - self.compute_targets(action, start_s, end_s))[satellites]
         tile_wh, energy_wh = 8 * tile_bytes * self._bit_wh + 1e-30, np.zeros(len(counts))
         if surpluses.min(initial=0) > -0.5:
             return counts, energy_wh, 0.0
-        delivery = estimate_delivery(
+        changes, energy_wh[satellites], time_share = estimate_delivery(
             surpluses,
             bits * (TUNING.link_efficiency / (8 * tile_bytes)),
             (np.maximum(self._spare_wh[period] - spent_wh, 0) / tile_wh)[satellites],
             (self.world.storage_bytes // tile_bytes - counts.sum(1))[satellites],
         )
         counts = counts.copy()
-        counts[satellites] += delivery.count_changes
-        energy_wh[satellites] = delivery.hop_counts
-        return counts, energy_wh * tile_wh, delivery.time_share
+        counts[satellites] += changes
+        return counts, energy_wh * tile_wh, time_share
 
-    def _estimate_round(self, action: Action) -> tuple[float, float]:
-        """Return the time that a round spends on links, and its duration."""
-        cost, _, server_s = self.options[action.option_index].demand[:3]
-        sum_bits = cost.update_bits + cost.carry_bits * math.log2(self._cohort_size)
-        if action.is_in_orbit:
-            server_s = compute_step_duration(self.scenario, cost)
-            link_s = (cost.broadcast_bits + sum_bits) / self._mesh_bps
-        else:
-            link_s = cost.broadcast_bits / self._ground_bps[0] + sum_bits / self._ground_bps[1]
-        link_s += TUNING.hop_latency_s * math.sqrt(self._cohort_size)
-        tiles_per_s = self.world.tiles_per_s[0] / self._relative_speeds[0]
-        return link_s, link_s + server_s + compute_work(cost, action.sample_total) / tiles_per_s
-
-    @cached_property
-    def _lease_s(self) -> float:
-        """The time to plan a lease, and to bring its last checkpoints to the ground."""
-        timeline, is_member = self.cohorts.timeline, self.cohorts.is_member
-        waits_s = (compute_downlink_times(timeline) - timeline.bounds_s[:-1, None])[is_member]
-        downlink_s = count_final_bits(self.scenario) / self._ground_bps[1]
-        planning_s = (self.snapshot.leader is None) * self.planning_s / ORBIT_PLANNING_RATIO
-        return float(planning_s + waits_s.mean() + downlink_s)
+    def _predict_arrival(self, active_s: float) -> float:
+        """Return when the ground has a model that the cohort completes after active_s."""
+        bounds_s = self.cohorts.timeline.bounds_s
+        excess = max(active_s / self.cohorts.active_bounds_s[-1] - 1, 0)
+        time_s: float = self.cohorts.get_time(active_s) + excess * (bounds_s[-1] - bounds_s[0])
+        if self.cohorts.path is None:
+            return time_s + (excess and self._final_gap_s)
+        time_s += (self.snapshot.leader is None) * self.planning_s / ORBIT_PLANNING_RATIO
+        downlink_s = count_final_bits(self.scenario) / self._rates_bps[2]
+        contact_s = self._downlink_times_s[bounds_s[1:].searchsorted(time_s + downlink_s)]
+        if contact_s > bounds_s[-1]:
+            contact_s = bounds_s[-1] + self._final_gap_s
+        return float(max(time_s, contact_s) + downlink_s)
 
     @cached_property
-    def _ground_bps(self) -> tuple[float, float]:
-        """Typical rates from and to the ground. A component's uplinks share a broadcast."""
-        timeline = self.cohorts.timeline
-        uplink_bps, downlink_bps = (
-            float(np.median(rates[rates > 0])) if rates.any() else self.scenario.ground.rate_bps
-            for rates in (timeline.sum_components(timeline.uplink_bps), timeline.downlink_bps)
+    def _downlink_times_s(self) -> FloatArray:
+        """Per slot, and after the last: when a message from the cohort can reach a station."""
+        times_s = compute_downlink_times(self.cohorts.timeline)
+        return np.append(times_s.min(1, initial=np.inf, where=self.cohorts.is_member), np.inf)
+
+    @cached_property
+    def _final_gap_s(self) -> float:
+        """The time from the timeline's end until the ground next reaches the cohort."""
+        world, end_s = self.world, float(self.cohorts.timeline.bounds_s[-1]) - 1e-4
+        if self.cohorts.path is None:
+            return min(estimate_ground_transfer(world, end_s, 1.0, is_uplink=True), MAX_GAP_S)
+        leader = int(self.cohorts.path.get_leaders(end_s))
+        later = msgspec.structs.replace(self.snapshot, time_s=end_s, leader=leader)
+        arrival_s = estimate_arrival(world, later, world.satellite_count, 1.0, MAX_GAP_S)
+        return min(arrival_s - end_s, MAX_GAP_S)
+
+    @cached_property
+    def _leaders_wh(self) -> list[float]:
+        """Per period: what the satellites that have led by its end can have spent."""
+        if (path := self.cohorts.path) is None:
+            return [math.inf] * TUNING.period_count
+        counts = np.searchsorted(path.starts_s, self.cohorts.bounds_s[1:])
+        periods = zip(self._spare_wh, counts, strict=True)
+        return [spare_wh[[*{*path.leaders[:count]}]].clip(0).sum() for spare_wh, count in periods]
+
+    @cached_property
+    def _rates_bps(self) -> list[float]:
+        """The typical rates of a broadcast, a sum and a checkpoint, on their slowest links."""
+        timeline, ground, mesh_bps = self.cohorts.timeline, self.scenario.ground, math.inf
+        uplink_bps = timeline.uplink_bps
+        if timeline.graph.nnz and not self.cohorts.is_direct:
+            uplink_bps = timeline.sum_components(uplink_bps)  # They share a broadcast.
+            mesh_bps = float(np.quantile(timeline.graph.data, 0.25))
+        up_bps, down_bps = (
+            min(np.median(rates[rates > 0]) if rates.any() else ground.rate_bps, mesh_bps)
+            for rates in (uplink_bps, timeline.downlink_bps)
         )
-        return min(uplink_bps, self._mesh_bps), min(downlink_bps, self._mesh_bps)
+        return [mesh_bps, mesh_bps, down_bps] if self.cohorts.path else [up_bps, down_bps, down_bps]
 
     @cached_property
     def _period_members(self) -> list[BoolArray]:
-        bounds_s = pairwise(map(self.cohorts.get_time, self.cohorts.active_bounds_s))
+        bounds_s = pairwise(self.cohorts.bounds_s)
         return [self.cohorts.measure_presence(start, end - start) > 1e-9 for start, end in bounds_s]
-
-    @cached_property
-    def _mesh_bps(self) -> float:
-        """A stream runs at the rate of the slowest link of its path."""
-        rates_bps = self.cohorts.timeline.graph.data
-        return float(np.quantile(rates_bps, 0.25)) if len(rates_bps) else math.inf
 
     @cached_property
     def _bit_wh(self) -> FloatArray:
@@ -252,18 +294,8 @@ class CostModel:
         return self.budget.leaf_wh / (8 * self.scenario.training.model_bytes)
 
     @cached_property
-    def _cohort_size(self) -> float:
-        is_member = self.cohorts.is_member
-        return float(max(is_member.sum(), 1) / max(is_member.any(1).sum(), 1))
-
-    @cached_property
-    def turnover(self) -> float:
-        """The satellites that are in the cohort at some time, relative to those at one time."""
-        return float(max(self.cohorts.is_member.any(0).sum() / self._cohort_size, 1))
-
-    @cached_property
-    def _relative_speeds(self) -> FloatArray:
-        return np.asarray(self.world.tiles_per_s / np.median(self.world.tiles_per_s))
+    def _tiles_per_s(self) -> float:
+        return float(np.median(self.world.tiles_per_s))
 
     @cached_property
     def _speeds(self) -> FloatArray:
@@ -281,5 +313,5 @@ class CostModel:
             snapshot.levels_wh
             + energy.get_net_income_wh(snapshot.time_s, time_s)
             - np.add(*self.budget.get_relay_reserves(time_s))
-            for time_s in map(self.cohorts.get_time, self.cohorts.active_bounds_s[1:])
+            for time_s in self.cohorts.bounds_s[1:]
         ]

@@ -1,7 +1,5 @@
 """Moves towards target counts: how much of one the links deliver, and its demand on the router."""
 
-from typing import NamedTuple
-
 import numpy as np
 from scipy.sparse import csr_array
 
@@ -15,22 +13,14 @@ SEGMENT_BOUNDS = np.array([0, 1 / 16, 1 / 4, 1 / 2, 1])
 _TINY = 1e-9
 
 
-class DeliveryEstimate(NamedTuple):
-    """What one period's links achieve."""
-
-    count_changes: FloatArray
-    hop_counts: FloatArray
-    """Per satellite: half of the tiles that it sends and receives."""
-    time_share: float
-
-
 def estimate_delivery(
     surpluses: FloatArray, capacities: csr_array, hop_limits: FloatArray, free_counts: FloatArray
-) -> DeliveryEstimate:
+) -> tuple[FloatArray, FloatArray, float]:
     """Serve the negative surpluses[N, C] from the positive ones, over capacities[target, source].
 
     The tiles are bounded by the receivers' storage and links, by the links out of each class's
-    sources, and by the links and hop_limits[N] of all satellites on the routes.
+    sources, and by the links and hop_limits[N] of all satellites on the routes. Return the changes
+    of the counts, each satellite's hops, and the share of the period that they take.
     """
     offers, requests = np.maximum(surpluses, 0), np.maximum(-surpluses, 0)
     # A sender with a few spare tiles does not shorten the typical route.
@@ -46,19 +36,15 @@ def estimate_delivery(
     requests *= np.minimum(offers.sum(0) / (requests.sum(0) + _TINY), 1)
     requested_count = requests.sum()
     link_counts = np.minimum(capacities.sum(axis=1), hop_limits)
-    requests *= (np.minimum(link_counts, free_counts) / (requests.sum(1) + _TINY)).clip(0, 1)[
-        :, None
-    ]
+    requests *= np.minimum(free_counts.clip(0, link_counts) / (requests.sum(1) + _TINY), 1)[:, None]
     requests *= np.minimum(cut_counts / (requests.sum(0) + _TINY), 1)
     hop_count = max((requests * distances).sum(), _TINY)
     load = hop_count / (link_counts.sum() + _TINY)
     requests /= max(load, 1)
     time_share = max(load, (requests.sum(0) / (cut_counts + _TINY)).max())
-    return DeliveryEstimate(
-        requests - offers * (requests.sum(0) / (offers.sum(0) + _TINY)),
-        link_counts * min(load, 1),
-        min(time_share, 1) if requests.sum() > 0.9 * requested_count else 1.0,
-    )
+    time_share = min(time_share, 1) if requests.sum() > 0.9 * requested_count else 1.0
+    changes = requests - offers * (requests.sum(0) / (offers.sum(0) + _TINY))
+    return changes, link_counts * min(load, 1), time_share
 
 
 def build_floor_demand(

@@ -62,7 +62,9 @@ def _list_trials(scenario: Scenario, planner: Planner) -> list[TrialSpec]:
     snapshot, specs = planner.build_initial_snapshot(), list[TrialSpec]()
     search = planner.strategy.build_search(snapshot, planner.restore_state(snapshot), 0.0)
     is_in_orbit = search.ideal_actions[0].is_in_orbit
-    ideal_actions = [action for action in search.ideal_actions if action.is_in_orbit == is_in_orbit]
+    # Rounds in orbit are the smallest, so the two placements then cover the range of batch sizes.
+    has_orbit = max(search.models)
+    ideal_actions = [action for action in search.ideal_actions if action.is_in_orbit == has_orbit]
     for counts, actions in (
         (planner.initial_counts, search.list_unmoved_actions(is_in_orbit)),
         (compute_balanced_counts(planner.initial_counts), ideal_actions),

@@ -31,6 +31,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
 from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.recency import record_classes
 from orbital_rebalancer.planning.scheduling.waiting import (
+    BACKOFF_SHARE,
     MIN_WAIT_S,
     choose_wait,
     require_feasibility,
@@ -41,10 +42,7 @@ from orbital_rebalancer.planning.snapshots import (
     build_initial_snapshot,
     delay_snapshot,
 )
-from orbital_rebalancer.planning.spending import (
-    is_within_budget,
-    require_budget,
-)
+from orbital_rebalancer.planning.spending import is_within_budget, require_budget
 from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -144,7 +142,7 @@ class Planner:
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
         strategy.review_decision(snapshot, state)
         option = strategy.get_option(state.decision.action)
-        needs_ground = needs_restoration(self._scenario, snapshot)
+        needs_ground = state.decision.ends_lease or needs_restoration(self._scenario, snapshot)
         if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
@@ -158,8 +156,6 @@ class Planner:
         state.record_draft(draft, snapshot.time_s)
         if len(draft.training):
             state.record_trainers(draft, snapshot.held_counts, self._training.target_accuracy)
-        elif state.pass_count > TUNING.max_pass_count:
-            needs_ground |= start_s - state.busy_until_s > self._training.contact_wait_s
         state.silent_count = int(snapshot.silent.sum())
 
         probe_hops = build_probe_hops(self.world, snapshot, draft.forest, draft.margins_wh)
@@ -308,10 +304,12 @@ class Planner:
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
     ) -> bool:
         """Return whether the round would only overfit. In orbit, thousands could follow."""
+        max_wait_s = min(self.world.energy.period_s.max(), BACKOFF_SHARE * snapshot.time_s)
+        if snapshot.time_s - state.busy_until_s > max_wait_s:
+            return False  # The target needs further versions, and the prediction may be wrong.
         if state.has_exhausted_tiles(draft, snapshot.held_counts):
             return True
-        has_waited = snapshot.time_s - state.busy_until_s > self.world.energy.period_s.max()
-        may_wait = snapshot.leader is not None and not (state.path.stock_count or has_waited)
+        may_wait = snapshot.leader is not None and not state.path.stock_count
         if not may_wait or self._training.min_participation != "auto":
             return False
         after = msgspec.structs.replace(state, predicted_rounds=draft.predicted_rounds)
@@ -319,6 +317,8 @@ class Planner:
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         predictor = self.strategy.get_option(state.decision.action).predictor
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
+        # A model that awaits its evaluation may have reached the target, and has more to lose.
+        rounds /= max(state.progress.progress - state.progress.evaluated_progress, 1)
         return bool(fleet_counts.all()) and after.predicted_rounds > TUNING.max_round_ratio * rounds
 
     def _draft_around_faults(
@@ -351,13 +351,18 @@ class Planner:
         action, training, replace = state.decision.action, self._training, msgspec.structs.replace
         option = self.strategy.get_option(action)
         training = replace(training, sampler=training.get_sampler(option.recipe.algorithm))
-        # The scheduler starts from this duration, so one long round must not set the next ones.
-        round_s = (
-            min(state.round_s, 2 * state.decision.outcome.round_s) or state.decision.outcome.round_s
-        )
+        # The scheduler searches near this duration, so one unusual round must not set the next.
+        decided_s = state.decision.outcome.round_s
+        round_s = min(state.round_s, 2 * decided_s) if 4 * state.round_s > decided_s else decided_s
         if training.energy_budget_wh:
             total = min(round(action.sample_total), training.max_samples_per_round)
             training = replace(training, max_samples_per_round=total)
+        may_omit = training.min_participation == "auto" and snapshot.round_count > 0
+        is_overdue = np.array(state.missed_progress) >= may_omit * TUNING.max_missed_progress
+        demand = option.demand._replace(is_overdue=is_overdue)
+        demand = self.strategy.leaders.limit_round(
+            snapshot, state.path, demand, state.class_recency
+        )
         for share in sorted({action.trainer_share, 1.0}):
             held_counts = (
                 snapshot.held_counts * select_trainers(snapshot.held_counts, share)[:, None]
@@ -371,12 +376,10 @@ class Planner:
             if draft := draft_round(
                 replace(self._scenario, training=training),
                 self.world,
-                bind_held_counts(option.predictor, distinct_counts),
+                bind_held_counts(option.predictor, distinct_counts, state.overrun),
                 self.budget,
                 replace(snapshot, held_counts=held_counts),
-                self.strategy.leaders.limit_round(
-                    snapshot, state.path, option.demand, state.class_recency
-                ),
+                demand,
                 round_s if training.min_participation == "auto" else state.round_s,
                 reservation,
             ):

@@ -169,12 +169,18 @@ class PlannerState(msgspec.Struct, kw_only=True):
         )
 
     @property
+    def overrun(self) -> float:
+        """The rounds so far over those predicted for the whole job, but at least 1."""
+        scale = self.round_scales.get(self.decision.action.option_index, 1.0)
+        return max(scale * self.progress.progress, 1.0)
+
+    @property
     def _final_progress(self) -> float:
         return self.progress.progress + self.remaining_progress
 
     def _estimate_scale(self, option_index: int) -> float:
         scale = self.round_scales.get(self.decision.action.option_index, 1.0) * self._final_progress
-        return self.round_scales.get(option_index, min(scale, math.pow(scale, TUNING.switch_share)))
+        return self.round_scales.get(option_index, min(scale, math.pow(scale, TUNING.error_share)))
 
 
 def _hash_trainers(draft: RoundDraft, held_counts: IntArray) -> int:

@@ -2,14 +2,13 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import replace
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.actions import Action, Decision, Outcome
-from orbital_rebalancer.planning.cost_model import IDEAL, CostModel
+from orbital_rebalancer.planning.cost_model import IDEAL, STOCK, CostModel
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -26,15 +25,21 @@ class Search:
         self.models, model = dict(models), next(iter(models.values()))
         self._training, self._options = model.scenario.training, model.options
         self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
+        current = model.snapshot.leader is not None, model.option_index
+        self._running_branch = current if model.snapshot.round_count else None
+        self._has_moved = not np.array_equal(model.snapshot.held_counts, model.initial_counts)
         self.predict_outcome: Callable[[Action], Outcome] = cache(
-            lambda action: self.models[action.is_in_orbit].predict_outcome(action)
+            lambda action: self._get_model(action).predict_outcome(action)
         )
-        branches = (
-            self._optimize_training(Action(is_in_orbit, index, target_name=IDEAL))
-            for is_in_orbit, model in models.items()
-            for index in model.remaining_progress
-        )
-        self.ideal_actions = sorted(branches, key=self.compute_cost)
+
+    @cached_property
+    def ideal_actions(self) -> list[Action]:
+        """The best action of each branch on ideal data, the best one first."""
+        return sorted(self._list_branches(len(self._options)), key=self.compute_cost)
+
+    def estimate_ideal_time(self) -> float:
+        """Return the time on ideal data, from only the first recipe of each aggregator."""
+        return self.predict_outcome(min(self._list_branches(1), key=self.compute_cost)).time_s
 
     def compute_cost(self, action: Action) -> float:
         """Return what the planner minimizes: log time, with energy as a tie-break and a bound."""
@@ -42,19 +47,20 @@ class Search:
         energy_wh = TUNING.budget_margin * outcome.training_wh + outcome.transfer_wh + 1e-12
         excess = math.log(max(energy_wh / max(self._remaining_wh, 1e-12), 1))
         return (
-            math.log(outcome.time_s + 1e-9)
+            math.log(outcome.expected_s)
             + TUNING.time_tolerance * math.log2(energy_wh)
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
-            + (action.is_in_orbit and self.models[True].lease_risk)
+            + TUNING.lease_tolerance * action.is_in_orbit
+            + TUNING.restart_tolerance * (self._running_branch not in (None, action[:2]))
             + TUNING.local_step_tolerance * self._has_local_steps(action)
             + OVERSPENDING_EXPONENT * excess
         )
 
     def decide(self, fixed_targets: Mapping[str, IntArray], may_plan_moves: bool) -> Decision:
         """Return the best action that moves nothing, towards a fixed target, or else to a floor."""
-        for key, model in self.models.items():
-            self.models[key] = replace(model, fixed_targets=fixed_targets)
+        for model in self.models.values():
+            model.fixed_targets |= fixed_targets
         unmoved = best = self.ideal_actions[0]._replace(target_name=None)
         for ideal in self.ideal_actions:
             if self.compute_cost(ideal) <= self.compute_cost(unmoved):
@@ -63,9 +69,15 @@ class Search:
         for ideal in self.ideal_actions:
             if self.compute_cost(ideal) + TUNING.min_move_gain < self.compute_cost(best):
                 starts = [ideal._replace(target_name=name) for name in fixed_targets]
+                if (path := self.models[ideal.is_in_orbit].cohorts.path) and path.stock_count:
+                    best = min(best, ideal._replace(target_name=STOCK), key=self.compute_cost)
                 for name in [None] if may_plan_moves else fixed_targets:
                     starts += self._list_floors(ideal._replace(target_name=name))
                 best = min(best, self._find_local_minimum(starts or [best]), key=self.compute_cost)
+        gain = self.compute_cost(unmoved) - self.compute_cost(best)
+        if may_plan_moves and not self._has_moved and gain < TUNING.min_move_gain:
+            best = unmoved
+        has_demand = best != unmoved and best.target_name != STOCK
         return Decision(
             best,
             self.predict_outcome(best),
@@ -73,15 +85,32 @@ class Search:
             self.ideal_actions[0],
             self.predict_outcome(self.ideal_actions[0]).time_s,
             self.predict_outcome(unmoved).time_s,
-            self.models[best.is_in_orbit].turnover,
-            None if best == unmoved else self._explain_move(best, unmoved),
+            self._get_model(best).cohorts.turnover,
+            self._explain_move(best, unmoved) if has_demand else None,
         )
 
     def list_unmoved_actions(self, is_in_orbit: bool) -> list[Action]:
         """Return each recipe's best action without a move, the best one first."""
         ideals = [action for action in self.ideal_actions if action.is_in_orbit == is_in_orbit]
         actions = (self._optimize_training(action._replace(target_name=None)) for action in ideals)
-        return sorted(actions, key=self.compute_cost)
+        best: dict[int, Action] = {}
+        for action in sorted(actions, key=self.compute_cost):
+            best.setdefault(action.option_index, action)
+        return [*best.values()]
+
+    def _get_model(self, action: Action) -> CostModel:
+        model = self.models[action.is_in_orbit]
+        return model.direct if action.is_direct else model
+
+    def _list_branches(self, option_count: int) -> Iterator[Action]:
+        """Rounds avoid the mesh only if that can halve them."""
+        for is_in_orbit, model in self.models.items():
+            for index in [*model.remaining_progress][:option_count]:
+                action = self._optimize_training(Action(is_in_orbit, index, target_name=IDEAL))
+                yield action
+                direct = action._replace(is_direct=True)
+                if 2 * self.predict_outcome(direct).round_s < self.predict_outcome(action).round_s:
+                    yield self._optimize_training(direct)
 
     def _optimize_training(self, action: Action) -> Action:
         """Return action with its best round size and trainers."""

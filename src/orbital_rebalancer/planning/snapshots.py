@@ -52,10 +52,12 @@ def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerIn
     )
 
 
-def estimate_arrival(world: World, snapshot: PlannerInput, target: int, bits: float) -> float:
+def estimate_arrival(
+    world: World, snapshot: PlannerInput, target: int, bits: float, max_wait_s: float = np.inf
+) -> float:
     """Return when bits from the leader reach target, or infinity. Near contacts are tried first."""
     wait_s, arrival_s = 15.0, np.inf
-    while arrival_s == np.inf and wait_s < world.energy.end_s:
+    while arrival_s == np.inf and wait_s < min(world.energy.end_s, max_wait_s):
         arrival_s = estimate_handover_arrival(world, snapshot, target, bits, wait_s := 4 * wait_s)
     return arrival_s
 

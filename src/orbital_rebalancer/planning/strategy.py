@@ -10,7 +10,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Action, Decision, TrainingOption
 from orbital_rebalancer.planning.cohorts import Cohorts
-from orbital_rebalancer.planning.cost_model import CostModel
+from orbital_rebalancer.planning.cost_model import LENGTH_RATIOS, CostModel, count_final_bits
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO, LeaderPlanner
 from orbital_rebalancer.planning.moves import build_floor_demand
@@ -19,8 +19,10 @@ from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import build_policy, get_initial_counts
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
+from orbital_rebalancer.planning.scheduling.epoch import TransferReservation, draft_round
+from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.planning.search import Search
-from orbital_rebalancer.planning.snapshots import delay_snapshot
+from orbital_rebalancer.planning.snapshots import delay_snapshot, estimate_arrival
 from orbital_rebalancer.planning.supply import explain_supply
 from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.planning.tuning import TUNING
@@ -32,6 +34,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
+from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
 from orbital_rebalancer.training.cost import compute_round_cost
 from orbital_rebalancer.training.recipes import list_recipes
 
@@ -72,7 +75,7 @@ class Strategy:
             return TrainingOption(recipe, build_predictor(scenario, profile, recipe), demand)
 
         layout = profile.layout
-        self._lease_bits = layout.is_pretrained * 8 * scenario.training.model_bytes
+        self._is_pretrained = layout.is_pretrained
         ground_options, orbit_options = (
             {
                 recipe.algorithm: build_option(recipe)
@@ -102,8 +105,15 @@ class Strategy:
         if is_in_orbit != (state.pending_decision or state.decision).action.is_in_orbit or (
             is_due and not state.pending_decision
         ):
-            decision = self.decide(snapshot, state)
-            state.pending_decision = msgspec.structs.replace(decision, search_s=start_s)
+            decision, last = self.decide(snapshot, state), state.decision
+            time_s = decision.outcome.time_s
+            state.pending_decision = msgspec.structs.replace(
+                decision,
+                search_s=start_s,
+                progress=state.progress.progress,
+                due_s=last.due_s if is_in_orbit else start_s + LENGTH_RATIOS[-1] * time_s,
+                ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state, time_s),
+            )
             state.review_s = start_s + is_in_orbit * self.charge_planning(True)
         if state.pending_decision and state.review_s <= start_s:
             state.adopt_decision(state.pending_decision, start_s)
@@ -116,23 +126,19 @@ class Strategy:
         if decision.outcome.time_s > 2 * (time_s := max(time_s, decision.ideal_s)):
             search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
             decision = self._constrain_search(snapshot, state, search)
-        if state.path.stock_count and True in search.models and not decision.action.is_in_orbit:
-            # Only the path search follows the tiles that travel with the leader.
-            model, path_s = search.models[True], state.path.finish_s - snapshot.time_s
-            if path_s * math.exp(model.lease_risk) < decision.outcome.time_s:
-                return self._constrain_search(snapshot, state, Search({True: model}))
         outlasts_pass = decision.outcome.round_s > self._scenario.training.contact_wait_s
         if outlasts_pass and True in search.models and not decision.action.is_in_orbit:
-            model = search.models[True]
-            in_orbit = self._constrain_search(snapshot, state, Search({True: model}))
-            ground_s = TUNING.multi_pass_ratio * decision.outcome.time_s
-            if in_orbit.outcome.time_s * math.exp(model.lease_risk) < ground_s:
+            in_orbit = self._constrain_search(snapshot, state, Search({True: search.models[True]}))
+            ground_s = self._predict_scheduled_time(search.models[False], decision)
+            margin = search.compute_cost(in_orbit.action) - search.compute_cost(decision.action)
+            if margin < math.log(ground_s + 1e-9) - math.log(decision.outcome.time_s):
                 return in_orbit
         return decision
 
     def build_search(self, snapshot: PlannerInput, state: PlannerState, time_s: float) -> Search:
         """Return a search whose timeline covers time_s and the job on ideal data, if affordable."""
-        aggregator = self._scenario.training.aggregator if snapshot.leader is None else "orbit"
+        aggregator = "ground" if state.decision.ends_lease else self._scenario.training.aggregator
+        aggregator = aggregator if snapshot.leader is None else "orbit"
         choices = {"ground": [False], "orbit": [True], "auto": [False, True]}[aggregator]
         if True in choices:
             self._update_path(snapshot, state)
@@ -144,7 +150,7 @@ class Strategy:
             search = Search(
                 {key: self.build_model(snapshot, state, key, span_s) for key in choices}
             )
-            time_s = min(search.predict_outcome(search.ideal_actions[0]).time_s, 16 * span_s)
+            time_s = min(search.estimate_ideal_time(), 16 * span_s)
             if time_s <= span_s or span_s == max_span_s:
                 return search
 
@@ -173,12 +179,14 @@ class Strategy:
             self.budget,
             snapshot,
             self.initial_counts,
-            Cohorts(timeline, state.path if is_in_orbit else None),
+            Cohorts(timeline, state.path if is_in_orbit else None, False),
             self._options[is_in_orbit],
             {index: state.get_remaining_progress(index) for index in indices},
             state.missed_progress,
-            self._baselines,
+            dict(self._baselines),
             self.charge_planning(is_in_orbit),
+            state.overrun,
+            state.decision.action.option_index,
         )
 
     def may_move(self, state: PlannerState) -> bool:
@@ -235,6 +243,38 @@ class Strategy:
         changes = demand.request_counts.sum(2) - demand.offer_counts.sum(2)
         return search.decide({"policy": np.maximum(snapshot.held_counts + changes, 0)}, False)
 
+    def _predict_scheduled_time(self, model: CostModel, decision: Decision) -> float:
+        """Return the time to the target if every ground-led round lasted like the next real one.
+
+        Only the scheduler knows when the satellites can complete a round that outlasts a pass.
+        """
+        (_, predictor, demand), round_s = self.get_option(decision.action), decision.outcome.round_s
+        wait_s = model.cohorts.bounds_s[0] - model.snapshot.time_s
+        later = delay_snapshot(model.snapshot, self._world, wait_s)
+        arguments = predictor, self.budget, later, demand, round_s, TransferReservation()
+        draft = draft_round(self._scenario, self._world, *arguments)
+        round_s += get_max_wait(self._scenario.training, self._world, None)
+        round_s = draft.forest.deadline_s - later.time_s if draft else round_s
+        return wait_s + decision.outcome.round_count * round_s
+
+    def _is_lease_slow(self, snapshot: PlannerInput, state: PlannerState, orbit_s: float) -> bool:
+        """Return whether the ground would beat orbit_s, or the recent pace, of an overdue lease."""
+        last, time_s, replace = state.decision, snapshot.time_s, msgspec.structs.replace
+        world, is_auto = self._world, self._scenario.training.aggregator == "auto"
+        if snapshot.leader is None or time_s + orbit_s < last.due_s or not is_auto:
+            return False
+        rate = (state.progress.progress - last.progress) / (time_s - (last.search_s or 0) + 1e-9)
+        # A stall is assumed to last no longer than the job so far.
+        paced_s = min(state.remaining_progress / max(rate, 1e-30), time_s)
+        limit_s = max(paced_s, orbit_s) / math.exp(TUNING.restart_tolerance)
+        bits = count_final_bits(self._scenario)
+        wait_s = estimate_arrival(world, snapshot, world.satellite_count, bits, limit_s) - time_s
+        if wait_s >= min(limit_s, world.energy.end_s - time_s):
+            return False
+        later = delay_snapshot(replace(snapshot, leader=None), world, wait_s)
+        on_ground = self.decide(later, replace(state, decision=replace(last, ends_lease=True)))
+        return bool(wait_s + on_ground.outcome.expected_s < limit_s)
+
     def _is_steady(self, snapshot: PlannerInput, state: PlannerState, choices: list[bool]) -> bool:
         models = (self.build_model(snapshot, state, key, STEADY_SPAN_S) for key in choices)
         return all(model.cohorts.is_member.mean() > TUNING.connected_share for model in models)
@@ -243,9 +283,11 @@ class Strategy:
         index = state.decision.action.option_index
         _, predictor, demand = self._options[True][index]
         uplink_s = 0.0
-        if snapshot.leader is None and self._lease_bits:
+        size_ratio = self._is_pretrained or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
+        if snapshot.leader is None and size_ratio:
+            bits = size_ratio * 8 * self._scenario.training.model_bytes
             world, start_s = self._world, snapshot.time_s
-            uplink_s = estimate_ground_transfer(world, start_s, self._lease_bits, is_uplink=True)
+            uplink_s = estimate_ground_transfer(world, start_s, bits, is_uplink=True)
             end_s = min(world.contacts.end_s, world.energy.end_s)
             uplink_s = max(min(uplink_s, end_s - start_s - MIN_SPAN_S), 0)
             snapshot = delay_snapshot(snapshot, world, uplink_s)

@@ -11,24 +11,21 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     move_tolerance: float = 0.012
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
-    """Moves are searched only if ideal data would save this share of the time."""
-    lease_tolerance: float = 0.7
-    """The largest CostModel.lease_risk."""
-    multi_pass_ratio: float = 6.0
-    """Factor by which the cost model underestimates ground-led rounds that outlast a pass."""
+    """Share of the time that a job's first move must save, and ideal data for a later one."""
+    lease_tolerance: float = 0.1
+    restart_tolerance: float = 0.3
+    """Log gains that a lease needs, and a new aggregator or algorithm, with an empty optimizer."""
     local_step_tolerance: float = 0.2
     """Share of the time that local steps must save, since they can stall below the target."""
     switch_share: float = 0.5
-    """Share of the progress, and of the log of the prediction error, that carries over to another
-    algorithm."""
+    error_share: float = 0.8
+    """Shares of the progress, and of the log prediction error, that another algorithm inherits."""
     link_efficiency: float = 0.5
     """Share of the usable link time that routed flows achieve."""
     max_hop_count: int = 12
     """Longest route over which a tile is expected to reach a receiver."""
-    hop_latency_s: float = 0.01
-    """Light time of one hop, there and back. A cohort of n satellites is sqrt(n) hops deep."""
     period_count: int = 8
-    span_ratio: float = 1.3
+    span_ratio: float = 1.5
     """A search rolls that many periods forward, over this multiple of the remaining time."""
     supply_lookahead_s: float = 480.0
     """A satellite's floor follows the samples that it will draw within this time."""
@@ -36,6 +33,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """After that many passes over their tiles, the same trainers wait for others."""
     max_round_ratio: float = 10.0
     """A cohort in orbit waits above this multiple of the rounds of one satellite with all tiles."""
+    max_missed_progress: float = 0.05
+    """After that share of the job without a class, a round waits for one of its holders."""
     review_share: float = 0.2
     """Share of the job after which the search runs again."""
     budget_margin: float = 1.25

@@ -28,10 +28,15 @@ class BuiltinPredictor(msgspec.Struct, frozen=True):
     error_model: ErrorModel
     held_counts: FloatArray | None = None
     """The tiles that the samples are drawn from. If None, no tile is sampled twice."""
+    overrun: float = 1.0
+    has_recall_target: bool = False
+    """The scarcest class then counts, not only the mean."""
 
     def predict_rounds(self, sample_counts: FloatArray) -> float:
         """Return the rounds to target if every round sampled sample_counts[N, C]."""
-        return float(formula.compute_rounds(self.summarize(sample_counts), self.constants))
+        return float(
+            formula.compute_rounds(self.summarize(sample_counts), self.constants, self.overrun)
+        )
 
     def summarize(self, sample_counts: FloatArray) -> formula.Summary:
         """Return the statistics of a round that the formula reads."""
@@ -39,7 +44,9 @@ class BuiltinPredictor(msgspec.Struct, frozen=True):
         if len(rows := np.flatnonzero(np.einsum("nc->n", counts))) < len(counts):
             counts = counts.take(rows, 0)
             held_counts = None if held_counts is None else held_counts.take(rows, 0)
-        return formula.summarize_round(counts, held_counts, self.step_sample_count)
+        return formula.summarize_round(
+            counts, held_counts, self.step_sample_count, self.has_recall_target
+        )
 
 
 def build_builtin_predictor(
@@ -59,4 +66,9 @@ def build_builtin_predictor(
     if not calibration and not sends_one_gradient(recipe.algorithm):
         half_width = max(error_model.log_half_width, MIN_LOCAL_STEP_HALF_WIDTH)
         error_model = ErrorModel(half_width, error_model.curve_slope)
-    return BuiltinPredictor(constants, get_step_sample_count(recipe), error_model)
+    return BuiltinPredictor(
+        constants,
+        get_step_sample_count(recipe),
+        error_model,
+        has_recall_target=bool(scenario.training.target_class_recall),
+    )

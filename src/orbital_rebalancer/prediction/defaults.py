@@ -13,7 +13,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.prediction.formula import REFERENCE_GAP
+from orbital_rebalancer.prediction.formula import REFERENCE_GAP, WORST_ERROR_RATIO
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
@@ -67,8 +67,6 @@ BATCH_SIZE_RANGE = (16, 128)
 GAP_RANGE = (0.02, 0.3)
 """The measured range of the ceiling minus the target."""
 MIN_GAP = 0.02
-WORST_ERROR_RATIO = 2.0
-"""The error rate of the worst class over the mean of all classes."""
 MEASURED_CLASS_COUNT = 10
 MEASURED_TILE_SIZE = 16
 

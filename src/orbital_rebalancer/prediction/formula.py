@@ -32,6 +32,8 @@ SCARCE_TILE_COUNT, SCARCITY_EXPONENT = 10, 0.75
 """A class with n distinct tiles costs accuracy in proportion to (1 + n / count) ** -exponent."""
 LOSS_EXPONENT = 5
 """The difficulty grows with this power of the lost accuracy, relative to the gap."""
+WORST_ERROR_RATIO = 2.0
+"""The error rate of the worst class over the mean of all classes."""
 _TINY = 1e-9
 
 
@@ -52,7 +54,10 @@ class Summary(NamedTuple):
 
 
 def summarize_round(
-    sample_counts: FloatArray, held_counts: FloatArray | None, step_sample_count: float
+    sample_counts: FloatArray,
+    held_counts: FloatArray | None,
+    step_sample_count: float,
+    has_recall_target: bool = False,
 ) -> Summary:
     """Summarize sample_counts[N, C], which are drawn from held_counts[N, C] or from new tiles."""
     class_totals = np.einsum("nc->c", sample_counts)  # faster than sum on a short axis
@@ -66,7 +71,10 @@ def summarize_round(
     if held_counts is not None:
         squares = np.einsum("nc,nc->c", sample_counts, sample_counts / np.maximum(held_counts, 1))
         tile_counts = class_totals**2 / np.maximum(squares, _TINY**2)
-        scarcity = presence @ (1 + tile_counts / SCARCE_TILE_COUNT) ** -SCARCITY_EXPONENT
+        scarcities = presence * (1 + tile_counts / SCARCE_TILE_COUNT) ** -SCARCITY_EXPONENT
+        scarcity = scarcities.sum()
+        if has_recall_target:
+            scarcity = max(scarcity, class_count * scarcities.max() / WORST_ERROR_RATIO)
     imbalance = np.log(max(variance / (present_share * class_count), 1))
     summary = Summary(total, imbalance, 1 - present_share, scarcity / class_count)
     if step_sample_count == np.inf:
@@ -83,13 +91,16 @@ def summarize_round(
     )
 
 
-def compute_rounds(summary: Summary, constants: Constants) -> Value:
-    """Return the rounds until three consecutive versions reach the target."""
+def compute_rounds(summary: Summary, constants: Constants, overrun: float = 1.0) -> Value:
+    """Return the rounds until three consecutive versions reach the target.
+
+    A job that has taken overrun times its predicted rounds has a narrower gap than was assumed.
+    """
     exp, gap = np.exp, constants["gap"]
     lost_accuracy = exp(constants["absence"]) * summary.absent_share
     lost_accuracy += exp(constants["reuse"]) * summary.scarcity
     # A loss costs little until it nears the gap. The power replaces a pole, which has no slope.
-    lost_share = lost_accuracy / gap
+    lost_share = overrun**0.5 * lost_accuracy / gap
     log_difficulty = np.log(REFERENCE_GAP / gap * (1 + lost_share**LOSS_EXPONENT))
     critical_batch = exp(
         constants["batch"]

@@ -48,10 +48,14 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
     return _CheckedPredictor(predictor, name)
 
 
-def bind_held_counts(predictor: Predictor, held_counts: ArrayLike) -> Predictor:
+def bind_held_counts(
+    predictor: Predictor, held_counts: ArrayLike, overrun: float = 1.0
+) -> Predictor:
     """Let the built-in predictor charge for samples that repeat a few of held_counts[N, C]."""
     if isinstance(predictor, BuiltinPredictor):
-        return msgspec.structs.replace(predictor, held_counts=np.asarray(held_counts, np.float64))
+        return msgspec.structs.replace(
+            predictor, held_counts=np.asarray(held_counts, np.float64), overrun=overrun
+        )
     return predictor
 
 

@@ -39,6 +39,8 @@ class RoundDemand(NamedTuple):
     """From the last report's arrival to the commit."""
     end_s: float = math.inf
     """The latest deadline, if the planner chooses the participants."""
+    is_overdue: BoolArray | bool = True
+    """Per class: whether the round must wait for an eligible satellite that holds it."""
     min_duration_s: float = 0.0
     """Shorter rounds have been evaluated already."""
     required_classes: tuple[int, ...] = ()
@@ -162,9 +164,10 @@ class CandidateBuilder:
         required_count = max(math.ceil(self._required_share * eligible.sum()), 1)
         required_count += math.ceil(self._slack_share * (eligible.sum() - required_count))
         candidate = Candidate(forest, totals * trains, affordable, eligible, required_count)
+        is_missing = (eligible @ self._holds_class) > (trains @ self._holds_class)
         if (
             trains.sum() < required_count
-            or ((eligible @ self._holds_class) > (trains @ self._holds_class)).any()
+            or is_missing.any(where=self.demand.is_overdue)
             or not self.demand.has_required_class(held_counts, trains)
         ):
             return candidate
