@@ -36,3 +36,17 @@ overhead at all would be about twice as fast there, apart from start-up. A large
 cores or fewer samples, since Flower's cost per message stays while the training time falls.
 
 Two runs with the same seed ended at accuracies of 0.618 and 0.598.
+
+## Version 0.3.0
+`lab.toml` on seed 0 has 12 rounds of 600 updates. Flower ran as many rounds, with 16 samples a client. The two
+alternated on an idle AMD EPYC virtual machine, at commit `2a7c91f`. These are the seconds of the whole command.
+
+| Cores | Ours | Flower 1.42 | Ratio of the medians | Median round: ours, Flower |
+|---|---|---|---|---|
+| 8 | 13.8, 14.5, 12.8 | 55.2, 50.0, 48.4 | 3.6x | 0.76, 3.6 |
+| 32 | 5.7, 6.3, 5.8 | 45.1, 48.6, 45.7 | 7.9x | 0.25, 3.0 |
+
+The goal of 8x is missed on both. The ratio depends mostly on the cores: of 8, Flower keeps fewer than three busy and
+we keep six busy. There it uses only 1.5 times our processor time. Version 0.2.0 also took 5.7 s on 32 cores; its
+ratio of 8.7x came from a measurement in which Flower took 53 s. Flower's plain FedAvgM ends at an accuracy of
+0.40, and our run above 0.80. `orbit.toml` was not compared.

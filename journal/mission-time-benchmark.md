@@ -162,4 +162,105 @@ Most rows are from commit d895f9d. The only later change to a run's result is `m
   arithmetic, against 1.7 s before. Updates of 6 bits bring it to 1.56 s, but need 29 rounds instead of 12. So the time is
   the price of unbiased updates, and only a better codec would recover it.
 
-Not measured: the published algorithms in `deep`, and some of their seeds elsewhere. `run` executes the missing rows.
+## Tuning the published algorithms properly
+
+The 27 trials above gave a weak baseline. It lacked our initialization and replay, used the `quota` sampler, moved no
+tiles, and drew one or two samples a satellite even where a round has two satellites. The ratios of 8x to 32x that it
+gave were several times too high.
+
+`benchmarks/mission_time/published.py` now defines them through the interface for users' algorithms, so that every
+field of a recipe can be tuned. The evolution strategy of `benchmarks/algorithms` ran 16 link-free candidates a
+generation, on seeds below 100.
+
+**In orbit** each candidate ran twice: with 600 samples a round to 0.88, and with 80 to 0.85, as in a split mesh. That
+made 256 trials of `fedadam` and 224 of `fedavgm`. Both stopped improving after about four generations. These are the
+rounds of the final settings on seeds 100 and 101:
+
+| Target | Samples a round | `fedadam` | `fedavgm` | `fedadam` before |
+|---|---|---|---|---|
+| 0.85 | 20 | 2,219 | | |
+| 0.85 | 80 | 528 | 911 | |
+| 0.85 | 300 | 254 | | |
+| 0.85 | 1,200 | 175 | | |
+| 0.88 | 200 | 723 | | |
+| 0.88 | 600 | 315 | 686 | |
+| 0.88 | 1,200 | 299 | | 1,422 |
+| 0.88 | 3,000 | 246 | | |
+
+Our initialization and replay, with the old step size and an average of 0.97, gave 634 rounds at 600 samples. The
+search halved that. It doubled the step size and the initial scale, and lowered Adam's epsilon sevenfold. The trials
+have two satellites, so replay chooses among more tiles than it does in a fleet where each draws one.
+
+**`conv_net`** got 44 trials of `fedadam` and 9 of `fedavgm`, at 1,200 samples. The best of `fedadam` need 620 to 660
+rounds for 0.90, with a third of the step size and 6 to 17 times the weight decay of `patch_cnn`. The best of `fedavgm`
+had 0.866 after 500 rounds, where `fedadam` has 0.89, and three of its trials diverged.
+
+**The planner needed a calibration.** It treats an unknown algorithm as `fedavgm`, and predicted 9,500 rounds for `fast`
+and 15,000 for `sparse`. The files in `calibrations/` correct the level and the critical batch size, and then match the
+table above within 1.4x. With them, these are the seconds on seeds 100 and 101, with 2,000 tiles a satellite:
+
+| Scenario | `fedadam`, `planned` | `fedadam`, `full` | The defaults |
+|---|---|---|---|
+| `pairwise` | 21,754, 12,884 | 29,871, 18,061 | 6,512, 10,028 |
+| `rings` | 8,166, 7,382 | 9,066, 4,891 | 2,710, 3,854 |
+| `sparse` | seed 101: 4,193 | 4,643, 3,254 | |
+
+So the competitor gets our planner, and in `sparse` and `rings` also `full`. What remains of the ratio is the optimizer's.
+
+**Through the ground** a round takes minutes, so they take local steps. `fedadam` got 80 trials with 24 balanced
+satellites, which also tuned the samples and the broadcast's width. It scored 148,000 to 196,000 s for 0.87 at 0.1 tiles
+a second, without a clear trend. `fedavgm` scored over 206,000 s in 32 trials, and I stopped there. Jobs with 600
+satellites on seed 100, most of them cut off by a wall-clock limit, show how far behind this path is:
+
+| Scenario | Algorithm, samples, policy | Rounds | Seconds | Accuracy |
+|---|---|---|---|---|
+| `fast` | `fedadam`, 320, `full` | 24 | 8,075 | 0.818 |
+| `fast` | `fedavgm`, 320, `full` | 25 | 8,161 | 0.805 |
+| `sparse` | `fedadam`, 320, `full` | 18 | 40,255 | 0.802 |
+| `sparse` | `fedadam`, 1,000, `planned` | 15 | 31,864 | 0.789 |
+| `sparse` | `fedavgm`, 1,000, `full` | 13 | 40,306 | 0.768 |
+| `rings` | `fedadam`, 320, `full` | 29 | 122,044 | 0.834 |
+| `pairwise` | `fedadam`, 320, `full` | 36 | 289,469 | Reached 0.85 |
+
+That is ten times the time in orbit or more, so this path does not decide the comparison, and `conv_net` got only eight
+trials for it. The grid runs only `fedadam`, which was the better everywhere. It uses `floor:200`, because over such a
+horizon `full` moves 8 million tiles and fills 6 GB of disk.
+
+## The manual search of `none`
+
+The first search had no tuning seeds. This one used seeds 100 and 101 with 2,000 tiles a satellite; `water_only` has
+only seed 101. `pairwise` and `rings` were led from orbit. These are geometric means in seconds, and the finalists are bold.
+
+| Setting | `water_only` | `mixed_incomes` | `pairwise` | `rings` |
+|---|---|---|---|---|
+| Default | 2,885 | 11,534 | **22,426** | 20,023 |
+| `update_bits = 10` | 2,811 | 14,932 | 32,811 | 21,319 |
+| `update_bits = 20` | **2,369** | 10,765 | 28,590 | 16,424 |
+| `samples_per_round = 1` | 2,500 | 10,889 | | |
+| `samples_per_round = 3` | 2,569 | **10,214** | | |
+| `samples_per_round = 16` | | | ≥ 26,282 | **13,253** |
+| `server_learning_rate = 0.6` | 2,685 | 10,872 | | |
+
+Runs vary by 10 to 20%, so only the gain of 1.5x in `rings` is clear. There the grid also combines both of the faster
+settings. `kfac` was dropped, since it was 1.1 to 2.6 times slower in the first search.
+
+## Ground training with shifts
+
+[Shifts for scarce tiles](scarce-tiles.md) help this competitor most. On seeds 100 to 102 it needs 72 to 98 tiles a
+class for 0.85 and 131 to 215 for 0.88, against 137 and 265 before. `conv_net` needs 263 on seed 100, against 545. I
+checked its settings again with 100 tiles a class. This is the best accuracy of 400 rounds, as a mean of three samples:
+
+| Weight decay | 0.04 | 0.12 | 0.25 |
+|---|---|---|---|
+| Step size 0.25 | | 0.855 | |
+| 0.44, the default | 0.847 | **0.860** | 0.853 |
+| 0.8 | 0.852 | 0.860 | |
+
+## Fitting the grid into 20 minutes
+
+- **Wrong guess: one run for every two cores.** Five runs in a connected mesh took 29 GiB and 0.85 s of an 8-core machine
+  for each round. Two took about 0.6 s. A run in a split mesh uses under two cores. So a run now reserves four
+  cores or two, and more if it would otherwise take over ten minutes.
+- **Shards follow the tiles.** `fast`, `deep`, `sparse`, `pairwise` and six scenarios of `lab.toml` have the same 9.3 GB
+  for a seed. Each such group has a cache of its own, and a machine keeps two at a time. One shared cache could evict
+  tiles that a long run still holds, and render them a second time.

@@ -63,7 +63,8 @@ def group_by_tiles(runs: Iterable[Run]) -> list[list[Run]]:
     for run in sorted(sorted(runs), key=estimate_cost_s, reverse=True):
         scenario = build_scenario(run, Path())
         data, plane_count = scenario.data, scenario.constellation.planes
-        groups[run.seed, data.label_counts or data.skew, plane_count].append(run)
+        is_balanced = run.policy == "free"
+        groups[run.seed, data.label_counts or data.skew, plane_count, is_balanced].append(run)
     return list(groups.values())
 
 

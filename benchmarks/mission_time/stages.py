@@ -24,25 +24,32 @@ def build_setting(scenario: str, policy: str, training_keys: str) -> Run:
 
 
 UNMOVED_SEARCH = [
-    build_setting(scenario, "none", f"aggregator=orbit {keys}")
-    for scenario in REDISTRIBUTION_SCENARIOS
-    for keys in (
-        "update_bits=20",
-        "" if scenario in ("pairwise", "rings") else "update_bits=20 samples_per_round=1",
-    )
+    build_setting("water_only", "none", "update_bits=20"),
+    build_setting("mixed_incomes", "none", "samples_per_round=3"),
+    build_setting("pairwise", "none", "aggregator=orbit"),
+    build_setting("rings", "none", "aggregator=orbit samples_per_round=16"),
+    build_setting("rings", "none", "aggregator=orbit samples_per_round=16 update_bits=20"),
 ]
 """The finalists of the manual search of the policy none."""
 
-ORBIT_KEYS = "aggregator=orbit sampler=pooled algorithm=published:ORBIT_FEDADAM"
-DEEP_ORBIT_KEYS = (
-    "aggregator=orbit sampler=pooled algorithm=published:ORBIT_DEEP_FEDADAM samples_per_round=2 "
-    "horizon_s=1300"
-)
+ORBIT_KEYS = "aggregator=orbit sampler=pooled"
+ORBIT_ALGORITHM = "algorithm=published:ORBIT_FEDADAM"
 ORBIT_BASELINES = [
-    *(build_setting(name, "planned", ORBIT_KEYS) for name in REFERENCE_TIMES_S if name != "deep"),
-    *(build_setting(name, "full", ORBIT_KEYS) for name in ("sparse", "rings")),
-    build_setting("deep", "planned", DEEP_ORBIT_KEYS),
+    build_setting(name, policy, f"{ORBIT_KEYS} {keys}")
+    for name, keys in {
+        "ocean": f"{ORBIT_ALGORITHM} horizon_s=7500",
+        "low_energy": f"{ORBIT_ALGORITHM} horizon_s=11000",
+        "water_only": f"{ORBIT_ALGORITHM} horizon_s=8000",
+        "mixed_incomes": f"{ORBIT_ALGORITHM} horizon_s=21000",
+        "fast": f"{ORBIT_ALGORITHM} horizon_s=850",
+        "deep": "algorithm=published:ORBIT_DEEP_FEDADAM samples_per_round=2 horizon_s=1400",
+        "sparse": f"{ORBIT_ALGORITHM} horizon_s=10000",
+        "pairwise": f"{ORBIT_ALGORITHM} horizon_s=50000",
+        "rings": f"{ORBIT_ALGORITHM} horizon_s=20000",
+    }.items()
+    for policy in (("planned", "full") if name in ("sparse", "rings") else ("planned",))
 ]
+"""Each horizon bounds the wall-clock time of a run to about 12 minutes."""
 
 GROUND_KEYS = "aggregator=ground algorithm=published:GROUND_FEDADAM"
 FAST_PROCESSOR_KEYS = "samples_per_round=128 batch_size=6 learning_rate=0.06"
@@ -51,18 +58,17 @@ GROUND_BASELINES = [
         name, "planned" if name in ENERGY_SCENARIOS else "floor:200", f"{GROUND_KEYS} {keys}"
     )
     for name, keys in {
-        "ocean": "samples_per_round=60 horizon_s=160000",
-        "low_energy": "samples_per_round=60 horizon_s=160000",
-        "water_only": "samples_per_round=60 horizon_s=160000",
-        "mixed_incomes": "samples_per_round=60 horizon_s=400000",
-        "fast": f"{FAST_PROCESSOR_KEYS} horizon_s=40000",
-        "deep": f"{FAST_PROCESSOR_KEYS} server_learning_rate=0.008 horizon_s=10000",
-        "sparse": f"{FAST_PROCESSOR_KEYS} horizon_s=160000",
-        "pairwise": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=400000",
-        "rings": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=250000",
+        "ocean": "samples_per_round=60 horizon_s=300000",
+        "low_energy": "samples_per_round=60 horizon_s=300000",
+        "water_only": "samples_per_round=60 horizon_s=300000",
+        "mixed_incomes": "samples_per_round=60 horizon_s=604800",
+        "fast": f"{FAST_PROCESSOR_KEYS} horizon_s=60000",
+        "deep": f"{FAST_PROCESSOR_KEYS} server_learning_rate=0.008 horizon_s=30000",
+        "sparse": f"{FAST_PROCESSOR_KEYS} horizon_s=300000",
+        "pairwise": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=604800",
+        "rings": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=400000",
     }.items()
 ]
-"""Each horizon bounds the wall-clock time of a run to about ten minutes on 8 cores."""
 
 MAP_POINTS = [
     *(Run("rings", overrides=f"links.cross_plane_share={share}") for share in (0.1, 0.5)),
@@ -96,10 +102,10 @@ STAGES = {
     "planned": expand_settings(REFERENCE_SETTINGS, ("planned",), None),
     "policies": expand_settings(REFERENCE_SETTINGS, FIXED_POLICIES, None),
     "free": expand_settings(REFERENCE_SETTINGS, ("free",), 5),
-    "none-search": expand_settings(UNMOVED_SEARCH, (), 5),
+    "none-search": expand_settings(UNMOVED_SEARCH, (), None),
     "orbit-baselines": expand_settings(ORBIT_BASELINES, (), 2)
     + expand_settings([run for run in ORBIT_BASELINES if run.scenario in SPLIT_MESHES], (), 4),
-    "ground-baselines": expand_settings(GROUND_BASELINES, (), 1),
+    "ground-baselines": expand_settings(GROUND_BASELINES, (), 2),
     "dove": expand_settings([Run(DOVE)], ("planned", *FIXED_POLICIES), None),
     "map": expand_settings(MAP_POINTS, ("planned", "none")),
     "small": expand_settings(SMALL_FLEET_SETTINGS, (), None),

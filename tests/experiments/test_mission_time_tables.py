@@ -33,3 +33,12 @@ def test_shards_hold_each_run_once_and_have_similar_costs(import_benchmark):
     assert sorted(run for shard in shards for run in shard) == runs
     costs_s = [sum(map(sharding.estimate_cost_s, shard)) for shard in shards]
     assert max(costs_s) < 1.15 * min(costs_s)
+
+
+def test_only_runs_with_the_same_initial_tiles_share_a_cache(import_benchmark):
+    sharding = import_benchmark("sharding")
+    shared = {sharding.Run("fast"), sharding.Run("pairwise", "full"), sharding.Run("lab/shards")}
+    others = [sharding.Run("fast", "free"), sharding.Run("fast", seed=1), sharding.Run("rings")]
+    groups = sharding.group_by_tiles([*shared, *others])
+    assert len(groups) == 4
+    assert shared in map(set, groups)
