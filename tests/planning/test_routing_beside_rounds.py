@@ -83,12 +83,14 @@ def test_a_later_epoch_has_routes_for_the_time_that_a_model_hop_vacates():
     assert packed.transfers["tile_count"].sum() == 199
 
 
-def test_a_part_of_a_tile_fills_the_end_of_a_short_epoch():
+@pytest.mark.parametrize(("bottlenecks", "expected"), [((0,), 3.6), ((), 3.0)])
+def test_a_part_of_a_tile_fills_the_rest_of_a_bottleneck(bottlenecks, expected):
     _, world = build_table_world(2, [(0, 1, 0, 100, 1e9)])
-    state = build_state([[50], [0]], end_s=0.375)
-    packed = Router(world, TILE_BYTES).pack(FlowPlan(routes=(Route(0, 0, 1, 0, 9, (0,)),)), state)
+    state = build_state([[50], [0]], end_s=1.0, window_end_s=[0.375] * 2)
+    plan = FlowPlan(routes=(Route(0, 0, 1, 0, 9, (0,)),), bottlenecks=bottlenecks)
+    packed = Router(world, TILE_BYTES).pack(plan, state)
     validate_packing(world, state, packed)
-    assert packed.spans["stop"].sum() / FRAGMENT_COUNT == pytest.approx(3.7, abs=0.05)
+    assert packed.spans["stop"].sum() / FRAGMENT_COUNT == pytest.approx(expected, abs=0.05)
 
 
 def test_a_long_route_is_packed_before_a_short_one():

@@ -21,6 +21,8 @@ from orbital_rebalancer.records.transfers import ROW_BITS
 GUARD_S = 1e-9
 """Added to every duration and forwarding delay, so that the invariants survive rounding."""
 
+LONG_TILE_SHARE = 0.125
+"""A tile is split only if it takes this share of an epoch, or crosses a bottleneck."""
 TILES_KIND = int(HopKind.TILES)
 
 
@@ -65,6 +67,8 @@ class Reservations:
         self.costs = TileCosts(tile_s, *(power_w * tile_s / HOUR_S for power_w in powers_w))
         durations_s = np.minimum(links.end_s - links.start_s, state.end_s - state.start_s)
         self.min_spans_s = np.minimum(tile_s, TUNING.min_span_share * durations_s)
+        is_long = tile_s > LONG_TILE_SHARE * durations_s
+        self._split_contacts = {*state.bottlenecks, *links.contact[is_long].tolist()}
         starts_s = pad_stations(state.window_start_s, state.start_s)
         ends_s = pad_stations(state.window_end_s, state.end_s)
         self.links = links._replace(
@@ -109,8 +113,8 @@ class Reservations:
         if max_count <= 0 or not all(channel.gaps for channel in path):
             return 0
         placements, count = self._fit_span(path, max_count * FRAGMENT_COUNT, FRAGMENT_COUNT)
-        if not count and (step := _count_min_fragments(path)) < FRAGMENT_COUNT:
-            placements, count = self._fit_span(path, FRAGMENT_COUNT, step)
+        if not count and any(channel.contact in self._split_contacts for channel in path):
+            placements, count = self._fit_span(path, FRAGMENT_COUNT, _count_min_fragments(path))
         if not count or placements[-1][2] > self.max_start_s:
             return 0
         tile_count, transfer_id = -(-count // FRAGMENT_COUNT), self._first_id + len(self.transfers)

@@ -90,7 +90,7 @@ class Router:
     def pack(self, plan: FlowPlan, state: RoutingState) -> PackedTransfers:
         """Continue the open transfers, and then place the plan's routes and restorations."""
         end_s = max(state.end_s, plan.look_ahead_end_s)
-        state = self._extend_windows(state, end_s)
+        state = replace(self._extend_windows(state, end_s), bottlenecks=plan.bottlenecks)
         links = self._find_links(state, state.start_s, end_s, has_uplinks=state.leader is None)
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)

@@ -27,6 +27,7 @@ class RoutingState(msgspec.Struct, frozen=True, kw_only=True):
     """Energy that TILES hops may use, at any time in the window."""
     failed_links: tuple[tuple[int, int], ...]
     epoch: int = 1
+    bottlenecks: tuple[int, ...] = ()
     open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
     waits_for_contacts: bool = False
     """Return an empty plan only if nothing can move within one orbital period."""
