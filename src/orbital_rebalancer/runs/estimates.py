@@ -15,6 +15,7 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runtime.host import must_conserve_memory
 from orbital_rebalancer.runtime.model_workers import count_model_workers
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.cost import compute_nominal_ratio, compute_round_cost
@@ -29,6 +30,8 @@ TORCH_LIBRARY_BYTES = 200 * 2**20
 NETWORK_BYTES_PER_PARAMETER = 64
 TENSOR_COPY_COUNT = 3
 """Of the broadcast and of an update, per satellite."""
+MAX_BUFFERED_TENSOR_COUNT = 150
+"""Broadcasts and updates that a host holds at once if its satellites train in order."""
 SERVER_BYTES_PER_PARAMETER = 40
 SERVER_STATE_COPY_COUNT = 3
 TRIAL_SAMPLE_COUNT = 64
@@ -109,10 +112,10 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     return math.ceil(DISK_MARGIN * byte_count)
 
 
-def estimate_memory_bytes(inputs: Inputs, workload: Workload) -> int:
+def estimate_memory_bytes(inputs: Inputs, workload: Workload, host_count: int = 1) -> int:
     """Return the peak of the summed PSS of the run's processes."""
     return max(
-        _estimate_recipe_memory_bytes(inputs, recipe)
+        _estimate_recipe_memory_bytes(inputs, recipe, host_count)
         for recipe in _list_used_recipes(inputs, workload)
     )
 
@@ -122,7 +125,7 @@ def _list_used_recipes(inputs: Inputs, workload: Workload) -> list[Recipe]:
     return [recipe for recipe in recipes if recipe.algorithm in workload.algorithms] or recipes
 
 
-def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe) -> int:
+def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe, host_count: int) -> int:
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
     shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
@@ -132,6 +135,9 @@ def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe) -> int:
     if worker_count := count_model_workers(inputs.trainer.model):
         shared_bytes += worker_count * call_in_worker(partial(_measure_worker, inputs, recipe))
         training_bytes = tensor_bytes
+        if must_conserve_memory(satellite_count // host_count, parameter_count, has_workers=True):
+            buffered_count = min(host_count * MAX_BUFFERED_TENSOR_COUNT, satellite_count)
+            training_bytes = tensor_bytes * buffered_count // satellite_count
     else:
         training_bytes = (
             TENSOR_COPY_COUNT * tensor_bytes + NETWORK_BYTES_PER_PARAMETER * parameter_count

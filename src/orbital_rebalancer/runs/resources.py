@@ -79,7 +79,7 @@ def require_host_resources(inputs: Inputs, output_directory: Path, host_count: i
     available = measure_available_resources(output_directory)
 
     def estimate_share(workload: Workload) -> Resources:
-        memory_bytes = estimate_memory_bytes(inputs, workload) - BASE_MEMORY_BYTES
+        memory_bytes = estimate_memory_bytes(inputs, workload, host_count) - BASE_MEMORY_BYTES
         return Resources(
             BASE_MEMORY_BYTES + memory_bytes // host_count, estimate_disk_share(workload)
         )
