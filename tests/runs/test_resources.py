@@ -4,7 +4,9 @@ import pytest
 from cli_runner import QUICK_OPTIONS, run_json_command
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.runs import estimates
 from orbital_rebalancer.runs import resources as estimate
+from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
 
@@ -38,3 +40,13 @@ def test_disk_estimate_is_just_above_the_size_of_the_run(tmp_path, policy):
     run_json_command("run", *options, "--output", tmp_path)
     sizes = {path.stat().st_ino: path.stat().st_size for path in tmp_path.rglob("*")}
     assert 1 <= estimated_bytes / sum(sizes.values()) <= 1.5
+
+
+def test_memory_estimate_omits_the_tensors_that_ordered_training_frees(monkeypatch):
+    inputs, workload = load_inputs(load_scenario()), estimates.Workload(1, 0, ("shampoo",))
+    monkeypatch.setattr(estimates, "count_model_workers", lambda model: 1)
+    monkeypatch.setattr(estimates, "_count_tensor_bytes", lambda *_: 2**40)
+    monkeypatch.setattr(estimates, "MAX_BUFFERED_TENSOR_COUNT", 2)
+    assert estimates.estimate_memory_bytes(inputs, workload) >> 40 == inputs.world.satellite_count
+    monkeypatch.setattr("orbital_rebalancer.runtime.host.MAX_UNTRIMMED_BYTES", 0)
+    assert estimates.estimate_memory_bytes(inputs, workload, host_count=3) >> 40 == 6

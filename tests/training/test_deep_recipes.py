@@ -6,7 +6,6 @@ from round_support import SPEC, Fleet
 
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import TrainingSettings
-from orbital_rebalancer.training.algorithms import shampoo
 from orbital_rebalancer.training.recipes import build_recipe, list_recipes
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import initialize_state
@@ -68,20 +67,35 @@ def test_each_candidate_trains_batch_norm_which_a_skewed_start_freezes(algorithm
 
 
 @pytest.mark.parametrize("algorithm", ["soap", "shampoo"])
-def test_fine_tuning_steps_are_bounded_relative_to_the_weights(algorithm, monkeypatch):
-    monkeypatch.setattr(shampoo, "MAX_LOSS_DECREASE", np.inf)
+def test_fine_tuning_steps_are_bounded_relative_to_the_weights(algorithm):
     fleet = Fleet("conv_net")
     fleet.layout = fleet.model.layout = replace(fleet.layout, is_pretrained=True)
     matrix, start = fleet.layout.matrices[3], fleet.state["parameters"]
     matrix.write(start, matrix.read(start) / 10)
     recipe = build_recipe(
-        algorithm, TrainingSettings(), {"max_relative_step": 0.04, "weight_decay": 0.0}
+        algorithm,
+        TrainingSettings(),
+        {"max_relative_step": 0.04, "weight_decay": 0.0, "max_loss_decrease": np.inf},
     )
     step = matrix.read(fleet.run_round(recipe).parameters - start)
     relative_step = np.linalg.norm(step) / np.linalg.norm(matrix.read(start))
     expected = 0.04 * compute_schedule({}, recipe, fleet.sample_counts.sum(0)).rate_factor
     expected *= recipe.server_learning_rate if algorithm == "shampoo" else 1
     assert relative_step == pytest.approx(expected, rel=0.01)
+
+
+def test_fine_tuning_leaves_dead_outputs_dead_and_trains_a_matrix_of_zeros():
+    fleet = Fleet("conv_net")
+    fleet.layout = fleet.model.layout = replace(fleet.layout, is_pretrained=True)
+    (*_, matrix, zero_matrix, _), start = fleet.layout.matrices, fleet.state["parameters"]
+    matrix.get_weight(start)[:, 0] = zero_matrix.get_weight(start)[:] = 0
+    for vector in fleet.layout.vectors:
+        vector.read(start)[:] += 0.1
+    (recipe,) = list_recipes(load_scenario(), fleet.layout)
+    for _ in range(3):
+        parameters = fleet.run_round(recipe).parameters
+    assert matrix.read(parameters - start).any(axis=0)[:2].tolist() == [False, True]
+    assert zero_matrix.read(parameters).any()
 
 
 def test_a_variance_of_thousands_is_averaged_and_is_no_divergence():

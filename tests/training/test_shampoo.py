@@ -9,7 +9,7 @@ from round_support import SPEC, Fleet
 
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.algorithms.interface import ServerTask
-from orbital_rebalancer.training.algorithms.shampoo import MAX_LOSS_DECREASE, ServerShampoo
+from orbital_rebalancer.training.algorithms.shampoo import ServerShampoo
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.recipes import build_recipe
 from orbital_rebalancer.training.schedule import compute_round_weight, compute_schedule
@@ -65,7 +65,7 @@ def test_steps_follow_the_equations(max_factor_size):
 def test_step_is_bounded_by_the_loss_and_is_zero_without_a_gradient():
     changes = np.random.default_rng(0).standard_normal((1, 6, 4), np.float32)
     [step] = compute_steps(build_shampoo_recipe(), changes, loss=0.01)
-    assert step @ changes.ravel() == pytest.approx(0.01 * MAX_LOSS_DECREASE, rel=1e-3)
+    assert step @ changes.ravel() == pytest.approx(0.01 * 0.28, rel=1e-3)
     assert not compute_steps(build_shampoo_recipe(), 0 * changes)[0].any()
 
 

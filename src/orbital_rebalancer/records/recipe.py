@@ -90,3 +90,7 @@ class Recipe(
     """Weight of each tile's mean input in the input factor of a convolution."""
     max_relative_step: float = 0.5
     """Bound on the norm of a matrix's step over the norm of the matrix."""
+    max_loss_decrease: float = 0.28
+    """Soft bound on the share of the loss that a step would remove if the loss were linear."""
+    scales_outputs: bool = False
+    """Whether an output with smaller weights than the others of its matrix takes shorter steps."""

@@ -46,6 +46,20 @@ KFAC_SETTINGS = {
     "output_damping": 0.07,
     "max_relative_step": 0.15,
 }
+FINE_TUNING_SETTINGS = {
+    "scales_outputs": True,
+    "server_learning_rate": 0.22,
+    "max_loss_decrease": 0.7,
+    "weight_decay": 0.0,
+    "rate_decay": 0.1,
+    "rate_decay_power": 1.0,
+    "last_layer_ratio": 1.2,
+    "vector_ratio": 0.03,
+    "output_power": 0.55,
+    "input_damping": 0.015,
+    "output_damping": 0.03,
+}
+"""Of shampoo, for a pretrained model (journal/fine-tuning.md)."""
 DEEP_SETTINGS = {"soap": SOAP_SETTINGS, "kfac": KFAC_SETTINGS}
 
 
@@ -88,7 +102,7 @@ def list_deep_settings(
         candidates["kfac"] = KFAC_SETTINGS
     candidates["local_muon"] = {}
     if layout.is_pretrained:
-        candidates = {"shampoo": {}}
+        candidates = {"shampoo": FINE_TUNING_SETTINGS}
     elif is_very_deep(layout):
         candidates["shampoo"] = _build_very_deep_settings(layout)
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.

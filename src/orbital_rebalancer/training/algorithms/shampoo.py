@@ -31,8 +31,6 @@ from orbital_rebalancer.training.server_state import ServerState
 MOMENTUM_WEIGHT_POWER = 0.35
 """A moving average's decay is raised to this power of the round's weight."""
 FACTOR_WEIGHT_POWER = 0.7
-MAX_LOSS_DECREASE = 0.28
-"""Soft bound on the share of the loss that a step would remove if the loss were linear."""
 MIN_LOSS = 1e-6
 FACTOR_RAMP_ROUNDS = 2
 EIGENVALUE_SHIFT = 0.01
@@ -126,7 +124,7 @@ class ServerShampoo(ServerOptimizer):
         for vector in self.layout.vectors:
             vector.write(step, self._compute_vector_step(task, vector, mean, decay))
         decrease = float(np.vdot(mean, step)) / max(task.loss, MIN_LOSS)
-        step /= math.hypot(1, decrease / MAX_LOSS_DECREASE)
+        step /= math.hypot(1, decrease / recipe.max_loss_decrease)
         return step
 
     def _compute_matrix_step(
@@ -134,6 +132,8 @@ class ServerShampoo(ServerOptimizer):
     ) -> Float32Array:
         recipe, size = self.recipe, self.recipe.max_factor_size
         change, mean = matrix.read(task.change), matrix.read(flat_mean)
+        if (scales := self._compute_output_scales(task, matrix)) is not None:
+            change, mean = change * scales, mean * scales
         whitening = task.whitening if matrix is self.layout.matrices[0] else None
         if whitening is not None:
             change, mean = whitening @ change, whitening @ mean
@@ -152,7 +152,16 @@ class ServerShampoo(ServerOptimizer):
         direction *= outputs.compute_gains(recipe.output_power)[:, None]
         step = inputs.rotate_back(outputs.rotate_back(direction).T)
         step *= self._compute_step_rms(task, matrix) / _compute_rms(step)
+        if scales is not None:
+            step *= scales
         return step if whitening is None else whitening @ step
+
+    def _compute_output_scales(self, task: ServerTask, matrix: Matrix) -> Float32Array | None:
+        """A frozen BatchNorm can amplify an output with tiny weights several hundred times."""
+        if not self.recipe.scales_outputs or matrix is self.layout.matrices[-1]:
+            return None
+        norms = np.linalg.norm(matrix.get_weight(task.parameters), axis=0)
+        return np.minimum(norms / _compute_rms(norms), 1) if norms.any() else None
 
     def _get_refresh_rounds(self, block: Block) -> int:
         """A small block costs little, so it is decomposed in every round."""

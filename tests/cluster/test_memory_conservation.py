@@ -1,0 +1,28 @@
+"""What a host does to conserve memory changes no result."""
+
+import cli_runner
+import pytest
+
+OPTIONS = [
+    *("--set", "training.model=conv_net", "--set", "training.algorithm=shampoo"),
+    *("--set", "planner.pilot=false", "--set", "training.samples_per_round=8"),
+    *("--set", "faults.random_per_epoch=0.5", "--check"),
+]
+CONSERVING_SOURCE = """
+from orbital_rebalancer.protocol import local_round
+from orbital_rebalancer.runtime import host, model_workers
+host.MAX_UNTRIMMED_BYTES = local_round.MIN_RELEASED_PARAMETER_COUNT = 0
+model_workers.WORKER_MEMORY_BYTES = 0
+"""
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_run_with_faults_has_the_same_result(tmp_path, monkeypatch, aggregator):
+    options = [*cli_runner.QUICK_OPTIONS, *OPTIONS, "--set", f"training.aggregator={aggregator}"]
+    expected = cli_runner.run_json_command("run", *options, "--output", tmp_path / "plain")
+    *command, source = cli_runner.COMMAND
+    monkeypatch.setattr(cli_runner, "COMMAND", [*command, CONSERVING_SOURCE + source])
+    summary = cli_runner.run_json_command("run", *options, "--output", tmp_path / "conserving")
+    for key in ("model_sha256", "mission_time_s"):
+        assert summary[key] == expected[key]
+    assert not (tmp_path / "conserving" / "shared_arrays").exists()
