@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from planning.scheduling_worlds import build_table_world, connect_pairs
 
-from orbital_rebalancer.planning.leader_path import PathModel, search_leader_path
+from orbital_rebalancer.planning.leader_path import LeaderPath, PathModel, search_leader_path
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 from orbital_rebalancer.planning.timeline import build_timeline
 
 SATELLITE_COUNT = STATION = 6
-TILE_BITS = 2e8
+SINGLETONS = np.arange(SATELLITE_COUNT)
 
 
 def search_path(contacts, leader, **changes):
@@ -25,7 +25,7 @@ def search_path(contacts, leader, **changes):
         max_progress_rates=np.ones(SATELLITE_COUNT),
         held_counts=np.full((SATELLITE_COUNT, 3), 10**5),
         scarce_tile_count=100.0,
-        tile_bits=np.inf,
+        tile_bits=2e8,
         state_bits=1e9,
     )
     model = replace(model, **changes)
@@ -68,12 +68,12 @@ def test_small_cohort_with_all_classes_is_preferred_to_a_large_one_without():
     assert search_path(contacts, None, held_counts=held_counts).leaders == (0,)
 
 
-@pytest.mark.parametrize(("tile_bits", "is_finished"), [(TILE_BITS, True), (np.inf, False)])
-def test_leader_collects_classes_only_if_tiles_may_move(tile_bits, is_finished):
+@pytest.mark.parametrize(("subnets", "is_finished"), [(SINGLETONS, True), (None, False)])
+def test_leader_collects_classes_only_if_tiles_may_move(subnets, is_finished):
     contacts = connect_pairs([(0, 1)], 0, 200) + connect_pairs([(0, 2)], 300, 500)
     held_counts = 10**5 * np.eye(3, dtype=int)[[0, 1, 2, 0, 0, 0]]
     contacts += connect_station(range(SATELLITE_COUNT))
-    path = search_path(contacts, None, held_counts=held_counts, tile_bits=tile_bits)
+    path = search_path(contacts, None, held_counts=held_counts, subnets=subnets)
     assert (path.finish_s < 2000) == is_finished
 
 
@@ -81,6 +81,37 @@ def test_stock_is_not_discarded_for_a_small_lead_in_progress():
     contacts = connect_pairs([(0, 1), (2, 3), (3, 4), (4, 5)], 0, 300)
     contacts += connect_pairs([(0, 2)], 320, 600) + connect_station(range(SATELLITE_COUNT))
     held_counts = 10**5 * np.array([[1, 0, 0], [0, 1, 0]] + [[1, 0, 1]] * 4)
-    path = search_path(contacts, None, held_counts=held_counts, tile_bits=TILE_BITS)
+    path = search_path(contacts, None, held_counts=held_counts, subnets=SINGLETONS)
     assert path.leaders[0] in (0, 1)
     assert path.finish_s < 2000
+
+
+@pytest.mark.parametrize(("subnets", "is_finished"), [([0, 1, 0], True), ([0, 1, 2], False)])
+def test_brief_handover_keeps_the_stock_only_within_a_subnet(subnets, is_finished):
+    contacts = connect_pairs([(0, 1)], 0, 200) + connect_pairs([(0, 2)], 300, 310)
+    held_counts = 10**5 * np.array([[1, 0, 0], [0, 1, 1]] + [[1, 0, 0]] * 4)
+    subnets = np.array([*subnets, 3, 4, 5])
+    path = search_path(contacts + connect_station([2]), 0, held_counts=held_counts, subnets=subnets)
+    assert (path.finish_s < 2000) == is_finished
+
+
+@pytest.mark.parametrize(("contact_s", "is_finished"), [(200, True), (20, False)])
+def test_small_stock_cannot_finish_the_job_on_any_processor(contact_s, is_finished):
+    contacts = connect_pairs([(0, 1)], 0, contact_s) + connect_pairs([(0, 2)], 300)
+    path = search_path(
+        contacts + connect_station([0]),
+        0,
+        held_counts=10**5 * np.array([[1, 0, 0], [0, 1, 1]] + [[1, 0, 0]] * 4),
+        speeds=np.array([1.0, 1, 9, 1, 1, 1]),
+        subnets=SINGLETONS,
+    )
+    assert (path.finish_s < 2000) == is_finished
+
+
+@pytest.mark.parametrize(
+    ("leader", "time_s", "expected"),
+    [(0, 50, (100, 1)), (1, 95, (110, 2)), (0, 115, (110, 2)), (2, 115, (np.inf, None))],
+)
+def test_early_or_late_leader_returns_to_the_path(leader, time_s, expected):
+    path = LeaderPath((0, 100, 110), (0, 1, 2), slot_s=10)
+    assert path.get_next_handover(leader, time_s) == expected

@@ -85,8 +85,29 @@ def test_leader_collects_a_stock_from_satellites_that_never_meet():
 def test_training_pauses_until_a_starved_class_is_in_reach():
     schedules, _ = run_sequential_contacts()
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
-    assert not ((starts_s > 1500) & (starts_s < 2700)).any()
+    assert not ((starts_s > 2500) & (starts_s < 2950)).any()
+    assert max(schedule.deadline_s - schedule.start_s for schedule in schedules) >= 45
     assert any(schedule.sample_counts[2].any() for schedule in schedules)
+
+
+def test_shifts_replace_replay_on_few_tiles():
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), ORBIT_LEADER)
+    _, first, *_, last = run_until(scenario, world, np.full((2, 3), 30), 300)[0]
+    assert (first.recipe.replay_share > 0, first.recipe.shifts) == (True, False)
+    assert (last.recipe.replay_share, last.recipe.shifts) == (0, True)
+
+
+def test_drained_leader_hands_over_to_its_most_charged_neighbor():
+    contacts = connect_pairs([(3, 0), (0, 1), (0, 2), (1, 2)])
+    scenario, world = build_table_world(3, contacts, ORBIT_LEADER)
+    label_counts = np.full((3, 3), 10000)
+    planner = build_planner(scenario, world, label_counts)
+    _, snapshot = run_until(scenario, world, label_counts, 20)
+    assert planner.schedule_epoch(snapshot).successor is None
+    levels_wh = np.add(*planner.budget.get_relay_reserves(snapshot.time_s))
+    levels_wh += np.roll([0.01, 5, 10], snapshot.leader)
+    schedule = planner.schedule_epoch(msgspec.structs.replace(snapshot, levels_wh=levels_wh))
+    assert schedule.successor == (snapshot.leader + 2) % 3
 
 
 def test_drained_satellites_charge_for_large_rounds():

@@ -40,10 +40,10 @@ def test_class_starves_only_after_several_rounds_and_only_if_the_target_needs_it
     predictor = SimpleNamespace(predict_rounds=lambda sample_counts: 4.0)
     snapshot = SimpleNamespace(held_counts=np.ones((1, 4), int))
     recency, required = (1.0,) * 4, []
-    for _ in range(25):
+    for _ in range(40):
         recency = record_classes(recency, np.array([[9, 9, 9, 0]]), predictor)
         required.append(find_required_classes(recency, snapshot, 0.8, has_stock=True))
-    assert (required[2], required[-1]) == ((), (3,))
+    assert (required[30], required[-1]) == ((), (3,))
     assert find_required_classes(recency, snapshot, 0.6, has_stock=True) == ()
     assert find_required_classes(recency, snapshot, 0.8, has_stock=False) == ()
 

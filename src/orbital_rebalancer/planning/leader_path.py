@@ -6,15 +6,15 @@ from functools import cached_property
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
-from scipy.sparse import csc_array
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.planning.subnets import sum_groups
 from orbital_rebalancer.planning.timeline import Timeline
 
 FORGETTING_PROGRESS = 0.15
 """Share of the job after which a class that no round samples has lost 63% of its recency."""
 
-STOCK_RATIO = 5.0
+STOCK_RATIO = 7.5
 """The leader collects this multiple of PathModel.scarce_tile_count of each class."""
 
 TILE_LINK_SHARE = 0.6
@@ -26,10 +26,13 @@ STOCK_VALUE = 2.0
 HANDOVER_COST_RATIO = 3.0
 """A handover is charged this multiple of its link time, because it also shortens a round."""
 
+ABSENT_RATIO = 0.04
+"""Added to each class's multiple of scarce_tile_count, since the others teach shared features."""
+
 MILESTONE_COUNT = 9
 
 HISTORY_SLOT_COUNT = 32
-"""A successor receives the leader's tiles in those of the last slots that they were connected."""
+"""Another subnet receives the stock in those of the last slots in which it was connected."""
 
 
 class LeaderPath(msgspec.Struct, frozen=True):
@@ -47,7 +50,7 @@ class LeaderPath(msgspec.Struct, frozen=True):
     stock_count: float = 0.0
     """Tiles of each class that should travel with the leader."""
     supply_s: float = 0.0
-    """With a stock: the longest epoch. Tiles are routed and change owners once in each."""
+    """With a stock: the longest round. Tiles are routed and change owners once an epoch."""
     search_s: float | None = None
     ready_s: float = 0.0
     expiry_s: float = 0.0
@@ -63,15 +66,14 @@ class LeaderPath(msgspec.Struct, frozen=True):
 
     def get_next_handover(self, leader: int | None, time_s: float) -> tuple[float, int | None]:
         """Return when and to whom leader hands over next. Their link is open half a slot later."""
-        for index in range(1, len(self.leaders)):
-            if self.leaders[index - 1] == leader and time_s < self.starts_s[index] + self.slot_s:
-                return self.starts_s[index], self.leaders[index]
-        return np.inf, None
+        first, stop = np.searchsorted(self.starts_s[1:], [time_s, time_s + self.slot_s], "right")
+        first += leader in self.leaders[first + 1 : stop + 1]  # It may have taken over early.
+        handovers = zip(self.starts_s[first:], self.leaders[first:], strict=True)
+        return next((item for item in handovers if item[1] != leader), (np.inf, None))
 
     def get_latest_deadline(self, leader: int | None, time_s: float) -> float:
         """Return the time by which an epoch that starts at time_s ends, to keep to the path."""
-        deadline_s = max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
-        return min(deadline_s, time_s + (self.supply_s or np.inf))
+        return max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
 
 
 @dataclass(frozen=True)
@@ -90,13 +92,17 @@ class PathModel:
     scarce_tile_count: float
     """A class of which a cohort holds this many tiles counts as half present."""
     tile_bits: float
-    """Infinite if no tile may move."""
     state_bits: float
     recency: FloatArray | float = 0.5
+    subnets: IntArray | None = None
+    """Each satellite's subnet, or None if no tile may move."""
 
     @cached_property
     def own_stocks(self) -> FloatArray:
-        return np.asarray(np.minimum(self.held_counts, STOCK_RATIO * self.scarce_tile_count))
+        if self.subnets is None:
+            return np.zeros(self.held_counts.shape)
+        counts = sum_groups(self.subnets, self.held_counts)[self.subnets]
+        return counts.clip(max=STOCK_RATIO * self.scarce_tile_count)
 
     @cached_property
     def class_speeds(self) -> FloatArray:
@@ -115,8 +121,8 @@ def update_recency(
 def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None) -> LeaderPath:
     """Search by dynamic programming, with one label per slot and leading satellite.
 
-    A label holds the progress, the recency of each class and the leader's stock of tiles. In each
-    slot, it stays or moves within its component.
+    A label holds the progress, and either the recency of each class or the stock of tiles in the
+    leader's subnet. In each slot, it stays or moves to a neighbor.
     """
     (slot_count, count), bounds_s = timeline.labels.shape, timeline.bounds_s
     slot_s, satellites = float(bounds_s[1] - bounds_s[0]), np.arange(count)
@@ -129,26 +135,27 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
         if slot:
-            predecessors[slot], progress, stocks = _hand_over(
-                timeline, model, slot, progress, stocks
-            )
+            predecessors[slot] = _hand_over(timeline, model, slot, progress, stocks)
             recency = recency[predecessors[slot]]
         if leader is None:
-            is_new = _mark_components(
-                labels, np.isfinite(progress) | (timeline.uplink_bps[slot] > 0)
-            )
+            is_reached = np.isfinite(progress) | (timeline.uplink_bps[slot] > 0)
             values = _compute_values(model, progress, stocks)
-            is_new &= values < _compute_values(model, 0.0, model.own_stocks)
+            is_new = values < _compute_values(model, 0.0, model.own_stocks)
+            is_new &= np.isin(labels, labels[is_reached])
             progress[is_new], recency[is_new], predecessors[slot, is_new] = 0.0, model.recency, -1
             stocks[is_new] = model.own_stocks[is_new]
         rates, cohort_counts = _sum_cohorts(model, labels, stocks)
-        presence = _compute_presence(model, np.maximum(cohort_counts, stocks))
-        steps = rates * slot_s * presence.mean(1)
-        recency = update_recency(recency, presence, steps[:, None])
-        gains[slot] = steps * np.sqrt(recency.min(1))
-        progress = progress + gains[slot]
-        bits = TILE_LINK_SHARE * slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
-        stocks = _receive_tiles(model, stocks, cohort_counts, bits)
+        if model.subnets is None:
+            presence = _compute_presence(model, cohort_counts)
+            steps = rates * slot_s * presence.mean(1)
+            recency = update_recency(recency, presence, steps[:, None])
+            gains[slot] = steps * np.sqrt(recency.min(1))
+        else:
+            tile_counts = np.maximum(cohort_counts, stocks)
+            gains[slot] = _limit_gains(model, progress, tile_counts, rates * slot_s)
+            bits = slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
+            stocks = _receive_tiles(model, stocks, cohort_counts, bits)
+        progress += gains[slot]
 
         end_s, shortfalls = bounds_s[slot + 1], model.remaining_progress - progress
         finishes_s = np.maximum(
@@ -181,13 +188,8 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         slot_s,
         model.state_bits,
         tuple(milestones_s),
-        float(STOCK_RATIO * model.scarce_tile_count * (model.tile_bits < np.inf)),
+        float(STOCK_RATIO * model.scarce_tile_count * (model.subnets is not None)),
     )
-
-
-def _mark_components(labels: IntArray, mask: BoolArray) -> BoolArray:
-    """Return the satellites that share a label with one of mask."""
-    return np.asarray(np.bincount(labels, mask)[labels] > 0)
 
 
 def compute_downlink_times(timeline: Timeline) -> FloatArray:
@@ -210,66 +212,64 @@ def _compute_values(
     model: PathModel, progress: FloatArray | float, stocks: FloatArray
 ) -> FloatArray:
     shares = (stocks / (stocks + model.scarce_tile_count)).mean(1)
-    return np.asarray(progress + STOCK_VALUE * (model.tile_bits < np.inf) * shares)
+    return np.asarray(progress + STOCK_VALUE * shares)
 
 
 def _sum_cohorts(
     model: PathModel, labels: IntArray, stocks: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
     """Return the progress rate and the held tiles of each satellite's component."""
-    members = csc_array((np.ones(len(labels)), labels, np.arange(len(labels) + 1)))
-    class_speeds = np.asarray(members @ model.class_speeds)
+    class_speeds = sum_groups(labels, model.class_speeds)
     speeds = (np.sqrt(class_speeds).sum(1) ** 2 / stocks.shape[1])[labels]
-    if model.tile_bits < np.inf:
+    if model.subnets is not None:
         speeds += _compute_presence(model, stocks).mean(1) * (class_speeds.sum(1)[labels] - speeds)
     rates = np.interp(speeds, model.cohort_speeds, model.progress_rates)
-    return np.minimum(rates, model.max_progress_rates), (members @ model.held_counts)[labels]
+    return rates.clip(max=model.max_progress_rates), sum_groups(labels, model.held_counts)[labels]
+
+
+def _limit_gains(
+    model: PathModel, progress: FloatArray, tile_counts: FloatArray, steps: FloatArray
+) -> FloatArray:
+    """Return the gains of steps on tile_counts. Scarce classes lower the limit of the progress."""
+    scarcities = np.sqrt((1 / (tile_counts / model.scarce_tile_count + ABSENT_RATIO)).mean(1))
+    limits = (tile_counts > 0).mean(1) / scarcities + 1e-9
+    total = max(model.remaining_progress, 1)
+    gaps = total * (limits - 1) + model.remaining_progress - progress.clip(0)
+    return np.asarray(-gaps.clip(0) * np.expm1(-steps / (total * limits)))
 
 
 def _receive_tiles(
-    model: PathModel, stocks: FloatArray, limits: FloatArray, bits: FloatArray
+    model: PathModel, stocks: FloatArray, limits: FloatArray, link_bits: FloatArray
 ) -> FloatArray:
-    """Return the stocks after bits have raised them towards limits."""
-    if model.tile_bits == np.inf:
-        return stocks
-    offers = np.maximum(np.minimum(limits, STOCK_RATIO * model.scarce_tile_count) - stocks, 0)
-    shares = np.minimum(bits / model.tile_bits / (offers.sum(1) + 1e-9), 1)
-    return np.asarray(stocks + offers * shares[:, None])
+    """Return the stocks after a link has raised them towards limits, the lowest ones most."""
+    offers = (limits.clip(max=STOCK_RATIO * model.scarce_tile_count) - stocks).clip(0)
+    weights = offers / (stocks + model.scarce_tile_count)
+    scales = TILE_LINK_SHARE * link_bits / model.tile_bits / (weights.sum(1) + 1e-18)
+    return np.asarray(stocks + np.minimum(weights * scales[:, None], offers))
 
 
 def _hand_over(
     timeline: Timeline, model: PathModel, slot: int, progress: FloatArray, stocks: FloatArray
-) -> tuple[IntArray, FloatArray, FloatArray]:
-    """Return each satellite's best predecessor, and the progress and stocks that it inherits."""
+) -> IntArray:
+    """Return each satellite's best predecessor, and update progress and stocks in place."""
     count, slot_s = len(progress), timeline.bounds_s[1] - timeline.bounds_s[0]
-    offsets = timeline.graph.indptr[slot * count : (slot + 1) * count + 1]
-    targets = np.repeat(np.arange(count), np.diff(offsets))
-    sources = timeline.graph.indices[offsets[0] : offsets[-1]] % count
+    links = timeline.graph[slot * count : (slot + 1) * count].tocoo()
     own_values = _compute_values(model, progress, stocks)
-    rates_bps, labels = timeline.graph.data[offsets[0] : offsets[-1]], timeline.labels[slot]
-    # The best label of a component may also move to any member, in about size / 4 hops.
-    _, components, sizes = np.unique(labels, return_inverse=True, return_counts=True)
-    best_members = np.lexsort((own_values, labels))[sizes.cumsum() - 1][components]
-    sources, targets = np.append(sources, best_members[targets]), np.tile(targets, 2)
-    hop_counts = 1 + sizes[components[targets]] / 4 * (np.arange(len(targets)) >= len(rates_bps))
-    edges = np.flatnonzero(own_values[sources] > own_values[targets])
-    sources, targets, hop_counts = sources[edges], targets[edges], hop_counts[edges]
-    rates_bps = np.tile(rates_bps, 2)[edges]
-    history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
-    bits = (
-        TILE_LINK_SHARE * slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
-    )
-    carried = _receive_tiles(model, model.own_stocks[targets], stocks[sources], bits)
+    edges = np.flatnonzero(own_values[links.col % count] > own_values[links.row])
+    sources, targets, rates_bps = links.col[edges] % count, links.row[edges], links.data[edges]
+    carried = stocks[sources]
+    if model.subnets is not None:
+        history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
+        bits = slot_s * (history[:, sources] == history[:, targets]).sum(0) * rates_bps
+        received = _receive_tiles(model, model.own_stocks[targets], carried, bits)
+        is_leaving = model.subnets[sources] != model.subnets[targets]
+        carried[is_leaving] = received[is_leaving]
     mean_rate = model.remaining_progress / (timeline.bounds_s[-1] - timeline.bounds_s[0])
-    inherited = (
-        progress[sources]
-        - HANDOVER_COST_RATIO * mean_rate * hop_counts * model.state_bits / rates_bps
-    )
+    inherited = progress[sources] - HANDOVER_COST_RATIO * mean_rate * model.state_bits / rates_bps
     values, best_values = _compute_values(model, inherited, carried), own_values.copy()
     np.maximum.at(best_values, targets, values)
     edges = np.flatnonzero((values == best_values[targets]) & (values > own_values[targets]))
-    predecessors, progress, stocks = np.arange(count), progress.copy(), stocks.copy()
-    successors = targets[edges]
+    predecessors, successors = np.arange(count), targets[edges]
     predecessors[successors], progress[successors] = sources[edges], inherited[edges]
     stocks[successors] = carried[edges]
-    return predecessors, progress, stocks
+    return predecessors

@@ -16,6 +16,7 @@ from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
     compute_step_duration,
 )
+from orbital_rebalancer.planning.subnets import find_subnets
 from orbital_rebalancer.planning.timeline import Timeline, build_timeline
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
@@ -30,8 +31,8 @@ STATE_MODEL_COUNT = 4.5
 
 MIN_SLOT_S = 10.0
 MIN_SLOT_COUNT = 8
-MAX_SLOT_COUNT = 250
-MAX_CELL_COUNT = 1_500_000
+MAX_SLOT_COUNT = 400
+MAX_CELL_COUNT = 2_400_000
 """Bound on slots x satellites x classes, which the time of a path search is proportional to."""
 
 SPAN_RATIO = 1.5
@@ -44,18 +45,19 @@ EXPIRY_SHARE = 0.25
 MIN_REMAINING_PROGRESS = 0.2
 """A job that outlasts its prediction is assumed to need this much more."""
 
-MIN_SCARCE_TILE_COUNT = 150
-SCARCE_DRAW_COUNT = 10
+MIN_SCARCE_TILE_COUNT = 85
+SCARCE_DRAW_COUNT = 18
 """A class counts as half present if the job would draw each of its tiles this often."""
 
 MAX_HANDOVER_HOP_COUNT = 10
+
+MIN_TENURE_RATIO = 5
+"""A drained leader hands over to a neighbor with the energy for this many handovers."""
 
 MIN_SUPPLY_S = 15.0
 SUPPLY_ROUND_COUNT = 8
 """LeaderPath.supply_s has time for this many of the shortest rounds, each with one tile's hop."""
 
-MIN_STOCK_GAIN = 0.25
-"""Share of the remaining time that tiles must save to travel with the leader."""
 MIN_EPOCH_S = 1e-3
 
 
@@ -116,7 +118,7 @@ class LeaderPlanner:
         start_s, world = snapshot.time_s, self._world
         if not snapshot.held_counts.any():
             return LeaderPath(expiry_s=start_s + MIN_SLOT_S)
-        recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-1, 3))
+        recent_leaders = path.get_leaders(start_s + path.slot_s * np.arange(-4, 3))
         if start_s < path.expiry_s and snapshot.leader in recent_leaders:
             return path
         period_s = float(world.energy.period_s.max())
@@ -137,7 +139,7 @@ class LeaderPlanner:
             path = self._search_paths(timeline, model, snapshot.leader, has_stock)
             if path.finish_s < start_s + span_s or span_s >= max_span_s:
                 break
-            span_s = min(4 * span_s, max_span_s)
+            span_s = min(3 * span_s, max_span_s)
         expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
         if path.stock_count:
             hop_count = 0.2 + self._scenario.data.tile_bytes / self._scenario.training.model_bytes
@@ -163,6 +165,7 @@ class LeaderPlanner:
         end_s = np.inf
         if snapshot.leader is not None:
             end_s = path.get_latest_deadline(snapshot.leader, snapshot.time_s)
+            end_s = min(end_s, snapshot.time_s + (path.supply_s or np.inf))
         target = self._scenario.training.target_accuracy
         has_stock = snapshot.leader is not None and path.stock_count > 0
         classes = find_required_classes(class_recency, snapshot, target, has_stock)
@@ -176,7 +179,7 @@ class LeaderPlanner:
             return None
         due_s, successor = path.get_next_handover(snapshot.leader, snapshot.time_s)
         if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
-            return None
+            return self._relieve_drained_leader(snapshot, deadline_s)
         later = msgspec.structs.replace(snapshot, time_s=deadline_s)
         limit_s = MAX_HANDOVER_HOP_COUNT * STATE_MODEL_COUNT * self._budget.hop_s + path.slot_s / 2
         arrival_s = estimate_handover_arrival(
@@ -184,20 +187,35 @@ class LeaderPlanner:
         )
         return successor if arrival_s <= deadline_s + limit_s else None
 
+    def _relieve_drained_leader(self, snapshot: PlannerInput, deadline_s: float) -> int | None:
+        """Return the neighbor with the most energy, if the leader can just pay for a handover."""
+        handover_wh = STATE_MODEL_COUNT * self._budget.leaf_wh[snapshot.leader]
+        spare_wh = self._budget.compute_spare_energy(snapshot, snapshot.time_s)
+        if spare_wh[snapshot.leader] > handover_wh:
+            return None
+        links = get_links(self._world, deadline_s, deadline_s, snapshot.failed_links)
+        is_open = links.end_s > deadline_s + links.compute_durations(self._state_bits)
+        charged = np.flatnonzero((spare_wh > MIN_TENURE_RATIO * handover_wh) & ~snapshot.silent)
+        targets = np.intersect1d(links.target[is_open & (links.source == snapshot.leader)], charged)
+        return int(targets[spare_wh[targets].argmax()]) if len(targets) else None
+
     def _search_paths(
         self, timeline: Timeline, model: PathModel, leader: int | None, has_stock: bool
     ) -> LeaderPath:
-        """Let tiles travel with the leader if the mesh is split and that is clearly sooner."""
-        moving_model = replace(model, tile_bits=8 * self._scenario.data.tile_bytes)
-        if has_stock:
+        """Let tiles travel with the leader if the mesh is split and that is sooner."""
+
+        def search_with_stock() -> LeaderPath:
+            moving_model = replace(model, subnets=find_subnets(self._world))
             return search_leader_path(timeline, moving_model, leader)
+
+        if has_stock:
+            return search_with_stock()
         path = search_leader_path(timeline, model, leader)
         sizes = timeline.sum_components(np.ones(timeline.labels.shape))
         if self._scenario.planner.policy != "planned" or sizes.mean() > len(model.speeds) / 2:
             return path
-        moving_path = search_leader_path(timeline, moving_model, leader)
-        min_gain_s = MIN_STOCK_GAIN * (path.finish_s - timeline.bounds_s[0])
-        if moving_path.finish_s + min_gain_s < path.finish_s:
+        moving_path = search_with_stock()
+        if moving_path.finish_s < path.finish_s:
             return msgspec.structs.replace(moving_path, unmoved_finish_s=path.finish_s)
         return path
 
@@ -250,6 +268,6 @@ class LeaderPlanner:
             max_progress_rates=spare_wh_per_s / (role_wh * round_count + 1e-18),
             held_counts=snapshot.held_counts[:, snapshot.held_counts.any(0)],
             scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
-            tile_bits=np.inf,
+            tile_bits=8 * scenario.data.tile_bytes,
             state_bits=self._state_bits,
         )

@@ -44,6 +44,7 @@ from orbital_rebalancer.planning.snapshots import (
 )
 from orbital_rebalancer.planning.spending import is_within_budget, require_budget
 from orbital_rebalancer.planning.strategy import Strategy
+from orbital_rebalancer.planning.supply import count_member_stock
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
@@ -295,7 +296,9 @@ class Planner:
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)
         if snapshot.leader is not None:
-            wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
+            wait_s = max(wait_s, state.round_s / 2)
+            if supply_s := state.path.supply_s:
+                wait_s = max(supply_s, plan.end_s - start_s)
             wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
@@ -372,7 +375,7 @@ class Planner:
             )
             if snapshot.leader is not None and state.path.stock_count:
                 # A member's few tiles are a changing part of the leader's stock.
-                distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
+                distinct_counts = distinct_counts.clip(count_member_stock(self.world, snapshot))
             if draft := draft_round(
                 replace(self._scenario, training=training),
                 self.world,

@@ -14,6 +14,7 @@ from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan, Route
 from orbital_rebalancer.planning.scheduling.forest import Forest
 from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.subnets import find_subnets, sum_groups
 from orbital_rebalancer.planning.timeline import build_timeline
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -26,6 +27,9 @@ MIN_OPEN_SHARE = 0.2
 
 OVERRUN_SHARE = 0.2
 """A third of the tiles is kept for the case that the job takes this much longer than predicted."""
+
+IDLE_RATIO = 3.0
+"""An epoch without a round lasts this multiple of LeaderPath.supply_s, to outlast link gaps."""
 
 BATCHES_PER_LINK = 5
 MAX_ROUTE_COUNT = 60
@@ -49,51 +53,63 @@ def plan_supply(
     inbound: dict[int, list[tuple[int, int]]] = defaultdict(list)
     for contact, source, target in np.column_stack(links[:3]).tolist():
         inbound[target].append((contact, source))
-    draws, counts = _count_future_draws(world, snapshot, path, forest), snapshot.held_counts.copy()
     max_batch_count = max(int(np.median(capacities)) // BATCHES_PER_LINK, 1)
+    draws, ranks = _count_future_draws(world, snapshot, path)
+    available_counts, counts = snapshot.held_counts.tolist(), snapshot.held_counts.copy()
 
-    def find_route(target: int, class_index: int) -> Route | None:
+    def find_route(group: int, class_index: int) -> Route | None:
         """Search breadth-first for a source whose tiles would be drawn far less often."""
-        held, needed = counts[:, class_index], draws[:, class_index]
-        queue: list[tuple[int, tuple[int, ...]]] = [(target, ())]
-        visited = {target}
-        for node, contacts in queue:
-            share = needed[target] / (needed[target] + needed[node])
-            count = int(min(share * (held[target] + held[node]), needed[target]) - held[target])
-            if contacts and count >= min(max_batch_count, 1 + held[target] / 4):
-                count = min(count, max_batch_count, *(free_counts[row] for row in contacts))
+        targets = forest.members[groups[forest.members] == group].tolist()
+        queue: list[tuple[int, int, tuple[int, ...]]] = [(x, x, ()) for x in targets]
+        visited, held = set(targets), group_counts[:, class_index]
+        for node, target, contacts in queue:
+            # Tiles for later subnets only move forward along the path.
+            needed = group_draws[group, int(ranks[target] >= ranks[node])]
+            kept = group_draws[groups[node], int(ranks[node] >= ranks[target])]
+            share = min((held[group] + held[groups[node]]) / (needed + kept + 1e-9), 1)
+            count, limit = int(share * needed - held[group]), available_counts[node][class_index]
+            if contacts and limit and count >= min(max_batch_count, 1 + held[group] / 4):
+                count = min(count, limit, max_batch_count, *(free_counts[row] for row in contacts))
                 return Route(len(routes), node, target, class_index, count, contacts)
             for contact, source in inbound[node]:
                 if source not in visited and free_counts[contact]:
                     visited.add(source)
-                    queue.append((source, (contact, *contacts)))
+                    queue.append((source, target, (contact, *contacts)))
         return None
 
-    def rank_request(target: int, class_index: int) -> tuple[float, int, int]:
-        cell = target, class_index
-        return float((counts[cell] + max_batch_count) / draws[cell]), target, class_index
+    def rank_request(group: int, class_index: int) -> tuple[float, int, int]:
+        count = group_counts[group, class_index] + max_batch_count
+        return float(count / group_draws[group, 1]), group, class_index
 
     routes: list[Route] = []
-    requests = sorted(rank_request(*cell) for cell in np.argwhere(draws >= counts + 1).tolist())
-    while requests and len(routes) < MAX_ROUTE_COUNT:
-        _, target, class_index = heapq.heappop(requests)
-        if route := find_route(target, class_index):
-            routes.append(route)
-            counts[[route.source, target], class_index] += (-route.tile_count, route.tile_count)
-            for contact in route.contacts:
-                free_counts[contact] -= route.tile_count
-            heapq.heappush(requests, rank_request(target, class_index))
+    # The links between subnets are the bottleneck, so whole subnets are served first.
+    for groups in find_subnets(world), np.arange(world.satellite_count):
+        group_counts, group_draws = sum_groups(groups, counts), sum_groups(groups, draws)
+        is_short = (group_draws[:, 1:] >= group_counts + 1) & counts[forest.members].any(0)
+        requests = sorted(rank_request(*cell) for cell in np.argwhere(is_short).tolist())
+        while requests and len(routes) < MAX_ROUTE_COUNT:
+            _, group, class_index = heapq.heappop(requests)
+            if route := find_route(group, class_index):
+                routes.append(route)
+                ends, changes = [route.source, route.target], (-route.tile_count, route.tile_count)
+                counts[ends, class_index] += changes
+                group_counts[groups[ends], class_index] += changes
+                available_counts[route.source][class_index] -= route.tile_count
+                for contact in route.contacts:
+                    free_counts[contact] -= route.tile_count
+                heapq.heappush(requests, rank_request(group, class_index))
     return FlowPlan(routes=tuple(routes), end_s=end_s, look_ahead_end_s=end_s)
 
 
 def _count_future_draws(
-    world: World, snapshot: PlannerInput, path: LeaderPath, forest: Forest
-) -> FloatArray:
-    """Return the samples[N, C] that each member of forest will draw, or carry tiles for.
+    world: World, snapshot: PlannerInput, path: LeaderPath
+) -> tuple[FloatArray, IntArray]:
+    """Divide path.stock_count in proportion to the samples that each satellite will draw.
 
-    A satellite that joins the cohort later gets its tiles from the leader of that time.
+    In the second column of the draws[N, 2], a subnet's last leader also has those of later subnets.
+    The ranks[N] order the subnets along the path, and are -1 for the others.
     """
-    end_s = max(path.milestones_s[-1], forest.deadline_s)
+    subnets, end_s = find_subnets(world), max(path.milestones_s[-1], snapshot.time_s + 1)
     milestones_s = np.append(path.milestones_s, end_s * (1 + OVERRUN_SHARE * np.arange(1, 5) / 4))
     span_s = min(milestones_s[-1] - snapshot.time_s, world.energy.period_s.max())
     timeline = build_timeline(world, snapshot, span_s, SLOT_COUNT)
@@ -102,20 +118,23 @@ def _count_future_draws(
     leaders[0] = snapshot.leader
     is_member = timeline.labels == timeline.labels[np.arange(SLOT_COUNT), leaders, None]
     progress = np.interp(timeline.bounds_s, milestones_s, np.linspace(0, 1, len(milestones_s)))
+    slot_draws = path.stock_count * np.diff(progress) / (progress[-1] - progress[0])
     speeds = is_member * world.tiles_per_s
-    totals = (
-        np.diff(progress) / (progress[-1] - progress[0]) @ (speeds / speeds.sum(1, keepdims=True))
-    )
-    carriers: IntArray = np.full(world.satellite_count, -1)
-    carriers[forest.members], carrier = forest.members, int(leaders[0])
-    for leader, members in zip(leaders.tolist(), is_member, strict=True):
-        carrier = carriers[leader] if carriers[leader] >= 0 else carrier
-        carriers[members & (carriers < 0)] = carrier
-    draws = path.stock_count * totals[:, None] * snapshot.held_counts.any(0)
-    is_later = carriers != np.arange(len(carriers))
-    result = draws * ~is_later[:, None]
-    np.add.at(result, carriers[is_later], np.maximum(draws - snapshot.held_counts, 0)[is_later])
-    return np.asarray(result)
+    own_draws = slot_draws @ (speeds / speeds.sum(1, keepdims=True))
+    draws, ranks = np.column_stack([own_draws, own_draws]), np.full(len(subnets), -1)
+    for subnet, slot in zip(*np.unique(subnets[leaders], return_index=True), strict=True):
+        is_peer = subnets == subnet
+        gateway = leaders[slot + is_peer[leaders[slot:]].cumprod().sum() - 1]
+        draws[gateway, 1] += max(slot_draws[slot:].sum() - is_peer @ own_draws, 0)
+        ranks[is_peer] = slot
+    return draws, ranks
+
+
+def count_member_stock(world: World, snapshot: PlannerInput) -> FloatArray:
+    """Return the distinct tiles[C] that pass through one member of the leader's cohort."""
+    subnets = find_subnets(world)
+    counts = snapshot.held_counts[subnets == subnets[snapshot.leader]]
+    return np.asarray(counts.sum(0) / np.sqrt(len(counts)))
 
 
 def explain_supply(

@@ -22,6 +22,8 @@ starved. Without one, the rounds between two contacts are needed too.
 INITIAL_RECENCY = 0.3
 MIN_RECENCY = 0.25
 """A class with a lower recency is starved."""
+MIN_STOCK_RECENCY = 5e-4
+"""The recency of a class that rounds worth a whole job have lacked."""
 
 
 def record_classes(
@@ -44,7 +46,7 @@ def find_required_classes(
     values = np.where(snapshot.held_counts.any(0), recency or 1.0, 1.0)
     is_starved, min_share = values < MIN_RECENCY, MIN_STARVED_SHARE
     if has_stock:
-        min_share = MIN_STOCK_STARVED_SHARE * bool(values.min() > MIN_RECENCY / 10)
+        min_share = MIN_STOCK_STARVED_SHARE * bool(values.min() > MIN_STOCK_RECENCY)
     share = is_starved.mean()
     is_required = share >= min_share and MAX_RECALL * (1 - share) < target_accuracy
     return tuple(np.flatnonzero(is_starved & is_required).tolist())

@@ -1,0 +1,53 @@
+"""Routes of the stock between two subnets, which are chains of three satellites."""
+
+import msgspec
+import numpy as np
+from planning.scheduling_worlds import build_table_world, connect_pairs
+
+from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
+from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.snapshots import build_initial_snapshot
+from orbital_rebalancer.planning.subnets import find_subnets
+from orbital_rebalancer.planning.supply import count_member_stock, plan_supply
+
+CONTACTS = [
+    *connect_pairs([(6, 0), (0, 1), (1, 2), (3, 4)]),
+    *connect_pairs([(4, 5)], 30, 700),
+    *connect_pairs([(4, 5)], 730),
+    *connect_pairs([(2, 3)], 0, 200),
+]
+PATH = LeaderPath((0, 190, 300), (2, 3, 5), milestones_s=(400, 700, 1000), stock_count=600)
+
+
+def build_case(held_counts):
+    scenario, world = build_table_world(6, CONTACTS)
+    snapshot = build_initial_snapshot(world, np.array(held_counts))
+    return scenario, world, msgspec.structs.replace(snapshot, leader=2)
+
+
+def count_changes(held_counts):
+    scenario, world, snapshot = build_case(held_counts)
+    forest = draft_control_epoch(world, EnergyBudget(world, scenario.training), snapshot, 15).forest
+    return plan_supply(world, snapshot, PATH, forest, 2e8).get_count_changes(6, 2)
+
+
+def test_subnet_includes_a_link_with_short_gaps_but_no_passing_contact():
+    assert find_subnets(build_table_world(6, CONTACTS)[1]).tolist() == [0, 0, 0, 1, 1, 1]
+
+
+def test_link_to_the_next_subnet_carries_the_class_that_it_lacks_as_a_whole():
+    changes = count_changes([[0, 0], [0, 0], [500, 500], [0, 0], [0, 0], [300, 0]])
+    assert changes[3:, 0].sum() == 0
+    assert changes[3:, 1].sum() >= 50
+
+
+def test_stock_spreads_in_the_next_subnet_and_does_not_return():
+    changes = count_changes([[0, 0], [0, 0], [0, 0], [300, 300], [0, 0], [0, 0]])
+    assert not changes[:3].any()
+    assert changes[4].all()
+
+
+def test_members_are_rated_with_the_stock_of_the_whole_subnet():
+    _, world, snapshot = build_case([[300, 0], [0, 0], [0, 0], [0, 300], [0, 0], [0, 0]])
+    assert count_member_stock(world, snapshot).round().tolist() == [173, 0]
