@@ -12,7 +12,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the time that halving a move is worth, down to one tile for eight samples."""
     min_move_gain: float = 0.05
     """Share of the time that a job's first move must save, and ideal data for a later one."""
-    lease_tolerance: float = 0.1
+    lease_tolerance: float = 0.2
     restart_tolerance: float = 0.3
     """Log gains that a lease needs, and a new aggregator or algorithm, with an empty optimizer."""
     local_step_tolerance: float = 0.2
