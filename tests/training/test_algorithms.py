@@ -170,7 +170,8 @@ def test_kfac_matches_the_natural_gradient_of_the_pooled_samples(max_factor_size
     assert_same_change(fleet, initial, vector)
 
 
-def test_kfac_without_output_factors_matches_the_svd_of_the_whitened_gradient():
+@pytest.mark.parametrize("output_damping", [0.0, 0.1])
+def test_orthogonalized_kfac_matches_the_svd_of_the_whitened_gradient(output_damping):
     fleet = Fleet()
     recipe = Recipe(
         algorithm="kfac",
@@ -178,7 +179,8 @@ def test_kfac_without_output_factors_matches_the_svd_of_the_whitened_gradient():
         server_learning_rate=0.05,
         statistics_share=1.0,
         input_damping=0.05,
-        output_damping=0.0,
+        output_damping=output_damping,
+        orthogonalizes=True,
     )
     tiles, labels = np.concatenate(fleet.tiles), np.concatenate(fleet.labels)
     initial, weights = get_parameters(fleet), torch.ones(len(labels)).double()

@@ -86,6 +86,8 @@ class Recipe(
     output_power: float = 0.5
     input_damping: float = 0.001
     output_damping: float = 0.1
+    orthogonalizes: bool = False
+    """Whether kfac's server orthogonalizes each gradient instead of applying the output factor."""
     pooled_weight: float = 2.0
     """Weight of each tile's mean input in the input factor of a convolution."""
     max_relative_step: float = 0.5

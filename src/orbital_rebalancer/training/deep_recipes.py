@@ -3,7 +3,7 @@
 from typing import Any
 
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, TWO_FACTOR_SETTINGS
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, WHITENING_SETTINGS
 from orbital_rebalancer.training.layout import ParameterLayout
 
 MAX_SHALLOW_MATRIX_COUNT = 4
@@ -27,7 +27,11 @@ SOAP_SETTINGS = {
     "output_damping": 0.001,
 }
 KFAC_SETTINGS = {
-    **TWO_FACTOR_SETTINGS,
+    **WHITENING_SETTINGS,
+    "initial_scale": 0.8,
+    "orthogonalizes": False,
+    "average_ramp": 9,
+    "pooled_weight": 2.0,
     "batch_size": 64,
     "update_bits": 12,
     "server_learning_rate": 0.06,

@@ -11,11 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
-from orbital_rebalancer.training.algorithms.registry import (
-    TWO_FACTOR_SETTINGS,
-    WHITENING_SETTINGS,
-    load_algorithm,
-)
+from orbital_rebalancer.training.algorithms.registry import WHITENING_SETTINGS, load_algorithm
 from orbital_rebalancer.training.class_balance import compute_class_weights
 from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -39,19 +35,11 @@ MIN_UPLINK_ASYMMETRY = 6
 NARROW_BITS = {"broadcast_bits": 3.0, "update_bits": 14}
 NARROW_SETTINGS: dict[str, dict[str, Any]] = {
     "kfac": {
-        **TWO_FACTOR_SETTINGS,
         "broadcast_bits": 2.7,
-        "server_learning_rate": 0.11,
-        "server_momentum": 0.43,
-        "rate_decay": 0.12,
-        "statistics_share": 0.3,
         "max_factor_size": 129,
-        "weight_decay": 0.28,
-        "first_layer_ratio": 0.8,
-        "last_layer_ratio": 0.7,
-        "input_damping": 0.0011,
+        "input_damping": 0.003,
         "output_damping": 0.1,
-        "max_relative_step": 1.3,
+        "weight_decay": 0.1,
     },
 }
 """They shorten the broadcast and lengthen the update (journal/broadcast-quantization.md)."""

@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import Float32Array, IntArray
@@ -56,8 +57,8 @@ class KfacClient(OneGradient):
 class KfacServer(ServerOptimizer):
     """Every matrix takes a natural-gradient step of the same length in the factors' metric.
 
-    With an output_damping of 0, satellites send no output factors, and the server orthogonalizes
-    the gradient in the metric of the input factor instead (journal/kfac-input-factors.md).
+    With Recipe.orthogonalizes, the step is the gradient orthogonalized in the metric of the input
+    factor, so that only ShapedCodec needs output factors (journal/kfac-input-factors.md).
     """
 
     is_normalized = True
@@ -78,11 +79,12 @@ class KfacServer(ServerOptimizer):
         return step
 
     def _compute_matrix_step(self, task: ServerTask, matrix: Matrix) -> Float32Array:
-        blocks, change = list_blocks(matrix, self.recipe), matrix.read(task.change)
+        blocks, change = self._list_inverted_blocks(matrix), matrix.read(task.change)
         inverses = {block.name: self._invert_factor(task, block) for block in blocks}
         direction = apply_inverses(change, blocks, inverses)
         rate = task.learning_rate * get_layer_ratio(self.layout, self.recipe, matrix)
-        if output_blocks := self._list_orthogonalized_blocks(matrix):
+        if self.recipe.orthogonalizes:
+            output_blocks = split_axis(matrix, OUTPUT_AXIS, self.recipe.max_factor_size)
             direction, length = _orthogonalize_direction(direction, change, output_blocks)
             slope = _compute_slope(direction, change)
             # The geometric mean of a step of fixed length and Polyak's step.
@@ -97,11 +99,10 @@ class KfacServer(ServerOptimizer):
         max_norm = self.recipe.max_relative_step * weight_norm
         return direction / max(1.0, float(np.linalg.norm(direction)) / max_norm)
 
-    def _list_orthogonalized_blocks(self, matrix: Matrix) -> tuple[Block, ...]:
-        """Return the blocks of the output axis if the satellites send only the input factor."""
-        if self.recipe.output_damping or not matrix.rows_per_tile:
-            return ()
-        return split_axis(matrix, OUTPUT_AXIS, self.recipe.max_factor_size)
+    def _list_inverted_blocks(self, matrix: Matrix) -> tuple[Block, ...]:
+        if self.recipe.orthogonalizes:
+            return split_axis(matrix, INPUT_AXIS, self.recipe.max_factor_size)
+        return list_blocks(matrix, self.recipe)
 
     def _invert_factor(self, task: ServerTask, block: Block) -> Float32Array:
         recipe, triangle = self.recipe, task.statistics[block.name]
@@ -113,15 +114,12 @@ class KfacServer(ServerOptimizer):
         return _compute_inverse_power(unpack_factor(triangle, block.size), damping, 1)
 
     def count_flops(self) -> float:
-        flops = count_factor_flops(self.layout, self.recipe)
+        recipe, product_count = self.recipe, 1
+        if recipe.orthogonalizes:  # It decomposes the output blocks, and needs three products each.
+            recipe, product_count = msgspec.structs.replace(recipe, output_damping=1.0), 3
+        flops = count_factor_flops(self.layout, recipe)
         # An eigendecomposition and its product take 11 n^3 operations, an inversion 8/3 n^3.
-        orthogonalization = sum(
-            block.size**2 * (11 * block.size + 6 * matrix.shape[INPUT_AXIS])
-            for matrix in self.layout.matrices
-            for block in self._list_orthogonalized_blocks(matrix)
-        )
-        preconditioning = 33 / 8 * flops.inversion + flops.application
-        return preconditioning + orthogonalization + super().count_flops()
+        return 33 / 8 * flops.inversion + product_count * flops.application + super().count_flops()
 
 
 def _compute_slope(direction: Float32Array, change: Float32Array) -> float:

@@ -16,13 +16,6 @@ from orbital_rebalancer.training.algorithms.soap import ServerSoap
 
 WHITENING_SETTINGS = {"whitening_power": 0.4, "initial_scale": 0.45}
 """What training.whitening turns on or off."""
-TWO_FACTOR_SETTINGS = {
-    **WHITENING_SETTINGS,
-    "initial_scale": 0.8,
-    "average_ramp": 9,
-    "pooled_weight": 2.0,
-}
-"""What the recipes of kfac with an output_damping above 0 have in common."""
 
 ALGORITHMS = {
     "fedavg": Algorithm(LocalSgd, ServerMomentum, {"server_momentum": 0.0}),
@@ -43,6 +36,7 @@ ALGORITHMS = {
             "whitening_power": 0.44,
             "initial_scale": 0.7,
             "replay_share": 0.6,
+            "orthogonalizes": True,
             "update_bits": 12,
             "logit_adjustment": 0.0,
             "max_class_weight": 10.0,
