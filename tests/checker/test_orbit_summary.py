@@ -2,13 +2,21 @@
 
 import json
 import shutil
+from contextlib import nullcontext
 
 import pytest
 from checker.conftest import SETTINGS, record_run
 from checker.recording import get_codes
 from checker.test_orbit import SETTINGS as ORBIT_SETTINGS
+from msgspec.structs import replace
 
 from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.checker.run_files import open_log
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import Commit, decode_log_record
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs import log_reader
+from orbital_rebalancer.runs.log_summary import read_summary, summarize_log
 
 
 @pytest.fixture(scope="module")
@@ -62,3 +70,17 @@ def test_understated_figure_fails(forked_directory, tmp_path, key):
     summary = json.loads(path.read_text())
     path.write_text(json.dumps(summary | {key: summary[key] - 1}))
     assert get_codes(check_run(path.parent)) == {"summary-mismatch"}
+
+
+def test_first_commit_of_a_rewound_plan_is_no_abandoned_round(forked_directory, monkeypatch):
+    directory = RunDirectory(forked_directory)
+    with open_log(directory) as (stored_entries, terms):
+        entries = list(stored_entries)
+    records = [decode_log_record(payload) for _, _, payload in entries]
+    index = next(
+        index for index, record in enumerate(records) if isinstance(record, Commit) and record.round
+    )
+    entries.insert(index, (index, 1, encode(replace(records[index], bundle_energy_wh=1.0))))
+    monkeypatch.setattr(log_reader, "open_log", lambda _: nullcontext((entries, terms)))
+    summary = summarize_log(log_reader.LogReader(directory)).build_summary()
+    assert summary["abandoned_round_count"] == read_summary(directory)["abandoned_round_count"]

@@ -135,6 +135,16 @@ class LogReader:
                     self.successions.append(record)
         self.target_epoch = rule.target_epoch
 
+    def _discard_rewound_commit(self, commit: Commit) -> None:
+        """A rewound plan can end differently. commit replaces its leader's unused first one."""
+        for digest, first in list(self.provisional.items()):
+            if (
+                isinstance(first, Commit)
+                and (first.epoch, first.leader) == (commit.epoch, commit.leader)
+                and all(other.previous_hash != digest for other in self.provisional.values())
+            ):
+                del self.provisional[digest]
+
     def _read_chain(self) -> Iterator[tuple[LogRecord, float]]:
         """Yield each committed entry with the mission time at which the ground committed it."""
         resolver, time_s = ChainResolver(), 0.0
@@ -142,7 +152,10 @@ class LogReader:
         with open_log(self.directory) as (entries, terms):
             self.term_count = len(terms)
             for _, _, payload in entries:
-                chain = resolver.add_entry(decode_entry(payload))
+                entry = decode_entry(payload)
+                if isinstance(entry.record, Commit) and entry.record.reported.any():
+                    self._discard_rewound_commit(entry.record)
+                chain = resolver.add_entry(entry)
                 if chain and isinstance(last := chain[-1].record, Commit | Delivery):
                     time_s = last.time_s
                 for record, digest in chain:
