@@ -17,11 +17,19 @@ from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.simulator import EXTENDED_FAULT_RATES, FAULT_RATES
 
 QUICK_SEEDS = range(4 * JOB_COUNT)
+LOW_ENERGY_SEEDS = [
+    seed
+    for seed in range(len(QUICK_SEEDS), 50 * JOB_COUNT)
+    if "energy.initial_wh" in ALL_OVERRIDES[seed % JOB_COUNT]
+]
 COMMAND = [sys.executable, "-m", "orbital_rebalancer.simulation"]
 
 
 def test_quick_seeds_pass_and_cover_every_fault():
     results = [run_seed(seed) for seed in QUICK_SEEDS]
+    for seed in LOW_ENERGY_SEEDS:  # about one in ten has a refusal
+        if not any(result.coverage["refusals"] for result in results):
+            results.append(run_seed(seed))
     assert {result.seed: result.failures for result in results if result.failures} == {}
     coverage = sum((result.coverage for result in results), Counter())
     expected = {"amendments", "failovers", "moved_tiles", "refusals", "restored_tiles", "rounds"}
