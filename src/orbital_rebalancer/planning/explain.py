@@ -24,6 +24,8 @@ CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)
 CURVE_BUDGET_SHARES = (1 / 2, 1 / 4, 1 / 8)
 """The budgets on the energy curve, relative to the energy of the chosen plan."""
 
+PLACEMENTS = ("initial", "final")
+
 
 class AlgorithmEstimate(msgspec.Struct, frozen=True):
     """The best use of one algorithm if the whole job trained on one placement."""
@@ -94,11 +96,7 @@ def explain_plan(
     ):
         started_s, chosen = time.perf_counter(), forecast_policy(policy)
         planning_wall_s = time.perf_counter() - started_s
-        # Without a predicted run there is no table, because the cost model would contradict it.
-        placements = ["initial", "final"][
-            : 1 + bool(chosen.moved_tile_count)
-        ] * chosen.reaches_target
-        tables = map_in_workers(partial(_compare_algorithms, planner, chosen), placements, 2)
+        tables = map_in_workers(partial(_compare_algorithms, planner, chosen), PLACEMENTS, 2)
         forecasts = dict(zip(names, other_forecasts, strict=True)) | {policy: chosen}
         base, *outcomes = await_outcomes()
     budget_wh, time_s = scenario.training.energy_budget_wh, chosen.mission_time_s
@@ -114,6 +112,9 @@ def explain_plan(
 def _compare_algorithms(
     planner: Planner, chosen: Forecast, placement: str
 ) -> list[AlgorithmEstimate]:
+    # Without a predicted run there is no table, because the cost model would contradict it.
+    if not chosen.reaches_target or (placement == "final" and not chosen.moved_tile_count):
+        return []
     counts = planner.initial_counts if placement == "initial" else chosen.final_counts
     snapshot, estimates = build_initial_snapshot(planner.world, counts), []
     state = planner.restore_state(snapshot)

@@ -3,8 +3,8 @@
 import math
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InfeasibleError
@@ -19,16 +19,14 @@ from orbital_rebalancer.planning.planner_state import PlannerState, decode_state
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.scheduling.amendment import schedule_amendment
-from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
-from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
+from orbital_rebalancer.planning.routing.router import PackedTransfers
+from orbital_rebalancer.planning.scheduling.amendment import draft_amendment
 from orbital_rebalancer.planning.scheduling.epoch import (
     RoundDraft,
     TransferReservation,
     draft_control_epoch,
     draft_round,
 )
-from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.recency import record_classes
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
@@ -112,13 +110,13 @@ class Planner:
         round_s = max(snapshot.time_s - state.busy_until_s, state.round_s)
         round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
-        training, world = self._training, self.world
-        cost = self.strategy.get_option(state.decision.action).demand.cost
-        schedule = schedule_amendment(
-            self._scenario, world, snapshot, targets, cost, max_duration_s
-        )
-        if schedule and is_within_budget(training.energy_budget_wh, world, snapshot, schedule):
-            return schedule
+        world, cost = self.world, self.strategy.get_option(state.decision.action).demand.cost
+        draft = draft_amendment(self._scenario, world, snapshot, targets, cost, max_duration_s)
+        schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan())) if draft else None
+        if schedule and is_within_budget(
+            self._training.energy_budget_wh, world, snapshot, schedule
+        ):
+            return replace(schedule, planner_state=snapshot.planner_state)
         return None
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
@@ -147,45 +145,35 @@ class Planner:
         if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
-            snapshot = msgspec.structs.replace(snapshot, planner_state=state.to_bytes())
+            snapshot = replace(snapshot, planner_state=state.to_bytes())
             return build_lease_schedule(snapshot, state.path, strategy.charge_planning(False))
         if snapshot.leader is None and snapshot.round_count == 0:
             self._require_ground_capacity(option.demand.cost)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
-        state.record_draft(draft, snapshot.time_s)
         if len(draft.training):
-            state.record_trainers(draft, snapshot.held_counts, self._training.target_accuracy)
+            state.record_round(draft, snapshot, self._training.target_accuracy)
         state.silent_count = int(snapshot.silent.sum())
 
-        probe_hops = build_probe_hops(self.world, snapshot, draft.forest, draft.margins_wh)
-        draft = draft._replace(
-            margins_wh=draft.margins_wh - compute_radio_energy(self.world, probe_hops)
-        )
-        packed, plan_age_s = self.redistributor.pack(plan, snapshot, state, draft), 0.0
-        plan, tile_hops, transfers, spans = packed
-        hops = [draft.hops, probe_hops, tile_hops]
+        draft, plan_age_s = draft.add_probes(self.world, snapshot), 0.0
+        packed = self.redistributor.pack(plan, snapshot, state, draft)
         if flows := state.adopted_flows:
-            plan_age_s = (
-                float(tile_hops["start_s"].max(initial=flows.snapshot_s)) - flows.snapshot_s
-            )
-            flows = msgspec.structs.replace(flows, payload=plan.to_bytes())
-            state.adopted_flows = None if plan.is_empty else flows
+            plan_age_s = float((packed.hops["start_s"] - flows.snapshot_s).max(initial=0))
+            flows = replace(flows, payload=packed.remaining.to_bytes())
+            state.adopted_flows = None if packed.remaining.is_empty else flows
         if len(draft.training):
             if not (state.pending_flows or self._can_block(snapshot, draft)):
                 state.pending_flows = self.redistributor.solve_beside_round(
                     snapshot, state, draft, packed
                 )
-        elif len(transfers) == 0 and len(probe_hops) == 0:
+        elif len(packed.transfers) == 0 and len(draft.hops) == len(draft.forest.hops):
             if not np.isin(snapshot.open_transfers.rows["target"], draft.forest.members).any():
-                hops = [probe_hops]
-        elif not state.is_training and len(transfers):
+                draft = draft._replace(hops=draft.hops[:0])  # No probe or receipt needs a plan.
+        elif not state.is_training and len(packed.transfers):
             state.busy_until_s = draft.forest.deadline_s
 
-        all_hops, transfers = limit_transfers(
-            snapshot, draft.forest.sizes, draft.sample_totals > 0, np.concatenate(hops), transfers
-        )
+        schedule = draft.build_schedule(snapshot, packed)
         rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         sample_counts = compute_sample_counts(
             snapshot.held_counts,
@@ -203,26 +191,22 @@ class Planner:
             successor = self.world.satellite_count
         elif snapshot.leader is not None and state.path.stock_count and not state.pending_flows:
             leader = snapshot.leader if successor is None else successor
-            later = msgspec.structs.replace(apply_transfers(snapshot, transfers), leader=leader)
+            later = replace(apply_transfers(snapshot, schedule.transfers), leader=leader)
             state.pending_flows = self.redistributor.solve_supply(later, state, draft)
         recipe = adapt_to_reuse(
             option.recipe, self._training, sample_counts, snapshot.held_counts, snapshot.round_count
         )
-        return Schedule(
+        return replace(
+            schedule,
             start_s=start_s,
-            deadline_s=draft.forest.deadline_s,
-            hops=all_hops,
-            training=draft.training,
             sample_counts=sample_counts,
             eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
-            transfers=transfers,
-            spans=spans[: len(transfers)],
             recipe=recipe if len(draft.training) else None,
             stripe_bounds=draft.forest.broadcast.stripe_bounds,
             paused_satellite_s=draft.paused_satellite_s,
             plan_age_s=plan_age_s,
             planner_state=state.to_bytes(),
-            move_reason=flows.reason if flows and len(transfers) else None,
+            move_reason=flows.reason if flows and len(schedule.transfers) else None,
             leader=snapshot.leader,
             step_s=draft.step_s,
             standbys=draft.standbys if successor is None else (),
@@ -315,8 +299,8 @@ class Planner:
         may_wait = snapshot.leader is not None and not state.path.stock_count
         if not may_wait or self._training.min_participation != "auto":
             return False
-        after = msgspec.structs.replace(state, predicted_rounds=draft.predicted_rounds)
-        after.record_trainers(draft, snapshot.held_counts, self._training.target_accuracy)
+        after = replace(state)
+        after.record_round(draft, snapshot, self._training.target_accuracy)
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         predictor = self.strategy.get_option(state.decision.action).predictor
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
@@ -334,16 +318,17 @@ class Planner:
             return draft, draft.forest.deadline_s - snapshot.time_s if draft else math.inf
 
         draft, duration_s = draft_from(snapshot)
-        if not 0 < state.mean_round_s < (limit_s := duration_s / TUNING.link_retry_ratio):
+        usual_s = min(state.round_s, state.decision.outcome.round_s)
+        if not 0 < usual_s < (limit_s := duration_s / TUNING.link_retry_ratio):
             return draft
         # If a link is still down, the satellites behind it become suspects.
-        without_failures = msgspec.structs.replace(snapshot, failed_links=())
+        without_failures = replace(snapshot, failed_links=())
         if snapshot.failed_links and (retry := draft_from(without_failures))[1] < limit_s:
             return retry[0]
         if draft and snapshot.silent.sum() > state.silent_count:
             # New suspects may have restarted. If a short round needs them, probe them first.
             silent = np.zeros_like(snapshot.silent)
-            if draft_from(msgspec.structs.replace(without_failures, silent=silent))[1] < limit_s:
+            if draft_from(replace(without_failures, silent=silent))[1] < limit_s:
                 return None
         return draft
 
@@ -351,7 +336,7 @@ class Planner:
         self, snapshot: PlannerInput, state: PlannerState, reservation: TransferReservation
     ) -> RoundDraft | None:
         """Schedule the decided action on the exact contacts, or else with any trainers."""
-        action, training, replace = state.decision.action, self._training, msgspec.structs.replace
+        action, training = state.decision.action, self._training
         option = self.strategy.get_option(action)
         training = replace(training, sampler=training.get_sampler(option.recipe.algorithm))
         # The scheduler searches near this duration, so one unusual round must not set the next.

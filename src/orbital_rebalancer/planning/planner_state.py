@@ -11,7 +11,6 @@ from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
-from orbital_rebalancer.planning.scheduling.pricing import RemainingWorkEstimate
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.prediction.progress import (
@@ -25,8 +24,6 @@ from orbital_rebalancer.prediction.progress import (
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
 
-SMOOTHING = 0.4
-"""Weight of the newest round in the moving averages."""
 MIN_REMAINING_SHARE = 0.1
 """A job that has not ended is assumed to need at least this share of its progress again."""
 MAX_REVIEWED_S = 6000.0
@@ -62,7 +59,6 @@ class PlannerState(msgspec.Struct, kw_only=True):
     """Rounds to target if all were like the last scheduled one."""
     round_s: float = 0.0
     """Duration of the last scheduled round."""
-    mean_round_s: float = 0.0
     mean_sample_total: float = 0.0
     busy_until_s: float = 0.0
     """Deadline of the last round, or of the last transfer before training."""
@@ -90,20 +86,6 @@ class PlannerState(msgspec.Struct, kw_only=True):
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars
 
-    def record_draft(self, draft: RoundDraft, start_s: float) -> None:
-        """Update the round statistics, unless the draft has no round."""
-        if len(draft.training) == 0:
-            return
-        weight = SMOOTHING if self.round_s else 1.0
-        self.busy_until_s = draft.forest.deadline_s
-        self.round_s = draft.forest.deadline_s - start_s
-        self.predicted_rounds = draft.predicted_rounds
-        totals = draft.sample_totals
-        # Updates are weighted by their samples, so the mean is too.
-        sample_total = float(totals @ totals) / float(totals.sum())
-        self.mean_round_s += weight * (self.round_s - self.mean_round_s)
-        self.mean_sample_total += weight * (sample_total - self.mean_sample_total)
-
     def has_exhausted_tiles(self, draft: RoundDraft, held_counts: IntArray) -> bool:
         """Return whether the draft's trainers would only overfit, while others hold more tiles."""
         return (
@@ -112,10 +94,13 @@ class PlannerState(msgspec.Struct, kw_only=True):
             and 2 * held_counts[draft.sample_totals > 0].sum() < held_counts.sum()
         )
 
-    def record_trainers(
-        self, draft: RoundDraft, held_counts: IntArray, target_accuracy: float
-    ) -> None:
-        """Count the passes over their tiles, and discount a round that lacks needed classes."""
+    def record_round(self, draft: RoundDraft, snapshot: PlannerInput, target: float) -> None:
+        """Count the passes over the tiles, and discount a round that lacks needed classes."""
+        totals, held_counts = draft.sample_totals, snapshot.held_counts
+        self.busy_until_s = draft.forest.deadline_s
+        self.round_s = draft.forest.deadline_s - snapshot.time_s
+        # Updates are weighted by their samples, so the mean is too.
+        self.mean_sample_total = float(totals @ totals) / float(totals.sum())
         class_counts = (draft.sample_totals > 0) @ held_counts
         is_absent, trainers_hash = class_counts == 0, _hash_trainers(draft, held_counts)
         tile_count = np.median(class_counts[~is_absent]) * np.count_nonzero(class_counts)
@@ -123,7 +108,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
         self.pass_count += min(float(draft.sample_totals.sum() / tile_count), 1)
         self.trainers_hash = trainers_hash
         progress, missed = limit_progress(
-            1 / self.predicted_rounds, np.array(self.missed_progress), is_absent, target_accuracy
+            1 / draft.predicted_rounds, np.array(self.missed_progress), is_absent, target
         )
         self.predicted_rounds, self.missed_progress = 1 / progress, tuple(missed.tolist())
 
@@ -159,14 +144,6 @@ class PlannerState(msgspec.Struct, kw_only=True):
         remaining_s = min(decision.outcome.time_s, 2 * decision.ideal_s, MAX_REVIEWED_S)
         self.review_s = time_s + TUNING.review_share * (time_s + remaining_s)
         self.review_progress = progress + TUNING.review_share * max(progress, 1)
-
-    def estimate_remaining_work(self, max_remaining_s: float) -> RemainingWorkEstimate:
-        """Extrapolate the recent rounds. No energy is kept for training that has to wait."""
-        return RemainingWorkEstimate(
-            self.mean_round_s or self.decision.outcome.round_s,
-            min(max(self.predict_remaining_time(), self.round_s), max_remaining_s),
-            self.is_training * (self.mean_sample_total or self.decision.action.sample_total),
-        )
 
     @property
     def overrun(self) -> float:

@@ -84,18 +84,18 @@ class Redistributor:
         """Route the demand from start_s on, or return None without one. Back off if none moves."""
         if not self._strategy.may_move(state) or start_s + 1 >= self._world.contacts.end_s:
             return None
-        wall_start_s, horizon_s = time.perf_counter(), self._scenario.training.horizon_s
-        work = state.estimate_remaining_work(max(horizon_s - snapshot.time_s, 1))
+        wall_start_s = time.perf_counter()
         interval_s = self._choose_interval(snapshot, draft)
         end_s = start_s + interval_s
         snapshot = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         snapshot = replace(snapshot, open_transfers=OpenTransfers())
-        surplus_wh = compute_surplus_energy(self._world, self._budget, snapshot, work, end_s)
+        surplus_wh = compute_surplus_energy(self._world, self._budget, snapshot, state, end_s)
         budgets_wh, floor_count = surplus_wh, 0
         # Only the part of a demand that saves time may take energy from training.
         reason, is_planned = state.decision.reason, self._scenario.planner.policy == "planned"
         if reason and (
-            is_planned or start_s < reason.time_s + reason.delivery_s + 2 * work.round_s
+            is_planned
+            or start_s < reason.time_s + reason.delivery_s + 2 * state.decision.outcome.round_s
         ):
             budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
             if not is_planned and state.is_training and (2 * surplus_wh < budgets_wh).any():
@@ -184,8 +184,7 @@ class Redistributor:
             minimum_wh = (world.energy.transmit_w + world.energy.receive_w) * radio_s / HOUR_S
             # If most tiles are lost, restorations are worth more than training on the others.
             if missing_count <= snapshot.held_counts.sum():
-                work = state.estimate_remaining_work(self._scenario.training.horizon_s)
-                surplus_wh = compute_surplus_energy(world, budget, snapshot, work, end_s)
+                surplus_wh = compute_surplus_energy(world, budget, snapshot, state, end_s)
                 allowed_wh = self.compute_plan_energy(plan) + np.maximum(surplus_wh, minimum_wh)
                 budgets_wh = np.minimum(budgets_wh, allowed_wh)
             # Relaying can keep a satellite inside its relay reserve indefinitely.

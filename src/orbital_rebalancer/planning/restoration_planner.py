@@ -8,10 +8,8 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_radio_energy
-from orbital_rebalancer.planning.scheduling.control_size import limit_transfers
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
-from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
 from orbital_rebalancer.planning.spending import require_budget
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
@@ -40,31 +38,14 @@ class RestorationPlanner:
         hop_counts = RESERVED_HOP_COUNT * np.count_nonzero(snapshot.missing_counts, axis=1)
         duration_s = self._choose_duration(snapshot)
         draft = draft_control_epoch(world, self._budget, snapshot, duration_s, hop_counts)
-        forest = draft.forest
-        probe_hops = build_probe_hops(world, snapshot, forest, draft.margins_wh)
-        margins_wh = draft.margins_wh - compute_radio_energy(world, probe_hops)
-        budgets_wh = SPENDABLE_ENERGY_SHARE * margins_wh
+        draft = draft.add_probes(world, snapshot)
+        forest, budgets_wh = draft.forest, SPENDABLE_ENERGY_SHARE * draft.margins_wh
         state = build_routing_state(snapshot, forest, np.zeros(count, np.int64), budgets_wh)
         # Tiles that arrive before the report need no further epoch for their handoff.
         state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
-        packed = self._router.pack(FlowPlan(), state)
-        hops = np.concatenate([draft.hops, probe_hops, packed.hops])
-        hops, transfers = limit_transfers(
-            snapshot, forest.sizes, draft.eligible, hops, packed.transfers
-        )
-        schedule = Schedule(
-            start_s=snapshot.time_s,
-            deadline_s=forest.deadline_s,
-            hops=hops,
-            training=draft.training,
-            sample_counts=np.zeros_like(snapshot.held_counts),
-            eligible=draft.eligible,
-            transfers=transfers,
-            spans=packed.spans[: len(transfers)],
-            is_restoration=True,
-        )
+        schedule = draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state))
         require_budget(self._scenario.training.energy_budget_wh, world, snapshot, schedule)
-        return schedule
+        return replace(schedule, is_restoration=True)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
         """An epoch without a round has no updates to collect again."""

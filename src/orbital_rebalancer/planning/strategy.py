@@ -205,7 +205,7 @@ class Strategy:
         if self._policy is None:
             targets = model.compute_targets(decision.action, start_s, start_s)
             return build_floor_demand(snapshot.held_counts, targets, decision.reason)
-        round_s = state.mean_round_s or decision.outcome.round_s
+        round_s = state.round_s or decision.outcome.round_s
         sample_totals = model.count_samples(decision.ideal_action, 1.0).clip(1).astype(np.int64)
         contact_indices = world.contacts.get_overlapping(start_s, start_s + span_s)
         unmoved_ratio = decision.unmoved_s / decision.outcome.time_s if decision.reason else 1.0

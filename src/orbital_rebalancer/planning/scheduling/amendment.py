@@ -8,10 +8,10 @@ from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.bisection import find_duration
 from orbital_rebalancer.planning.scheduling.control_size import reserve_sizes
-from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, draft_without_round, fit_draft
+from orbital_rebalancer.planning.scheduling.epoch import RoundDraft, draft_forest, fit_draft
 from orbital_rebalancer.planning.scheduling.forest import ForestSearch
-from orbital_rebalancer.records.arrays import TRANSFER
-from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.records.arrays import TRAINING
+from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.cost import RoundCost
 
@@ -19,14 +19,14 @@ COLLECTED_SHARE = 0.95
 """Share of the reachable targets for which the deadline waits."""
 
 
-def schedule_amendment(
+def draft_amendment(
     scenario: Scenario,
     world: World,
     snapshot: PlannerInput,
     targets: BoolArray,
     cost: RoundCost,
     max_duration_s: float,
-) -> Schedule | None:
+) -> RoundDraft | None:
     """Return the hops that fetch the updates of targets[N], or None if none is in time."""
     ground_s = scenario.ground.round_overhead_s + cost.server_s
     light_s = world.contacts.max_table_light_s
@@ -44,19 +44,9 @@ def schedule_amendment(
             return None
         duration_s = find_duration(partial(count_collected, min_count=min_count), 0.1, highest_s)
         forest = search.build_forest(search.start_s + (duration_s or highest_s))
-        end_s = forest.deadline_s + ground_s
-        return draft_without_round(search, forest.select_relays(targets), end_s)
+        forest = forest.select_relays(targets)
+        forest.deadline_s += ground_s
+        return draft_forest(search, forest, np.zeros(0, TRAINING))
 
     sizes = reserve_sizes(snapshot, cost._replace(broadcast_bits=0.0))
-    if not (draft := fit_draft(ForestSearch(world, snapshot, sizes, max_wait_s), build_draft)):
-        return None
-    return Schedule(
-        start_s=snapshot.time_s,
-        deadline_s=draft.forest.deadline_s + ground_s,
-        hops=draft.hops,
-        training=draft.training,
-        sample_counts=np.zeros_like(snapshot.held_counts),
-        eligible=draft.eligible,
-        transfers=np.zeros(0, TRANSFER),
-        planner_state=snapshot.planner_state,
-    )
+    return fit_draft(ForestSearch(world, snapshot, sizes, max_wait_s), build_draft)

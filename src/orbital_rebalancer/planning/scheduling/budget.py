@@ -59,19 +59,6 @@ def sum_radio_energy(
     return np.asarray((transmit_s * energy.transmit_w + receive_s * energy.receive_w) / HOUR_S)
 
 
-def compute_margins(
-    world: World,
-    snapshot: PlannerInput,
-    deadline_s: float,
-    hops: RecordArray,
-    training: RecordArray,
-) -> FloatArray:
-    """Return what each satellite could spend in addition, at any time. Negative is a deficit."""
-    loads = world.energy.build_loads(hops, training)
-    trajectory = world.energy.integrate(snapshot.levels_wh, snapshot.time_s, deadline_s, loads)
-    return trajectory.margins_wh - SLACK_WH
-
-
 class EnergyBudget:
     """Keeps a relay reserve above each satellite's floor that only model traffic may spend.
 
@@ -139,9 +126,3 @@ class EnergyBudget:
             snapshot.levels_wh + energy.get_net_income_wh(snapshot.time_s, time_s) - spent_wh
         )
         return np.asarray(np.minimum(levels_wh, energy.battery_wh) - floors_wh - reserves_wh)
-
-    def compute_traffic_energy(self, cost: RoundCost, hops: RecordArray) -> FloatArray:
-        """Return what hops cost each satellite, or what a typical leaf pays if it has none."""
-        leaf_wh = self.leaf_wh * (cost.broadcast_bits + cost.update_bits) / (2 * self._model_bits)
-        radio_wh = compute_radio_energy(self._world, hops)
-        return np.where(radio_wh > 0, radio_wh, leaf_wh)

@@ -7,7 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
-from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
+from orbital_rebalancer.planning.scheduling.budget import (
+    EnergyBudget,
+    compute_radio_energy,
+    compute_work,
+    count_samples,
+)
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -184,5 +189,5 @@ class CandidateBuilder:
         budget, cost = self._budget, self.demand.cost
         end_s = np.where(forest.departures_s > -np.inf, forest.departures_s, forest.deadline_s)
         spare_wh = budget.compute_spare_energy(self._snapshot, end_s[: len(forest.trains)])
-        spare_wh -= budget.compute_traffic_energy(cost, forest.hops)
+        spare_wh -= compute_radio_energy(self.search.world, forest.hops)
         return count_samples(cost, spare_wh / np.maximum(budget.sample_wh, 1e-18))

@@ -1,6 +1,5 @@
 """Bounds on the encoded sizes of plans and reports, and the bits that hops reserve for them."""
 
-from bisect import bisect_left
 from typing import NamedTuple
 
 import numpy as np
@@ -128,25 +127,3 @@ def has_control_capacity(
     bits = bound_report_bits(snapshot, hop_counts, count_rows(transfers["target"]))
     bits = tree.sum_subtrees(bits) + sizes.cost.count_sum_bits(tree.sum_subtrees(senders))
     return bool((bits + HEADER_BITS <= reports["bits"]).all())
-
-
-def limit_transfers(
-    snapshot: PlannerInput,
-    sizes: MessageSizes,
-    senders: BoolArray,
-    hops: RecordArray,
-    transfers: RecordArray,
-) -> tuple[RecordArray, RecordArray]:
-    """Return hops and transfers without the last transfers, if their rows do not fit the plans."""
-
-    def drop_transfers(dropped_count: int) -> tuple[RecordArray, RecordArray]:
-        kept_count = len(transfers) - dropped_count
-        is_kept = (hops["kind"] != HopKind.TILES) | (hops["transfer"] < kept_count)
-        return hops[is_kept], transfers[:kept_count]
-
-    def is_sufficient(dropped_count: int) -> bool:
-        return has_control_capacity(snapshot, sizes, senders, *drop_transfers(dropped_count))
-
-    if len(transfers) == 0 or is_sufficient(0):
-        return hops, transfers
-    return drop_transfers(bisect_left(range(len(transfers)), True, key=is_sufficient))

@@ -2,6 +2,7 @@
 
 import math
 import sys
+from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
@@ -11,9 +12,10 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.budget import (
+    SLACK_WH,
     EnergyBudget,
-    compute_margins,
     compute_radio_energy,
     compute_work,
 )
@@ -25,12 +27,13 @@ from orbital_rebalancer.planning.scheduling.candidates import (
 from orbital_rebalancer.planning.scheduling.control_size import has_control_capacity, reserve_sizes
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.planning.scheduling.participants import choose_participants
+from orbital_rebalancer.planning.scheduling.probes import build_probe_hops
 from orbital_rebalancer.planning.scheduling.round_shape import choose_candidate
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration, reserve_roles
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import TRAINING, TRANSFER
-from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
 
@@ -80,6 +83,37 @@ class RoundDraft(NamedTuple):
     step_s: float = 0.0
     """Duration of the server's step on a leading satellite."""
     standbys: tuple[int, ...] = ()
+
+    def add_probes(self, world: World, snapshot: PlannerInput) -> "RoundDraft":
+        """Return the draft with the hops and the energy that probe the suspects."""
+        hops = build_probe_hops(world, snapshot, self.forest, self.margins_wh)
+        margins_wh = self.margins_wh - compute_radio_energy(world, hops)
+        return self._replace(hops=np.concatenate([self.hops, hops]), margins_wh=margins_wh)
+
+    def build_schedule(self, snapshot: PlannerInput, packed: PackedTransfers) -> Schedule:
+        """Return the epoch without samples, and with the packed transfers that fit its plans."""
+
+        def select_transfers(count: int) -> tuple[RecordArray, RecordArray]:
+            tile_hops = packed.hops[packed.hops["transfer"] < count]
+            return np.concatenate([self.hops, tile_hops]), packed.transfers[:count]
+
+        def is_excessive(count: int) -> bool:
+            sizes, trains = self.forest.sizes, self.forest.trains
+            return not has_control_capacity(snapshot, sizes, trains, *select_transfers(count))
+
+        if (count := len(packed.transfers)) and is_excessive(count):
+            count = bisect_left(range(1, count), True, key=is_excessive)
+        hops, transfers = select_transfers(count)
+        return Schedule(
+            start_s=snapshot.time_s,
+            deadline_s=self.forest.deadline_s,
+            hops=hops,
+            training=self.training,
+            sample_counts=np.zeros_like(snapshot.held_counts),
+            eligible=self.eligible,
+            transfers=transfers,
+            spans=packed.spans[:count],
+        )
 
 
 def draft_round(
@@ -191,11 +225,12 @@ def fit_draft(
     return None
 
 
-def draft_without_round(search: ForestSearch, forest: Forest, end_s: float) -> RoundDraft:
-    """Return the epoch that has only the hops of forest, and commits at end_s."""
-    totals, training = np.zeros(len(forest.trains), np.int64), np.zeros(0, TRAINING)
-    margins_wh = compute_margins(search.world, search.snapshot, end_s, forest.hops, training)
-    return RoundDraft(forest, forest.hops, training, totals, totals > 0, margins_wh)
+def draft_forest(search: ForestSearch, forest: Forest, training: RecordArray) -> RoundDraft:
+    """Return the draft of forest and the TRAINING rows with its margins, and without samples."""
+    energy, totals = search.world.energy, np.zeros(len(forest.trains), np.int64)
+    loads = energy.build_loads(forest.hops, training)
+    path = energy.integrate(search.snapshot.levels_wh, search.start_s, forest.deadline_s, loads)
+    return RoundDraft(forest, forest.hops, training, totals, totals > 0, path.margins_wh - SLACK_WH)
 
 
 def draft_control_epoch(
@@ -210,7 +245,7 @@ def draft_control_epoch(
     sizes = reserve_sizes(snapshot, NO_TENSORS, transfer_counts)
     draft = fit_draft(
         ForestSearch(world, snapshot, sizes, duration_s),
-        lambda search: draft_without_round(search, search.build_forest(end_s), end_s),
+        lambda search: draft_forest(search, search.build_forest(end_s), np.zeros(0, TRAINING)),
     )
     assert draft, "a forest without members is always affordable"
     min_wh = budget.leaf_wh + DRAINED_SAMPLE_COUNT * budget.sample_wh
@@ -240,8 +275,7 @@ def _reaches_all(search: ForestSearch) -> bool:
 
 
 def _build_draft(builder: CandidateBuilder, candidate: Candidate) -> RoundDraft:
-    world, snapshot = builder.search.world, builder.search.snapshot
-    totals = candidate.sample_totals * candidate.eligible
+    world, totals = builder.search.world, candidate.sample_totals * candidate.eligible
     training_s = builder.compute_training_times(totals)
     forest = replace(candidate.forest, trains=totals > 0)
     forest = replace(forest, deadline_s=forest.deadline_s - forest.compute_slack(training_s))
@@ -252,10 +286,12 @@ def _build_draft(builder: CandidateBuilder, candidate: Candidate) -> RoundDraft:
     training["satellite"], training["end_s"] = trainers, forest.departures_s[trainers]
     start_s = training["end_s"] - training_s[trainers]
     training["start_s"] = np.maximum(start_s, forest.ready_s[trainers])
-    margins_wh = compute_margins(world, snapshot, forest.deadline_s, forest.hops, training)
     usable_s = np.minimum(builder.compute_training_times(builder.max_totals), candidate.duration_s)
     affordable = candidate.affordable_totals
     affordable_s = builder.compute_training_times(affordable * (affordable >= builder.batch_totals))
-    paused_s = float(np.maximum(usable_s - affordable_s, 0).sum())
-    eligible, rounds = candidate.eligible, candidate.predicted_rounds
-    return RoundDraft(forest, forest.hops, training, totals, eligible, margins_wh, rounds, paused_s)
+    return draft_forest(builder.search, forest, training)._replace(
+        sample_totals=totals,
+        eligible=candidate.eligible,
+        predicted_rounds=candidate.predicted_rounds,
+        paused_satellite_s=float(np.maximum(usable_s - affordable_s, 0).sum()),
+    )
