@@ -63,9 +63,9 @@ GROUND_BASELINES = [
         "water_only": "samples_per_round=60 horizon_s=300000",
         "mixed_incomes": "samples_per_round=60 horizon_s=604800",
         "fast": f"{FAST_PROCESSOR_KEYS} horizon_s=60000",
-        "deep": f"{FAST_PROCESSOR_KEYS} server_learning_rate=0.008 horizon_s=30000",
-        "sparse": f"{FAST_PROCESSOR_KEYS} horizon_s=300000",
-        "pairwise": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=604800",
+        "deep": f"{FAST_PROCESSOR_KEYS} server_learning_rate=0.008 horizon_s=10000",
+        "sparse": f"{FAST_PROCESSOR_KEYS} horizon_s=170000",
+        "pairwise": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=400000",
         "rings": "samples_per_round=320 batch_size=8 learning_rate=0.07 horizon_s=400000",
     }.items()
 ]
