@@ -84,3 +84,24 @@ def test_forecast_without_a_downlink_is_infeasible():
     scenario, world = build_table_world(1, [(1, 0, 0, 100, 1e9)])
     with pytest.raises(InfeasibleError, match="no contact to a ground station"):
         forecast_case(scenario, world, np.full((1, 10), 100))
+
+
+@pytest.mark.parametrize(
+    ("reached_count", "options", "expected_count"),
+    [
+        (4, {}, 7),
+        (4, {"is_baseline": True}, 7),
+        (1, {}, 7),
+        (1, {"is_baseline": True}, 4),
+        (4, {"max_epoch_count": 2}, 2),
+    ],
+)
+def test_forecast_schedules_only_what_its_work_limit_allows(
+    monkeypatch, reached_count, options, expected_count
+):
+    monkeypatch.setattr("orbital_rebalancer.planning.forecast.MAX_HOP_COUNT", 56)
+    contacts = connect_pairs([(4, satellite) for satellite in range(reached_count)])
+    scenario, world = build_table_world(4, contacts)
+    arguments = scenario, world, np.full((4, 10), 20000), CLASS_NAMES, build_profile(scenario)
+    forecast = forecast_run(*arguments, **options)
+    assert forecast.phases[0].round_count == expected_count < forecast.round_count

@@ -74,7 +74,8 @@ def explain_plan(
 
     def forecast_policy(name: str) -> Forecast:
         changed = replace(scenario, planner=replace(scenario.planner, policy=name))
-        return forecast_run(changed, world, label_counts, class_names, profile, name == policy)
+        arguments = changed, world, label_counts, class_names, profile
+        return forecast_run(*arguments, has_details=name == policy, is_baseline=name != policy)
 
     def predict_outcome(budget_wh: float | None) -> Outcome:
         changed = replace(scenario, training=replace(scenario.training, energy_budget_wh=budget_wh))

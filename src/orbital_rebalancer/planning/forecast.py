@@ -30,6 +30,8 @@ from orbital_rebalancer.scenario.schema import Scenario
 MAX_EPOCH_COUNT = 160
 MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
+SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.0, 3.5
+"""An epoch that reaches under half of the fleet counts as this many hops per satellite."""
 MAX_IDLE_EPOCH_COUNT = 2000
 """Epochs for which the first round is awaited."""
 MIN_INTERVAL_RATIO = 1.35
@@ -89,12 +91,13 @@ def forecast_run(
     profile: JobProfile,
     has_details: bool = False,
     max_epoch_count: int = MAX_EPOCH_COUNT,
+    is_baseline: bool = False,
 ) -> Forecast:
     """Predict the run of scenario.planner.policy. Raise InfeasibleError if it cannot start."""
     planner = Planner(scenario, world, label_counts, class_names, profile)
-    training, snapshots = scenario.training, [planner.build_initial_snapshot()]
-    schedules, stop_reason = _schedule_epochs(
-        planner, snapshots, training.horizon_s, max_epoch_count
+    training = scenario.training
+    snapshots, schedules, stop_reason = _schedule_epochs(
+        planner, training.horizon_s, max_epoch_count, is_baseline
     )
     final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
     progresses = np.maximum.accumulate([state.progress.progress for state in states])
@@ -176,25 +179,27 @@ def forecast_run(
 
 
 def _schedule_epochs(
-    planner: Planner, snapshots: list[PlannerInput], horizon_s: float, max_epoch_count: int
-) -> tuple[list[Schedule], str | None]:
-    """Extend snapshots. Return the schedules between them, and why the run stops, if it does."""
-    schedules: list[Schedule] = []
+    planner: Planner, horizon_s: float, max_epoch_count: int, is_baseline: bool
+) -> tuple[list[PlannerInput], list[Schedule], str | None]:
+    """Return the snapshots, the schedules between them, and why the run stops, if it does."""
+    snapshots, schedules, hop_count = [planner.build_initial_snapshot()], list[Schedule](), 0.0
+    count = planner.world.satellite_count
+    split_count = count * (BASELINE_SPLIT_HOP_COUNT if is_baseline else SPLIT_HOP_COUNT)
     while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
         if snapshot.time_s >= horizon_s:
-            return schedules, "the horizon has passed"
+            return snapshots, schedules, "the horizon has passed"
         max_count = max_epoch_count if snapshot.round_count else MAX_IDLE_EPOCH_COUNT
-        hop_count = sum(len(schedule.hops) for schedule in schedules) if snapshot.round_count else 0
-        if len(schedules) >= max_count or hop_count >= MAX_HOP_COUNT:
+        if len(schedules) >= max_count or (snapshot.round_count and hop_count >= MAX_HOP_COUNT):
             break
         try:
             schedules.append(planner.schedule_epoch(snapshot))
         except InfeasibleError as error:
             if snapshot.round_count or isinstance(error, EnergyBudgetError):
-                return schedules, f"the run is predicted to stop early: {error}"
+                return snapshots, schedules, f"the run is predicted to stop early: {error}"
             raise InfeasibleError(f"{error}. {NO_ROUND_ADVICE}" if schedules else error) from error
         snapshots.append(advance_snapshot(snapshot, schedules[-1], planner.world))
-    return schedules, None
+        hop_count += len(hops) if len(hops := schedules[-1].hops) >= count else split_count
+    return snapshots, schedules, None
 
 
 def _name_limit(

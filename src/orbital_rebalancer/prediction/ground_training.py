@@ -15,7 +15,8 @@ REFERENCE_GAP, REFERENCE_TILE_COUNT, GAP_EXPONENT = 0.06, 80, 1.0
 """A target that far below the ceiling needs that many tiles a class (journal/predictor-form.md)."""
 DEEP_TILE_RATIO = 2.7
 EPOCH_COUNT = 20
-WINDOW_S = 1000.0
+WINDOW_S = 16.0
+"""The first span of contacts that is read. Those of a large fleet are slow to generate."""
 MAX_SATELLITE_SECONDS = 1e7
 """Contacts are read for this time over the number of satellites. Later ones are extrapolated."""
 

@@ -73,7 +73,7 @@ def forecast_workload(inputs: Inputs) -> Workload:
     """Forecast the run. Raise InfeasibleError if it cannot start."""
     profile = inputs.profile
     is_large = inputs.world.satellite_count >= LARGE_FLEET_SATELLITE_COUNT
-    max_epoch_count = LARGE_FLEET_EPOCH_COUNT if is_large else None
+    options = {"max_epoch_count": LARGE_FLEET_EPOCH_COUNT} if is_large else {}
 
     def compute_workload() -> Workload:  # in a worker, since the launcher must not load solvers
         forecast = load_forecast(
@@ -82,7 +82,7 @@ def forecast_workload(inputs: Inputs) -> Workload:
             inputs.label_counts,
             inputs.class_names,
             profile,
-            max_epoch_count,
+            **options,
         )
         round_count = ROUND_COUNT_MARGIN * forecast.round_count
         if not forecast.reaches_target and inputs.scenario.training.stop_on_plateau:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
@@ -38,19 +39,19 @@ def load_forecast(
     label_counts: IntArray,
     class_names: Sequence[str],
     profile: JobProfile,
-    max_epoch_count: int | None = None,
+    **options: Any,
 ) -> ForecastSummary:
     """Return the cached forecast, or compute it, which imports the solvers.
 
+    options are those of forecast_run.
     Call it in a worker process, because the heap keeps its peak size afterwards.
     """
 
     def compute_summary() -> ForecastSummary:
-        from orbital_rebalancer.planning.forecast import MAX_EPOCH_COUNT, forecast_run
+        from orbital_rebalancer.planning.forecast import forecast_run
 
         retain_heap()
-        arguments = scenario, world, label_counts, class_names, profile
-        forecast = forecast_run(*arguments, max_epoch_count=max_epoch_count or MAX_EPOCH_COUNT)
+        forecast = forecast_run(scenario, world, label_counts, class_names, profile, **options)
         return ForecastSummary(
             forecast.mission_time_s,
             forecast.interval_s,
@@ -73,7 +74,7 @@ def load_forecast(
     settings = describe_settings(scenario) | {"planner.pilot": None}  # profile has its result
     inputs = settings, table_hashes, label_counts.tolist(), list(map(ascii, class_names)), profile
     key = xxh3_128_hexdigest(
-        msgspec.json.encode(("forecast", inputs, max_epoch_count, hash_product_code()))
+        msgspec.json.encode(("forecast", inputs, options, hash_product_code()))
     )
     with lock_entry(key) as entry:
         path = entry / "forecast.json"
