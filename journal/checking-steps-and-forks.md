@@ -70,3 +70,16 @@ about 14 CPU seconds and 320 MB on a busy machine.
 The rule for retained copies looks at other satellites' past ownership. At first each backward seek
 replayed from the start, which is quadratic in the epochs. Seeks now undo changes. Under the profiler
 that rule fell from 18.8 to 12.2 s, and the whole check did not get measurably faster at this length.
+
+## The searches' charge and the reserve margin
+
+The planning charge was verified only for routing solves. The times of the strategy and path searches were inside
+`planner_state`, which the checker cannot decode without sharing the planner's types. A plan now states when each search
+began. To make that hard to misstate, the time must be the start of a logged plan, and the algorithm may change only
+with a new search. A planner that backdated a search to an earlier plan would still pass.
+
+`min_reserve_margin_wh` came from the log, whose levels in orbit lack other forks and the newest bundles. The summary now
+integrates the history's debits, and `check` compares that with its own integral. The estimate was too high: 6.85 Wh
+against 6.07 Wh in a job with 30 faults, and 16.36 against 16.17 Wh in `fast` with 1,000 tiles a satellite. There it
+takes 0.4 s for 600 satellites. A running minimum in each gauge would be cheaper, but a parcel is debited only after its
+hop, and other hosts' gauges do not reach host 0.

@@ -320,19 +320,14 @@ broke a reserve.
 | At the reserve, one checkpoint arrived in 180 rounds. | Plans spent all income, so the downlinking relay refused every parcel. | The planner reserves energy for downlinks. |
 | `check` reported five kinds of false violations. | A refused parcel, a returned tile, the order of events on different hosts, and two counts in the summary. | Each is fixed in the checker. |
 
-These remain:
+Four more were fixed later:
 
-- With random scheduled faults under a lease, 35 to 53 kills of the job changed the result in three of
-  three runs, in one from 550 s to 650 s. The time service's retry timers exist only in its memory,
-  which is the probable cause. Without scheduled faults, or with only a partition or a ground outage,
-  the results are equal.
-- With a downlink of 300 kbit/s, a checkpoint has 24 fragments. Once the relays were at their reserve,
-  no checkpoint was completed for 6,900 s, because superseded ones shared the income. Doubling the
-  pause after a lost report changed nothing.
-- Without an archive, a job can end with missing tiles of which a former owner still has a copy: 59
-  of 716 in one run. The summary counts them as missing.
-- `check` says `violated` for damage that no satellite noticed before the end. The driver leaves that
-  one code to the audit, which knows the tiles that it damaged.
+| Symptom | See |
+|---|---|
+| With random scheduled faults under a lease, 35 to 53 kills of the job changed the result in three of three runs, in one from 550 s to 650 s. | `resume-under-a-lease.md` |
+| With a downlink of 300 kbit/s and drained relays, no checkpoint was completed for 6,900 s. Doubling the pause after a lost report changed nothing. | `leader-in-orbit.md` |
+| Without an archive, a job ended with missing tiles of which a former owner still had a copy: 59 of 716 in one run. | `last-copies.md` |
+| `check` said `violated` for damage that no satellite noticed before the end, and the driver excused that code. | `last-copies.md` |
 
 ### Tests that changed
 
@@ -397,3 +392,21 @@ service. The job moved 462,783 tiles and reached its target in 363 s, with 91 ro
 | Mission, over all forks | 2.8 s | 11.5 and 10.5 s |
 
 So at 600 satellites with a leader in orbit, rounds do not always resume within 10 s of a host's failure.
+
+An attempt to reproduce those gaps used three hosts that shared six cores of one machine, with 600 satellites. A host
+was frozen, killed after 6 or 20 s and started again, so that its peers got no TCP reset at first.
+
+| Job | Host failures | Longest wall-clock time between rounds |
+|---|---|---|
+| `full`; the host has the leading satellite and the time service | 2 | 4.0 and 4.6 s |
+| `none` with 20,000 tiles a satellite; the same host | 12 | 2.7 to 3.5 s |
+| The five-machine job with its scheduled partition; each host in turn | 3 | 8.7, 3.7 and 5.6 s |
+
+Detection, etcd's election and the replay take 2.2 to 3.1 s. The rest is epochs without a round, in which the new
+leader finds the missing third of the fleet one layer at a time. The 23 s did not recur, so its cause is unknown. These
+runs had neither partial partitions between hosts nor real power losses.
+
+Wrong guess: that rounds wait while a returning host reads its tiles. Commit f0559f6 kept such a host out until all its
+satellites had answered. With 3.1 GB evicted from the page cache, the longest gaps after the return were 1.6, 2.2 and
+1.8 s with it, and 2.9, 1.8 and 1.7 s without, in alternating runs. The whole fleet was back 0.6 s later. Three pairs
+with a warm cache showed no gain either, so it was reverted.

@@ -51,6 +51,24 @@ Tile traffic also starved the standbys. On five machines under `full`, one took 
 Tiles now leave the links from the leader and to the standbys free for half of each epoch. On 80 satellites under
 `full`, that alone cut the slowest replication from 18 s to 0.9 s, and a checkpoint's median latency from 17 s to 14 s.
 
+### A fragment waits for energy
+On 300 kbit/s downlinks, a checkpoint is 24 parcels and 11 Wh. A drained relay refused a parcel, which was rerouted and
+dropped after four refusals. That wasted the others of its bundle. The leader then saw the report overdue and sent
+another into the same queues. Of 25 checkpoints after 1,049 s, each landed 0 to 20 fragments, and none was complete.
+
+| Rule, on 24 satellites for 8,000 s | Versions | Last version |
+|---|---|---|
+| Before | 4 | 1,049 s |
+| A refused fragment stays first in its queue and is tried every 30 s, and a closed contact does not count as a failure. The leader sends nothing while an overdue report's fragments still arrive. | 8 | 5,737 s |
+
+The two halves were not measured separately. A target of 0.7 is now reached at 4,748 s, where the job used to end at
+its horizon. Versions still come only as fast as the relays' income allows, up to 2,300 s apart.
+
+The ground expects a further fragment for as long again as the bundle has taken so far, and its notices say so. A
+fixed timeout would be too short for drained relays or too long after a real loss. The first version forgot that time
+when a bundle completed. With one relay the next bundle had then not begun, looked lost, and 14 were sent for 4 versions.
+A checkpoint of one parcel is still dropped, because a newer one replaces it at no loss.
+
 ### Checkpoints are not striped
 Four stripes would land a checkpoint in 2.5 s, not 10 s, but then no relay holds the whole model for the next lease,
 and there are four times as many hops to execute. Successive checkpoints use different downlinks instead. Only a

@@ -135,7 +135,11 @@ The run at aba8964 had 181,899 epochs. The table counts its seeds.
 | A deletion on a lost fork | 2,148 |
 | A fragmented checkpoint; fragmented weights | 888; 906 |
 
-**Not fixed: seed 3000156 at dc35dd7.** In a job with low energy and 40 lost tiles, the planner moved tiles to the
-leader and then spent 900 s on short waits and rounds of the leader alone. Versions still committed, but the other
-satellites got no plan, and so never freed their surplus copies. The later runs did not reach that state, because
-the planner and the simulator's boundaries had changed. That does not show that its cause is gone.
+**Seed 3000156 at dc35dd7 was the simulator's own fault.** In a job with low energy, the leader spent 900 s on short
+waits and rounds of its own, so the others got no plan and never freed their surplus copies. The leader had 0.14 Wh to
+spare, too little to broadcast, while the others had up to 13 Wh. The simulator skips the path search in four fifths of
+the seeds and stops its random handovers after the faults, so nothing could move the leader. It now hands over from a
+leader with less than a tenth of the median spare energy. With only that change, the seed recovers at 169 s on dc35dd7.
+
+After the changes in `resume-under-a-lease.md` and `last-copies.md`, the 1,600 new seeds from
+3,300,000 to 3,300,599 and from 3,301,000 to 3,301,999 passed.
