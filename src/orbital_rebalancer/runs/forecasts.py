@@ -1,5 +1,6 @@
 """Caches the outline of a forecast, so that `validate`, `run` and `report` compute it once."""
 
+import gc
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -51,6 +52,7 @@ def load_forecast(
         from orbital_rebalancer.planning.forecast import forecast_run
 
         retain_heap()
+        gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
         forecast = forecast_run(scenario, world, label_counts, class_names, profile, **options)
         return ForecastSummary(
             forecast.mission_time_s,

@@ -1,5 +1,6 @@
 """The planner's proposal for a scenario, as a JSON object."""
 
+import gc
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +31,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
         require_replaceable(moves_path, get_input_paths(inputs.scenario).values())
     retain_heap()
+    gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
     explanation = explain_plan(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
