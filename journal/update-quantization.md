@@ -92,7 +92,7 @@ rounds over three to twelve seeds; differences below about 10% are noise.
 | `soap`, `rare_classes`, target 0.80 | 31.9 | 48.6 | 41.6 | | 37.9 | | |
 | `soap`, 20 × 1 sample, target 0.70 | 119 to 127 | 181 | 159 | 155 | 138 | | |
 
-So the base width is 10 bits, or 14 for `shampoo` with its single samples, and `widen_updates` adds 1.75 bits for each
+So the base width was 10 bits (`kfac` [now has 12](kfac-input-factors.md), and `shampoo` 13), and `widen_updates` adds 1.75 bits for each
 doubling of the largest class weight. The guess that the last row suffered from sketch noise was wrong: at 20 bits,
 headroom 2 took 125 rounds and headroom 16 took 118.
 
@@ -112,3 +112,22 @@ The last row was above the aim of 10%. On 14 seeds it took 26.9 rounds against 2
 took 26.1. The peak of a few satellites varies up to fivefold between rounds, so ranges were exceeded too often. With
 rare classes, the headroom is now 5 (2.5 for factors) at two more bits, which takes 24.6 rounds: 5% more than exact.
 The `shampoo` rows were measured before this change.
+
+## The width follows the sampled round
+
+`widen_updates` took the class weights from the fleet's totals. But the `pooled` sampler balances most fleets within each
+round, so those weights never occurred. `hot_spot` sent 17 bits and `ground_track` 18, while their largest weights at 16
+samples a satellite are 1.04 and 1.00. With that sampler, the weights now come from its expected round of 32 samples a
+satellite, or of `samples_per_round`. `rare_classes` still has a weight of 10 and keeps 18 bits. A class that is plentiful but
+held by few satellites now widens updates too, which the totals missed.
+
+| Rounds of `kfac` with output factors, four seeds | 17 bits, headroom 5 | 11 bits |
+|---|---|---|
+| `ground_track`, 600 × 15, to 0.80 | 11.8 | 11.9 |
+| `hot_spot`, 600 × 12, to 0.86 | 21.0 | 22.7 |
+
+A round is 14% shorter, so this gains 13% and 7% by itself. `one_station` has only 14 satellites a round, whose rounding errors
+average out less: 13 bits took 70 rounds and 201 s, and 18 bits 65 rounds and 205 s (six seeds).
+
+The width is still fixed for the job. A much larger round can exhaust a rare class: `ground_track` has a weight of 10 at 256 samples a
+satellite. Its updates are then unbiased, but coarser than the rule intends.
