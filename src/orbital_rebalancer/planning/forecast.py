@@ -19,6 +19,7 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
 from orbital_rebalancer.planning.spending import EnergyBudgetError
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
 from orbital_rebalancer.records.arrays import HOP, TRANSFER
@@ -227,6 +228,6 @@ def _name_limit(
         return "energy budget"
     # Could the median satellite afford to keep one link busy for one more router slot?
     radio_w = world.energy.transmit_w + world.energy.receive_w
-    link_wh = radio_w * planner.redistributor.router.slot_s / HOUR_S
+    link_wh = radio_w * TUNING.slot_s / HOUR_S
     spare_wh = planner.budget.compute_spare_energy(final, final.time_s)
     return "energy" if np.median(spare_wh - link_wh) < 0 else "links"

@@ -149,7 +149,7 @@ class Redistributor:
 
     def _choose_interval(self, snapshot: PlannerInput, draft: RoundDraft) -> float:
         # Short intervals follow the contacts, but a link's capacity is a whole number of tiles.
-        slot_s, epoch_s = self.router.slot_s, draft.forest.deadline_s - snapshot.time_s
+        slot_s, epoch_s = TUNING.slot_s, draft.forest.deadline_s - snapshot.time_s
         share = np.clip(MIN_INTERVAL_TILE_COUNT * self.tile_s / slot_s, TUNING.interval_share, 1)
         planning_s = self._strategy.charge_planning(snapshot.leader is not None)
         return epoch_s * max(round(share * slot_s / epoch_s), math.ceil(planning_s / epoch_s), 1)

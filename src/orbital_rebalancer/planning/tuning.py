@@ -39,8 +39,8 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the job after which the search runs again."""
     budget_margin: float = 1.25
     """An action must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
-    slots_per_contact: float = 3.0
-    """Router slots in the median inter-satellite contact."""
+    slot_s: float = 60.0
+    """The preferred length of a router slot."""
     interval_share: float = 0.125
     """Length of a solve interval relative to a slot, unless rounds or tiles need more."""
     max_backoff_interval_count: float = 8.0

@@ -6,9 +6,8 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
-from orbital_rebalancer.planning.routing.reservations import Reservations
+from orbital_rebalancer.planning.routing.reservations import Reservations, TileCosts
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.routing.tile_links import TileCosts
 from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
 

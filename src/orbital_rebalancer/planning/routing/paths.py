@@ -5,7 +5,7 @@ from functools import cache, partial
 
 import numpy as np
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import dijkstra
+from scipy.sparse.csgraph import connected_components, dijkstra
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.scheduling.links import Links
@@ -19,6 +19,12 @@ def build_graph(
     offsets = np.searchsorted(tails[order], np.arange(vertex_count + 1))
     arrays = (costs[order], heads[order].astype(np.int32), offsets.astype(np.int32))
     return csr_array(arrays, shape=(vertex_count, vertex_count))
+
+
+def label_components(links: Links, node_count: int) -> IntArray:
+    """Return the index of each node's connected component."""
+    graph = build_graph(links.source, links.target, links.rate_bps, node_count)
+    return np.asarray(connected_components(graph, directed=False)[1])
 
 
 class ShortestPaths:

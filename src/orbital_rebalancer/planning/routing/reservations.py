@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Sequence
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 import numpy as np
@@ -12,7 +12,6 @@ from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.state import RoutingState
-from orbital_rebalancer.planning.routing.tile_links import TileCosts
 from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HOP, SPAN, TRANSFER, HopKind
@@ -24,6 +23,19 @@ GUARD_S = 1e-9
 LONG_TILE_SHARE = 0.125
 """A tile is split only if it takes this share of an epoch, or crosses a bottleneck."""
 TILES_KIND = int(HopKind.TILES)
+
+
+class TileCosts(NamedTuple):
+    """One element per link."""
+
+    tile_s: FloatArray
+    transmit_wh: FloatArray
+    receive_wh: FloatArray
+
+    def count_affordable(self, links: Links, budgets_wh: FloatArray) -> FloatArray:
+        """Return the tiles that the budgets of both ends pay for on each link."""
+        sent_counts: FloatArray = budgets_wh[links.source] / self.transmit_wh.clip(1e-30)
+        return sent_counts.clip(max=budgets_wh[links.target] / self.receive_wh.clip(1e-30))
 
 
 class Channel(msgspec.Struct, gc=False):

@@ -1,7 +1,6 @@
 """The router that every policy shares: solve finds routes, and pack gives them times."""
 
 import math
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +14,7 @@ from orbital_rebalancer.planning.routing.flows import solve_flows
 from orbital_rebalancer.planning.routing.nearest import route_to_nearest
 from orbital_rebalancer.planning.routing.network import FlowNetwork, build_network
 from orbital_rebalancer.planning.routing.packing import continue_transfers, pack_routes
+from orbital_rebalancer.planning.routing.paths import label_components
 from orbital_rebalancer.planning.routing.reservations import Reservations
 from orbital_rebalancer.planning.routing.restoration import PRIORITY_SHARE, restore_missing_tiles
 from orbital_rebalancer.planning.routing.state import RoutingState
@@ -22,13 +22,10 @@ from orbital_rebalancer.planning.routing.supply_demand import (
     SupplyAndDemand,
     build_supply_and_demand,
 )
-from orbital_rebalancer.planning.routing.tile_links import find_isolation_ends, label_components
 from orbital_rebalancer.planning.scheduling.links import Links, get_links
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import HOP, SPAN, TRANSFER
 
-MAX_CONTACT_S = 240.0
-"""Contacts that last longer count as this long."""
 MAX_START_DELAY_S = 230.0
 """From packing to a hop's start. With the solve before it, a plan stays younger than 240 s."""
 MAX_SLOT_COUNT = 4
@@ -53,15 +50,6 @@ class Router:
     def __init__(self, world: World, tile_bytes: float) -> None:
         self._world = world
         self._tile_bits = 8.0 * tile_bytes
-
-    @cached_property
-    def slot_s(self) -> float:
-        """The preferred length of a slot, and the longest interval that one solve should cover."""
-        links = get_links(self._world, 0.0, MAX_CONTACT_S)
-        is_mesh = links.is_crosslink(self._world.satellite_count)
-        durations_s = np.minimum(links.end_s - links.start_s, MAX_CONTACT_S)[is_mesh]
-        contact_s = float(np.median(durations_s)) if is_mesh.any() else MAX_CONTACT_S
-        return contact_s / TUNING.slots_per_contact
 
     def estimate_hop_cost(self, state: RoutingState) -> float:
         """Return the median mission seconds that one tile costs on one hop in this epoch."""
@@ -115,26 +103,26 @@ class Router:
         """Let the satellites that leave ground reach reserve their links until they return."""
         if end_s <= state.end_s or state.leader is not None:
             return state
-        times_s = np.linspace(state.end_s, end_s, WAITING_SLOT_COUNT)
-        ends_s = find_isolation_ends(self._world, times_s)
-        ends_s[state.window_end_s < state.end_s] = -np.inf
-        return replace(state, window_end_s=np.maximum(ends_s, state.window_end_s))
+        count, links = self._world.satellite_count, get_links(self._world, state.end_s, end_s)
+        ends_s, is_isolated = state.window_end_s.copy(), state.window_end_s >= state.end_s
+        for time_s in np.linspace(state.end_s, end_s, WAITING_SLOT_COUNT):
+            is_open = (links.start_s <= time_s) & (time_s <= links.end_s)
+            labels = label_components(links.select(is_open), len(self._world.node_names))
+            is_isolated &= ~np.isin(labels[:count], labels[count:])
+            ends_s[is_isolated] = time_s
+        return replace(state, window_end_s=ends_s)
 
     def choose_slots(self, state: RoutingState, start_s: float, end_s: float) -> FloatArray:
         """Return the slot bounds of [start_s, end_s], and of a look-ahead in a split mesh."""
-        duration_s = end_s - start_s
-        max_slot_count = min(MAX_CELL_SLOT_COUNT // state.held_counts.size, MAX_SLOT_COUNT)
-        slot_count = max(
-            min(round(duration_s / self.slot_s), max_slot_count, MAX_SLOT_COUNT - 1), 1
-        )
-        bounds_s = np.linspace(start_s, end_s, slot_count + 1)
+        max_count = min(MAX_CELL_SLOT_COUNT // state.held_counts.size, MAX_SLOT_COUNT)
+        count = max(min(round((end_s - start_s) / TUNING.slot_s), max_count, MAX_SLOT_COUNT - 1), 1)
+        bounds_s = np.linspace(start_s, end_s, count + 1)
         links = self._find_links(state, start_s, float(bounds_s[1]))
-        satellite_count = self._world.satellite_count
-        components = label_components(links, satellite_count)
-        if np.bincount(components).max() >= TUNING.connected_share * satellite_count:
+        labels = label_components(links, self._world.satellite_count)
+        if np.bincount(labels).max() >= TUNING.connected_share * len(labels):
             return bounds_s
-        slot_s = max(duration_s / slot_count, self.slot_s)
-        return np.append(bounds_s, end_s + slot_s * np.arange(1, max_slot_count - slot_count + 1))
+        slot_s = max(bounds_s[1] - start_s, TUNING.slot_s)
+        return np.append(bounds_s, end_s + slot_s * np.arange(1, max_count - count + 1))
 
     def build_problem(
         self, demand: Demand, state: RoutingState, slot_bounds_s: FloatArray, end_s: float
