@@ -166,19 +166,19 @@ is the critical batch. `drift` is zero for one gradient a round. For local steps
 satellite samples together. A recall target r counts as an accuracy of 1 - (1 - r) / 2, because the worst class's error was 1.78 to
 2.0 times the mean (quartiles, `shampoo` on EuroSAT).
 
-It was fitted to 1,337 link-free trials, each observed at eight targets. These errors are from four folds. "Missed" counts
+It was fitted to 1,370 link-free trials, each observed at eight targets. These errors are from four folds. "Missed" counts
 targets that were predicted well before a lower bound on their rounds.
 
 | Algorithm | Targets reached | Median error | 90th percentile | Missed |
 |---|---|---|---|---|
-| `fedadam` | 218 | 20% | 64% | 15 |
-| `fedavgm` | 233 | 24% | 98% | 16 |
-| `kfac` | 1209 | 15% | 51% | 136 |
-| `local_kfac` | 287 | 20% | 88% | 47 |
-| `local_muon` | 50 | 26% | 89% | 6 |
-| `local_soap` | 476 | 14% | 53% | 29 |
-| `shampoo` | 4107 | 11% | 42% | 143 |
-| `soap` | 492 | 15% | 50% | 32 |
+| `fedadam` | 218 | 19% | 69% | 20 |
+| `fedavgm` | 342 | 22% | 85% | 16 |
+| `kfac` | 1254 | 14% | 51% | 136 |
+| `local_kfac` | 287 | 20% | 81% | 59 |
+| `local_muon` | 50 | 18% | 48% | 7 |
+| `local_soap` | 476 | 14% | 51% | 28 |
+| `shampoo` | 4107 | 11% | 41% | 137 |
+| `soap` | 492 | 13% | 51% | 32 |
 
 - **Few tiles are a wall, not a slope.** With 150 tiles a class, `shampoo` reaches 0.795 as soon as with all, and did not reach 0.845.
   The first form, 1 + x + x², predicted 56 rounds for that. The cube, a flatter curve of tiles and three more terms lowered
@@ -196,6 +196,9 @@ targets that were predicted well before a lower bound on their rounds.
   only ever has two classes. Lasting absence is therefore a separate rule, `limit_progress`.
 - **A trial that was cut off says more than "longer than this".** Every skewed `fedavgm` trial was cut off, so the fit predicted
   630 short rounds for a job that was still at 0.78 after 1,787. Flat curves now count as up to three times their length.
+- **Cut-off trials still gave the wrong round size.** For unmoved `shards`, the fit predicted 621 rounds of `fedavgm` at 181 samples and
+  327 at 362, and chose 362. Real runs took 818 rounds and 3,819 s at 181 samples, and 502 rounds and 4,123 s at its choice. With 32 more
+  trials on `shards`, of 150 s of CPU each, it predicts about 830 and 500.
 - `batch_norm`, `pretrained` and the slopes for local SGD's settings are carried over, not refitted.
 
 Ground training needed 80 tiles a class for 0.85, 160 for 0.88, and 260 for `conv_net` to 0.90. The three constants of
