@@ -206,6 +206,8 @@ table above within 1.4x. With them, these are the seconds on seeds 100 and 101, 
 | `sparse` | seed 101: 4,193 | 4,643, 3,254 | |
 
 So the competitor gets our planner, and in `sparse` and `rings` also `full`. What remains of the ratio is the optimizer's.
+In checked runs on seed 100, it took 576 s in `fast` against our 113 s, 5,023 s in `ocean` against 1,054 s, and 17,326 s in
+`mixed_incomes`. I did not try several local steps in orbit.
 
 **Through the ground** a round takes minutes, so they take local steps. `fedadam` got 80 trials with 24 balanced
 satellites, which also tuned the samples and the broadcast's width. It scored 148,000 to 196,000 s for 0.87 at 0.1 tiles
@@ -222,9 +224,10 @@ satellites on seed 100, most of them cut off by a wall-clock limit, show how far
 | `rings` | `fedadam`, 320, `full` | 29 | 122,044 | 0.834 |
 | `pairwise` | `fedadam`, 320, `full` | 36 | 289,469 | Reached 0.85 |
 
-That is ten times the time in orbit or more, so this path does not decide the comparison, and `conv_net` got only eight
+Each had already taken over six times as long as a whole job in orbit, so this path does not decide the comparison, and `conv_net` got only eight
 trials for it. The grid runs only `fedadam`, which was the better everywhere. It uses `floor:200`, because over such a
-horizon `full` moves 8 million tiles and fills 6 GB of disk.
+horizon `full` moves 8 million tiles and fills 6 GB of disk. With these settings, checked runs on seed 100 reached
+the target after 21,737 s in `fast`, 99,614 s in `water_only`, 117,749 s in `ocean`, 140,557 s in `sparse` and 144,585 s in `rings`.
 
 ## The manual search of `none`
 
@@ -246,7 +249,7 @@ settings. `kfac` was dropped, since it was 1.1 to 2.6 times slower in the first 
 
 ## Ground training with shifts
 
-[Shifts for scarce tiles](scarce-tiles.md) help this competitor most. On seeds 100 to 102 it needs 72 to 98 tiles a
+The shifts that replace replay when tiles are scarce help this competitor most. On seeds 100 to 102 it needs 72 to 98 tiles a
 class for 0.85 and 131 to 215 for 0.88, against 137 and 265 before. `conv_net` needs 263 on seed 100, against 545. I
 checked its settings again with 100 tiles a class. This is the best accuracy of 400 rounds, as a mean of three samples:
 
@@ -264,3 +267,6 @@ checked its settings again with 100 tiles a class. This is the best accuracy of 
 - **Shards follow the tiles.** `fast`, `deep`, `sparse`, `pairwise` and six scenarios of `lab.toml` have the same 9.3 GB
   for a seed. Each such group has a cache of its own, and a machine keeps two at a time. One shared cache could evict
   tiles that a long run still holds, and render them a second time.
+- **Wrong guess: that all policies share those tiles.** `free` starts from other ones. A first test of a shard filled its disk.
+- **The first `costs.csv` was extrapolated** from about 25 timed runs, by each scenario's cost of a round and the published
+  round counts. The command `costs` replaces it with the times of a whole grid.

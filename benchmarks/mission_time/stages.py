@@ -59,9 +59,9 @@ GROUND_BASELINES = [
     )
     for name, keys in {
         "ocean": "samples_per_round=60 horizon_s=300000",
-        "low_energy": "samples_per_round=60 horizon_s=300000",
+        "low_energy": "samples_per_round=60 horizon_s=150000",
         "water_only": "samples_per_round=60 horizon_s=300000",
-        "mixed_incomes": "samples_per_round=60 horizon_s=604800",
+        "mixed_incomes": "samples_per_round=60 horizon_s=150000",
         "fast": f"{FAST_PROCESSOR_KEYS} horizon_s=60000",
         "deep": f"{FAST_PROCESSOR_KEYS} server_learning_rate=0.008 horizon_s=10000",
         "sparse": f"{FAST_PROCESSOR_KEYS} horizon_s=170000",
@@ -105,7 +105,7 @@ STAGES = {
     "none-search": expand_settings(UNMOVED_SEARCH, (), None),
     "orbit-baselines": expand_settings(ORBIT_BASELINES, (), 2)
     + expand_settings([run for run in ORBIT_BASELINES if run.scenario in SPLIT_MESHES], (), 4),
-    "ground-baselines": expand_settings(GROUND_BASELINES, (), 2),
+    "ground-baselines": expand_settings(GROUND_BASELINES, (), 1),
     "dove": expand_settings([Run(DOVE)], ("planned", *FIXED_POLICIES), None),
     "map": expand_settings(MAP_POINTS, ("planned", "none")),
     "small": expand_settings(SMALL_FLEET_SETTINGS, (), None),
