@@ -8,6 +8,7 @@ from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.packing import (
     CHUNK_LENGTH,
+    PLANE_CHUNK_LENGTH,
     add_updates,
     compute_checksum,
     pack_values,
@@ -32,7 +33,7 @@ def test_planes_have_the_documented_order():
 
 
 @pytest.mark.parametrize("bits", [2, 7, 8, 12, 16, 24, 32])
-@pytest.mark.parametrize("value_count", [1, 13, CHUNK_LENGTH + 5])
+@pytest.mark.parametrize("value_count", [1, 13, CHUNK_LENGTH + 5, PLANE_CHUNK_LENGTH + 5])
 def test_sum_is_exact_in_any_order_and_grows_by_the_carry(bits, value_count):
     terms = np.random.default_rng(0).integers(2**bits, size=(5, value_count))
     terms[:, 0] = 2**bits - 1
@@ -52,6 +53,17 @@ def test_terms_of_very_different_widths_are_added_exactly(bits):
     for _ in range(12):
         total = add_updates([update, total, total, update])
         assert np.array_equal(unpack_update(total)[2:], total.term_count * values)
+
+
+def test_large_update_is_decoded_without_a_copy_and_keeps_its_frame():
+    update = build_update(np.arange(2**18) % 251, 8)
+    frame = bytearray(encode(update))
+    packed = build_decoder(PackedUpdate).decode(frame).packed
+    assert np.shares_memory(packed, np.frombuffer(frame, np.uint8))
+    with pytest.raises(BufferError):
+        frame.clear()
+    assert np.array_equal(packed, update.packed)
+    assert build_decoder(PackedUpdate).decode(bytes(frame)).packed.flags.writeable
 
 
 def test_checksum_follows_its_definition():

@@ -15,11 +15,11 @@ from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 CACHE_LINE_BYTES = 64
 HUGE_PAGE_BYTES = 2**21
 _MIN_MAPPED_BYTES = 2**17
-_HUGE_HEAP_BLOCK_BYTES, _HUGE_HEAP_BLOCK_COUNT = 2**24, 16
+_HUGE_HEAP_BLOCK_BYTES, _HUGE_HEAP_BLOCK_COUNT = 2**26, 25
 _LIBC = ctypes.CDLL(None)
 _MALLOC_TRIM = getattr(_LIBC, "malloc_trim", None)
 _MALLOPT = getattr(_LIBC, "mallopt", None)
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 
 
 def _map_huge_pages(byte_count: int) -> tuple[mmap.mmap, ByteArray]:
@@ -57,7 +57,7 @@ def reserve_huge_heap() -> None:
     """Add a free range of huge pages to the C heap, so that trim_heap causes few page faults."""
     if _MALLOPT is None:
         return
-    _MALLOPT(_M_MMAP_THRESHOLD, 2 * _HUGE_HEAP_BLOCK_BYTES)
+    retain_heap()
     _LIBC.malloc.restype = _LIBC.sbrk.restype = ctypes.c_void_p
     trim_heap()
     heap_end = _LIBC.sbrk(ctypes.c_ssize_t(0))

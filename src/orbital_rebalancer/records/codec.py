@@ -43,6 +43,8 @@ ARRAY_TYPES: tuple[np.dtype[Any], ...] = (
 
 _TYPE_CODES = {dtype: code for code, dtype in enumerate(ARRAY_TYPES)}
 _ARRAY_EXTENSION = 1
+_MIN_VIEW_BYTES = 2**18
+"""A byte array of this size stays in the frame that it was decoded from, if that is writable."""
 
 
 def _encode_array(value: Any) -> Any:
@@ -55,9 +57,11 @@ def _encode_array(value: Any) -> Any:
 def _decode_array(code: int, data: memoryview) -> Any:
     try:
         shape = struct.unpack_from(f"<{data[1]}I", data, 2)
+        elements, dtype = data[2 + 4 * len(shape) :], ARRAY_TYPES[data[0]]
+        if len(elements) >= _MIN_VIEW_BYTES and dtype.itemsize == 1 and not elements.readonly:
+            return np.frombuffer(elements, dtype).reshape(shape)
         # The bytearray copy is aligned and writable, and does not keep the frame alive.
-        elements = bytearray(data[2 + 4 * len(shape) :])
-        return np.frombuffer(elements, ARRAY_TYPES[data[0]]).reshape(shape)
+        return np.frombuffer(bytearray(elements), dtype).reshape(shape)
     except (IndexError, ValueError, struct.error) as error:
         raise msgspec.DecodeError(f"malformed array in extension {code}: {error}") from error
 

@@ -130,7 +130,12 @@ class SatelliteProcess:
                 self._run_training()
             if self._needs_trim and not self._is_plan_in_progress():
                 self._needs_trim = False
-                trim_heap()
+                self._trim_heap()
+
+    def _trim_heap(self) -> None:
+        """A leader or standby keeps its free memory, since the whole job waits for its step."""
+        if self._trims_heap and not self._executor.machine.has_replica:
+            trim_heap()
 
     def _is_plan_in_progress(self) -> bool:
         return self._executor.machine.is_executing or self._links.has_unsent_bytes()
@@ -147,15 +152,14 @@ class SatelliteProcess:
             self._train_in_order(self._queue)
         self._host.counters.failures[self._satellite] = 0
         self._flush_buffers()
-        if self._trims_heap:
-            trim_heap()
+        self._trim_heap()
 
     def _train_in_order(self, queue: TrainingQueue) -> None:
         """Go on relaying until the updates that must leave earlier have reached the workers."""
         machine = self._executor.machine
         with queue.hold_entry(self._satellite, machine.report_start_s):
             while machine.needs_training and (delay_s := queue.poll_delay_s(self._satellite)):
-                trim_heap()
+                self._trim_heap()
                 self._dispatch_while(lambda: machine.needs_training, delay_s)
             self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
             self._executor.train()

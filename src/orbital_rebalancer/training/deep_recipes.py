@@ -58,7 +58,7 @@ FINE_TUNING_SETTINGS = {
     "rate_decay": 0.1,
     "rate_decay_power": 1.0,
     "last_layer_ratio": 1.2,
-    "vector_ratio": 0.03,
+    "vector_ratio": 0.01,
     "output_power": 0.55,
     "input_damping": 0.015,
     "output_damping": 0.03,

@@ -20,6 +20,8 @@ UnsignedArray: TypeAlias = NDArray[np.unsignedinteger[Any]]
 
 CHUNK_LENGTH = 2**16
 """A multiple of 8, so that a chunk starts on a byte in every plane."""
+PLANE_CHUNK_LENGTH = 2**18
+"""For operations on bytes and bits, whose temporary arrays are smaller."""
 
 _stored_keys: NDArray[np.uint64] = np.empty(0, np.uint64)
 
@@ -46,9 +48,9 @@ class PackedValues:
         self._byte_planes = packed[:boundary].reshape(width // 8, value_count)
         self._bit_planes = packed[boundary:].reshape(width % 8, -(-value_count // 8))
 
-    def iterate_chunks(self) -> Iterator[slice]:
-        for start in range(0, self._value_count, CHUNK_LENGTH):
-            yield slice(start, min(start + CHUNK_LENGTH, self._value_count))
+    def iterate_chunks(self, length: int = CHUNK_LENGTH) -> Iterator[slice]:
+        for start in range(0, self._value_count, length):
+            yield slice(start, min(start + length, self._value_count))
 
     def read_chunk(self, chunk: slice) -> UnsignedArray:
         *indices, top_index = range(-(-self._width // 8))
@@ -106,7 +108,7 @@ class PackedValues:
 def pack_values(values: UnsignedArray, width: int) -> ByteArray:
     """Pack values, which must be below 2^width."""
     target = PackedValues(len(values), width)
-    for chunk in target.iterate_chunks():
+    for chunk in target.iterate_chunks(PLANE_CHUNK_LENGTH):
         target.write_chunk(chunk, values[chunk])
     return target.packed
 
@@ -141,7 +143,7 @@ def _add_pair(first: PackedUpdate, second: PackedUpdate) -> PackedUpdate:
     term_count, exact = first.term_count + second.term_count, first.exact + second.exact
     target = PackedValues(first.value_count, compute_sum_width(first.value_bits, term_count))
     terms = _view_values(first), _view_values(second)
-    for chunk in target.iterate_chunks():
+    for chunk in target.iterate_chunks(PLANE_CHUNK_LENGTH):
         target.write_sum(chunk, *terms)
     return PackedUpdate(term_count, exact, first.value_count, first.value_bits, target.packed)
 

@@ -20,6 +20,8 @@ Address = tuple[str, int]
 MAX_FRAME_BYTES = 2**29
 MAX_QUEUE_BYTES = 2**30
 """A connection whose peer leaves more than this unread fails."""
+MAX_COPIED_FRAME_BYTES = 2**19
+"""Copying a larger frame behind its length takes longer than a second write."""
 MAX_PENDING_HANDSHAKE_COUNT = 128
 """Beyond this, the oldest accepted connection that has not sent its token is closed."""
 
@@ -188,8 +190,13 @@ class Connection:
         """Queue frame until the next flush."""
         if len(frame) + _LENGTH.size > MAX_FRAME_BYTES:
             raise ValueError(f"a message has {len(frame)} bytes; the limit is {MAX_FRAME_BYTES}")
-        if not self.is_closed:
+        if self.is_closed:
+            return
+        if len(frame) <= MAX_COPIED_FRAME_BYTES:
             self._queue_bytes(_LENGTH.pack(len(frame)) + frame)
+        else:
+            self._queue_bytes(_LENGTH.pack(len(frame)))
+            self._queue_bytes(frame)
 
     def send_frame(self, frame: bytes) -> None:
         """Queue frame and flush."""
