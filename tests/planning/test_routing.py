@@ -16,7 +16,8 @@ from planning.scheduling_worlds import build_table_world, connect_pairs
 from orbital_rebalancer.planning.demand import Demand
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import Router
-from orbital_rebalancer.records.arrays import HOP, HopKind
+from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HOP, OPEN_TRANSFER, HopKind
+from orbital_rebalancer.records.transfers import OpenTransfers
 
 LINE = connect_pairs([(0, 1), (1, 2)])
 DIAMOND = connect_pairs([(0, 1), (1, 3), (0, 2), (2, 3)])
@@ -227,3 +228,17 @@ def test_a_congested_cheap_offer_does_not_hide_the_other_offers():
     )
     state = build_state([[30], [500], [0]])
     assert count_moved(route_demand(router, demand, state)) >= 149
+
+
+@pytest.mark.parametrize(("open_source", "next_source"), [(2, 0), (0, 2)])
+def test_long_moves_and_long_restorations_alternate_on_a_link(open_source, next_source):
+    world, _ = build_router(2, connect_pairs([(2, 0), (0, 1)]))
+    rows = np.zeros(1, OPEN_TRANSFER)
+    rows[["source", "target", "tile_count"]] = open_source, 1, 1
+    rows["reserved_count"] = 0.9 * FRAGMENT_COUNT
+    state = build_state(
+        [[500], [0]], missing_counts=[[0], [9]], open_transfers=OpenTransfers(rows=rows)
+    )
+    demand = Demand.from_targets(state.held_counts, 9)
+    transfers = route_demand(Router(world, 500 * TILE_BYTES), demand, state).transfers
+    assert transfers["source"].tolist() == [open_source, next_source]

@@ -82,10 +82,12 @@ class Router:
         links = self._find_links(state, state.start_s, end_s, has_uplinks=state.leader is None)
         reservations = Reservations(self._world, links, state, self._tile_bits)
         continue_transfers(state, reservations)
-        if plan.routes and state.missing_counts.any():  # moves must not starve the restorations
-            reserved_s = PRIORITY_SHARE * (state.end_s - state.start_s)
-            tile_count = int(reserved_s * links.rate_bps.max(initial=0) / self._tile_bits)
-            state = restore_missing_tiles(state, reservations, max(tile_count, 1))
+        # Neither moves nor restorations starve: tiles that outlast an epoch alternate.
+        sources = state.open_transfers.rows["source"][state.open_transfers.is_incomplete]
+        min_count = int((sources < self._world.satellite_count).all())
+        reserved_s = PRIORITY_SHARE * (state.end_s - state.start_s)
+        tile_count = int(reserved_s * links.rate_bps.max(initial=0) / self._tile_bits)
+        state = restore_missing_tiles(state, reservations, max(tile_count, min_count))
         continued_count = len(reservations.transfers)
         later_contacts = set(links.contact[links.end_s > state.end_s].tolist())
         # The limit yields if it leaves nothing to move: no newer plan could arrive in time.
@@ -93,8 +95,7 @@ class Router:
             reservations.max_start_s = max_start_s
             if len(reservations.transfers) == continued_count:
                 routes = pack_routes(plan.routes, state, reservations, later_contacts)
-        if state.missing_counts.any():
-            restore_missing_tiles(state, reservations)
+        restore_missing_tiles(state, reservations)
         is_expired = plan.end_s - state.end_s < (state.end_s - state.start_s) / 2
         remaining = replace(plan, routes=() if is_expired else tuple(routes))
         return PackedTransfers(remaining, *reservations.build_tables())
