@@ -84,7 +84,8 @@ def test_fine_tuning_steps_are_bounded_relative_to_the_weights(algorithm):
     assert relative_step == pytest.approx(expected, rel=0.01)
 
 
-def test_fine_tuning_leaves_dead_outputs_dead_and_trains_a_matrix_of_zeros():
+def test_fine_tuning_leaves_dead_outputs_dead_and_trains_a_matrix_of_zeros(monkeypatch):
+    monkeypatch.setattr("orbital_rebalancer.training.deep_recipes.MIN_VERY_DEEP_MATRIX_COUNT", 6)
     fleet = Fleet("conv_net")
     fleet.layout = fleet.model.layout = replace(fleet.layout, is_pretrained=True)
     (*_, matrix, zero_matrix, _), start = fleet.layout.matrices, fleet.state["parameters"]

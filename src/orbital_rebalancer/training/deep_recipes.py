@@ -63,7 +63,7 @@ FINE_TUNING_SETTINGS = {
     "input_damping": 0.015,
     "output_damping": 0.03,
 }
-"""Of shampoo, for a pretrained model (journal/fine-tuning.md)."""
+"""Of shampoo, for a very deep pretrained model (journal/fine-tuning.md)."""
 DEEP_SETTINGS = {"soap": SOAP_SETTINGS, "kfac": KFAC_SETTINGS}
 
 
@@ -106,7 +106,7 @@ def list_deep_settings(
         candidates["kfac"] = KFAC_SETTINGS
     candidates["local_muon"] = {}
     if layout.is_pretrained:
-        candidates = {"shampoo": FINE_TUNING_SETTINGS}
+        candidates = {"shampoo": FINE_TUNING_SETTINGS if is_very_deep(layout) else {}}
     elif is_very_deep(layout):
         candidates["shampoo"] = _build_very_deep_settings(layout)
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.

@@ -1,0 +1,68 @@
+# The time and memory of a large model's round
+
+## Problem
+
+With pretrained ResNet-18 on 600 satellites and 8 cores, a round took 50 s and the run peaked at 41 GiB
+([model workers](model-workers.md)). That is 670 ms of CPU for each satellite. In one process, its gradient on 11 tiles
+took 128 ms, encoding and the checksum 85 ms, and adding a child's sum 37 ms. The rest was copies and page faults.
+Every satellite held an 11 MB broadcast and a 20 MB update, and the sums of its children.
+
+## Memory
+
+The changes are listed in the order in which they were made, with one short run each. The first two rows are summed
+PSS. The others are the kernel's total of anonymous pages, which is much cheaper to sample.
+
+| Change | Peak GiB |
+|---|---|
+| Before | 41 |
+| Free the update after the report; a first training queue; a heap of huge pages | 26.5 |
+| One mapping of the broadcast for each host | 20.4 |
+| Count requests in progress in the queue | 20.6 |
+| Trim the heap after the socket queue has drained, not when the report is queued | 12.4 |
+
+The last row hid the gain of the one before it, since the freed frames of a sum are as large as a waiting update.
+
+- **Freed updates.** An amendment may collect an update again, so it used to stay until the next plan. An update is a
+  pure function of the broadcast, the tiles and the generator's state, so the satellite keeps those and recomputes it if
+  asked. It leaves the update out if the checksum differs. Mission time and energy do not change. Spilling updates to
+  disk would have written 12 GB a round.
+- **Shared broadcasts.** Every satellite still receives every byte over its socket. It compares them with a file of its
+  host and maps that file if they are equal. Otherwise it replaces the file. No satellite can get bytes that it did not
+  receive. A slot in shared memory was rejected, because a fork's broadcast could overwrite it while it is in use.
+- **Training order.** Satellites reach the workers in the order of their REDUCE hops, deepest first, so a sum is
+  consumed about when it arrives. Waiting for the children's sums instead was rejected on an estimate: a chain of 30
+  hops would run serially for 10 s.
+
+The queue was wrong twice. It first let everybody pass whenever a worker was idle, but a worker can look idle while it
+waits for a core during the broadcast. Then it ranked only by time, and each satellite that the broadcast reached was
+deeper than all before it, so each was first in turn.
+
+All of this applies only if a host's satellites would otherwise hold over 3 GiB. Updates are freed from 2^20 parameters.
+
+## Time
+
+| Change | Before | After |
+|---|---|---|
+| Add sums plane by plane with a ripple carry, without unpacking them | 37 ms | 20 ms |
+| Chunks of 2^18 instead of 2^16 values for sums and packing | 15 and 7 ms | 12 and 4 ms |
+| Rotate one noise vector for all chunks of a tensor instead of drawing each | 33 ms | 13 ms |
+| `conv_net`'s gradient on 16 tiles, with its channel scales in the BatchNorm kernel | 3.5 ms | 2.0 ms |
+
+The machine was shared, and unchanged code was 1.2x faster in the second profile of the first and third rows.
+
+A trimmed heap is faulted in again in every round. `reserve_huge_heap` gives glibc a free range of huge pages. At first
+it gained little, because glibc preferred the free blocks that the launcher had left, and each write to one copied a
+small page. The launcher now fills those before it forks.
+
+The leader and its standbys step one after the other while the other cores idle. A step is only 0.75 s of arithmetic,
+but these phases took 7 s a round, and 4 s of that cleared fresh pages. These three satellites now keep their heap.
+
+## Tried and not kept
+
+| Idea | Result |
+|---|---|
+| The last stage's convolutions as matrix products, which reorder no weights | 80 to 82 ms for 8 tiles; 97 ms with two stages |
+| `channels_last` weights | 76 to 99 ms for 8 tiles |
+| No zeroing of the gradient | 80 to 76 ms, before the copy that it then needs |
+| Minimum and maximum in one pass over memory | 2.9 to 2.5 ms |
+| bfloat16 | Not built: hosts without it would compute other models |
