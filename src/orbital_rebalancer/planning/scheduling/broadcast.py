@@ -76,46 +76,30 @@ class Delivery:
 
 
 class Broadcast:
-    """Plans and model in the same hops."""
+    """Plans with the model, or else plans, stripes to the hubs, and the model from the hubs."""
 
-    stripe_bounds: tuple[int, ...] = ()
-
-    def __init__(self, plans: Delivery) -> None:
-        self.plans = self.model = plans
-        self.ready_s = plans.arrivals_s
+    def __init__(self, plans: Delivery, model: Delivery, stripes: Stripes | None = None) -> None:
+        self.plans, self.model, self._stripes = plans, model, stripes
+        self.stripe_bounds = stripes.bounds if stripes else ()
+        self.ready_s = self.build_hops(~plans.is_root, ~plans.is_root)[2]
         """The time from which a node may send or receive a report."""
 
     def includes_relays(self, members: BoolArray) -> bool:
         """Return whether members[node] include every relay that they depend on."""
         trees = self.plans.links, self.model.links
-        return all(members[links.source[members[links.target]]].all() for links in trees)
+        relays = [links.source[members[links.target]] for links in trees]
+        has_model = members[self.model.arrivals_s < np.inf].any()
+        if self._stripes and self._stripes.relay_end_s and has_model:
+            relays.append(self._stripes.hops["target"])
+        return bool(members[np.concatenate(relays)].all())
 
     def build_hops(
         self, members: BoolArray, receivers: BoolArray
     ) -> tuple[RecordArray, FloatArray, FloatArray]:
         """Return the hops, and each node's plan arrival and ready_s, which are inf for others."""
-        hops, arrivals_s = self.plans.build_hops(members, receivers)
-        return hops, arrivals_s, arrivals_s
-
-
-class StripedBroadcast(Broadcast):
-    """Plans first, then stripes to the hubs, then the model from the hubs over links."""
-
-    def __init__(self, plans: Delivery, stripes: Stripes, links: Links, model_bits: float) -> None:
-        self.plans, self._stripes, self.stripe_bounds = plans, stripes, stripes.bounds
-        header = ControlSize(np.zeros(len(plans.arrivals_s)))
-        self.model = Delivery(HopKind.MODEL, stripes.arrivals_s, links, model_bits, header)
-        self.ready_s = self.build_hops(~plans.is_root, ~plans.is_root)[2]
-
-    def includes_relays(self, members: BoolArray) -> bool:
-        is_relayed = self._stripes.relay_end_s and members[self.model.arrivals_s < np.inf].any()
-        lacks_stripe = is_relayed and not members[self._stripes.hops["target"]].all()
-        return not lacks_stripe and super().includes_relays(members)
-
-    def build_hops(
-        self, members: BoolArray, receivers: BoolArray
-    ) -> tuple[RecordArray, FloatArray, FloatArray]:
         plan_hops, arrivals_s = self.plans.build_hops(members, receivers)
+        if self._stripes is None:
+            return plan_hops, arrivals_s, arrivals_s
         model_hops, models_s = self.model.build_hops(receivers, receivers)
         stripe_hops, relay_end_s = self._stripes.hops, self._stripes.relay_end_s
         is_used = receivers[stripe_hops["target"]] | (relay_end_s > 0)
@@ -129,8 +113,8 @@ def search_broadcast(
 ) -> Broadcast:
     """Return the broadcast that delivers the model sooner to more satellites than the others."""
     model_bits, is_station = sizes.cost.broadcast_bits, np.isfinite(root_times_s)
-    best = Broadcast(Delivery(HopKind.BROADCAST, root_times_s, links, model_bits, sizes.plans))
-    is_uplink = is_station[links.source]
+    plans = Delivery(HopKind.BROADCAST, root_times_s, links, model_bits, sizes.plans)
+    best, is_uplink = Broadcast(plans, plans), is_station[links.source]
     if not model_bits or not is_uplink.any():
         return best
 
@@ -141,7 +125,7 @@ def search_broadcast(
         )
         return Delivery(HopKind.BROADCAST, root_times_s, links, 0.0, size)
 
-    others: list[Broadcast] = []
+    others, header = list[Broadcast](), ControlSize(np.zeros(len(is_station)))
     uplinks, crosslinks = links.select(is_uplink), links.select(~is_uplink)
     crosslink_bps = 0.0 if is_uplink.all() else np.median(crosslinks.rate_bps)
     is_slow = crosslink_bps >= SLOW_UPLINK_RATIO * np.median(uplinks.rate_bps)
@@ -150,13 +134,16 @@ def search_broadcast(
         plans = deliver_plans(MODEL_HOP_COUNT, STRIPE_HOP_COUNT * open_count)
         feeders, mesh = (rows.delay_until(plans.arrivals_s) for rows in (uplinks, crosslinks))
         if stripes := plan_stripes(feeders, mesh, model_bits, len(is_station), epoch):
-            others.append(StripedBroadcast(plans, stripes, mesh, model_bits))
+            model = Delivery(HopKind.MODEL, stripes.arrivals_s, mesh, model_bits, header)
+            others.append(Broadcast(plans, model, stripes))
     if all(
         np.isinf(other.model.arrivals_s[uplinks.target]).mean() > 0.5 for other in (best, *others)
     ):
         plans = deliver_plans(PASS_STRIPE_COUNT, 0)
         passes = plan_passes(uplinks.delay_until(plans.arrivals_s), model_bits, len(is_station))
-        others.append(StripedBroadcast(plans, passes, links.select(np.arange(0)), model_bits))
+        no_links = links.select(np.arange(0))
+        model = Delivery(HopKind.MODEL, passes.arrivals_s, no_links, model_bits, header)
+        others.append(Broadcast(plans, model, passes))
     for other in others:
         other_s, best_s = other.model.arrivals_s[~is_station], best.model.arrivals_s[~is_station]
         if np.count_nonzero(other_s < best_s) > np.count_nonzero(other_s > best_s):

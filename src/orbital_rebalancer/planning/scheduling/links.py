@@ -124,7 +124,8 @@ def search_arrivals(
     """
     source, target = links.source, links.target
     improved = np.isfinite(root_times_s)
-    overlap_s = tensor_bits / _get_pace_rate_bps(links.rate_bps[~improved[source]])
+    rates_bps = np.sort(np.append(links.rate_bps[~improved[source]], np.inf))
+    overlap_s = tensor_bits / rates_bps[int(PACE_QUANTILE * (len(rates_bps) - 1))]
     leads_s = np.where(improved[source], 0.0, overlap_s)
     durations_s = links.compute_durations(tensor_bits + control_bits)
     lags_s = links.compute_durations(tensor_bits / CHUNK_COUNT + control_bits)
@@ -148,8 +149,3 @@ def search_arrivals(
     ordered_edges = tight_edges[np.argsort(tie_breakers, kind="stable")]
     _, first_positions = np.unique(target[ordered_edges], return_index=True)
     return arrivals_s, links.select(ordered_edges[first_positions])
-
-
-def _get_pace_rate_bps(rates_bps: FloatArray) -> float:
-    index = int(PACE_QUANTILE * len(rates_bps))
-    return float(np.partition(rates_bps, index)[index]) if len(rates_bps) else np.inf
