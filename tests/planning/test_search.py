@@ -165,15 +165,15 @@ def test_time_before_the_first_contact_is_reported_as_waiting():
     assert forecast.time_use.contact_wait_s == pytest.approx(5000, rel=0.01)
 
 
-def test_trainers_that_have_exhausted_their_tiles_wait_for_others():
+def test_trainers_with_too_few_tiles_wait_for_others():
     contacts = connect_pairs([(3, 0)]) + connect_pairs([(3, 1), (3, 2)], 900)
     overrides = GROUND | {"training.algorithm": "shampoo", "training.max_contact_wait_s": 10}
-    schedules, _ = run_epochs(*build_table_world(3, contacts, overrides), np.full((3, 10), 2), 320)
+    label_counts = np.repeat([[2], [200], [200]], 10, 1)
+    schedules, _ = run_epochs(*build_table_world(3, contacts, overrides), label_counts, 320)
     rounds = [schedule for schedule in schedules if len(schedule.training)]
     starts_s = np.array([schedule.start_s for schedule in rounds if len(schedule.training) == 1])
-    assert starts_s[59] < 1.1 * starts_s[58]
-    # Later rounds only make further versions, at growing intervals.
-    assert len(starts_s) > 63 and (starts_s[62:] > 1.25 * starts_s[61:-1]).all()
+    # A few rounds make further versions, at growing intervals.
+    assert len(starts_s) > 5 and (starts_s[1:] > 1.25 * starts_s[:-1]).all()
     assert len(rounds[-1].training) == 3
 
 

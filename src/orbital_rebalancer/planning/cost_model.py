@@ -90,8 +90,6 @@ class CostModel:
     fixed_targets: dict[str, IntArray]
     planning_s: float
     overrun: float
-    option_index: int
-    """The option that is training."""
 
     def predict_outcome(self, action: Action) -> Outcome:
         """Roll the placement, the batteries and the progress forward, period by period."""

@@ -5,7 +5,6 @@ from scipy.sparse import csr_array
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.demand import Demand
-from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.move_reason import MoveReason
 
 SEGMENT_BOUNDS = np.array([0, 1 / 16, 1 / 4, 1 / 2, 1])
@@ -27,7 +26,7 @@ def estimate_delivery(
     frontier = offers >= np.minimum(requests.max(0), offers.max(0) / 2).clip(1)
     distances = np.where(frontier, 0.0, np.inf)
     cut_counts = ((capacities @ (1.0 * frontier)) * ~frontier).sum(0)
-    for distance in range(1, TUNING.max_hop_count + 1):
+    for distance in range(1, len(offers)):
         frontier = (capacities @ (1.0 * frontier) > 0) & np.isinf(distances)
         distances[frontier] = distance
         if not frontier.any():

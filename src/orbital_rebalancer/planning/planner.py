@@ -50,6 +50,7 @@ from orbital_rebalancer.prediction.placements import predict_held_rounds
 from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.sampler import compute_sample_counts
@@ -290,19 +291,19 @@ class Planner:
     def _should_skip_round(
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
     ) -> bool:
-        """Return whether the round would only overfit. In orbit, thousands could follow."""
+        """Return whether the round has so few classes or tiles that it would undo progress."""
         max_wait_s = min(self.world.energy.period_s.max(), BACKOFF_SHARE * snapshot.time_s)
         if snapshot.time_s - state.busy_until_s > max_wait_s:
             return False  # The target needs further versions, and the prediction may be wrong.
-        if state.has_exhausted_tiles(draft, snapshot.held_counts):
-            return True
-        may_wait = snapshot.leader is not None and not state.path.stock_count
+        recipe, predictor, _ = self.strategy.get_option(state.decision.action)
+        may_wait = not state.path.stock_count
+        if snapshot.leader is None:
+            may_wait = sends_one_gradient(recipe.algorithm)
         if not may_wait or self._training.min_participation != "auto":
             return False
         after = replace(state)
         after.record_round(draft, snapshot, self._training.target_accuracy)
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
-        predictor = self.strategy.get_option(state.decision.action).predictor
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
         # A model that awaits its evaluation may have reached the target, and has more to lose.
         rounds /= max(state.progress.progress - state.progress.evaluated_progress, 1)

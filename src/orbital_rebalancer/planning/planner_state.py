@@ -1,12 +1,8 @@
 """What the planner carries from one epoch to the next, inside the commit log."""
 
-import math
-
 import msgspec
 import numpy as np
-from xxhash import xxh32_intdigest
 
-from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
@@ -19,7 +15,6 @@ from orbital_rebalancer.prediction.progress import (
     limit_progress,
     record_accuracy,
     record_progress,
-    scale_progress,
 )
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -50,9 +45,6 @@ class PlannerState(msgspec.Struct, kw_only=True):
     remaining_progress: float = 1.0
     missed_progress: tuple[float, ...] = (0.0,)
     """Per class: the progress since a trainer last held it."""
-    trainers_hash: int = 0
-    pass_count: float = 0.0
-    """How often the last round's trainers have drawn each tile of their median class."""
     accuracy_count: int = 0
     """Accuracies recorded in progress."""
     predicted_rounds: float = 1e6
@@ -80,66 +72,35 @@ class PlannerState(msgspec.Struct, kw_only=True):
     review_s: float = 0.0
     review_progress: float = 0.0
     """When pending_decision applies or, without one, when the next search is due."""
-    round_scales: dict[int, float] = {}
-    """Per option that has trained: the factor on its predicted rounds."""
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars
 
-    def has_exhausted_tiles(self, draft: RoundDraft, held_counts: IntArray) -> bool:
-        """Return whether the draft's trainers would only overfit, while others hold more tiles."""
-        return (
-            self.pass_count > TUNING.max_pass_count
-            and _hash_trainers(draft, held_counts) == self.trainers_hash
-            and 2 * held_counts[draft.sample_totals > 0].sum() < held_counts.sum()
-        )
-
     def record_round(self, draft: RoundDraft, snapshot: PlannerInput, target: float) -> None:
-        """Count the passes over the tiles, and discount a round that lacks needed classes."""
+        """Record the round's size, and discount its progress if it lacks needed classes."""
         totals, held_counts = draft.sample_totals, snapshot.held_counts
         self.busy_until_s = draft.forest.deadline_s
         self.round_s = draft.forest.deadline_s - snapshot.time_s
         # Updates are weighted by their samples, so the mean is too.
         self.mean_sample_total = float(totals @ totals) / float(totals.sum())
-        class_counts = (draft.sample_totals > 0) @ held_counts
-        is_absent, trainers_hash = class_counts == 0, _hash_trainers(draft, held_counts)
-        tile_count = np.median(class_counts[~is_absent]) * np.count_nonzero(class_counts)
-        self.pass_count *= trainers_hash == self.trainers_hash
-        self.pass_count += min(float(draft.sample_totals.sum() / tile_count), 1)
-        self.trainers_hash = trainers_hash
+        is_absent = (totals > 0) @ held_counts == 0
         progress, missed = limit_progress(
-            1 / draft.predicted_rounds, np.array(self.missed_progress), is_absent, target
+            1 / draft.predicted_rounds,
+            np.array(self.missed_progress),
+            is_absent,
+            target,
         )
         self.predicted_rounds, self.missed_progress = 1 / progress, tuple(missed.tolist())
 
-    def get_remaining_progress(self, option_index: int) -> float:
-        """Return the option's remaining rounds, as a share of those predicted for a whole job."""
-        current_index = self.decision.action.option_index
-        if option_index == current_index or not self.progress.progress:
-            return self.remaining_progress * self.round_scales.get(option_index, 1.0)
-        kept_share = TUNING.switch_share * self.progress.progress / self._final_progress
-        return (1 - kept_share) * self._estimate_scale(option_index)
-
     def predict_remaining_share(self) -> float:
         """Return the part of the decision's outcome that is still ahead."""
-        remaining = self.get_remaining_progress(self.decision.action.option_index)
-        return remaining / self.decision.remaining_progress
+        return self.remaining_progress / self.decision.remaining_progress
 
     def predict_remaining_time(self) -> float:
         return self.predict_remaining_share() * self.decision.outcome.time_s
 
     def adopt_decision(self, decision: Decision, time_s: float) -> None:
-        """Apply decision from time_s on, and keep what the run has shown of a replaced option."""
-        old_index, index = self.decision.action.option_index, decision.action.option_index
-        if index != old_index and self.progress.progress:
-            self.round_scales = self.round_scales | {
-                old_index: self.round_scales.get(old_index, 1.0) * self._final_progress,
-                index: self._estimate_scale(index),
-            }
-            self.progress = scale_progress(
-                self.progress, TUNING.switch_share / self._final_progress
-            )
-            self.remaining_progress = 1 - self.progress.progress
+        """Apply decision from time_s on."""
         self.decision, self.pending_decision, progress = decision, None, self.progress.progress
         remaining_s = min(decision.outcome.time_s, 2 * decision.ideal_s, MAX_REVIEWED_S)
         self.review_s = time_s + TUNING.review_share * (time_s + remaining_s)
@@ -148,20 +109,7 @@ class PlannerState(msgspec.Struct, kw_only=True):
     @property
     def overrun(self) -> float:
         """The rounds so far over those predicted for the whole job, but at least 1."""
-        scale = self.round_scales.get(self.decision.action.option_index, 1.0)
-        return max(scale * self.progress.progress, 1.0)
-
-    @property
-    def _final_progress(self) -> float:
-        return self.progress.progress + self.remaining_progress
-
-    def _estimate_scale(self, option_index: int) -> float:
-        scale = self.round_scales.get(self.decision.action.option_index, 1.0) * self._final_progress
-        return self.round_scales.get(option_index, min(scale, math.pow(scale, TUNING.error_share)))
-
-
-def _hash_trainers(draft: RoundDraft, held_counts: IntArray) -> int:
-    return xxh32_intdigest((held_counts.sum(1) * (draft.sample_totals > 0)).tobytes())
+        return max(self.progress.progress, 1.0)
 
 
 def decode_state(snapshot: PlannerInput) -> PlannerState:
@@ -176,9 +124,8 @@ def restore_state(
 ) -> PlannerState:
     """Decode snapshot.planner_state and record the rounds and accuracies since it was written."""
     state = decode_state(snapshot)
-    scale = state.round_scales.get(state.decision.action.option_index, 1.0)
     for _ in range(state.progress.round_count, snapshot.round_count):
-        state.progress = record_progress(state.progress, scale * state.predicted_rounds)
+        state.progress = record_progress(state.progress, state.predicted_rounds)
     for index in range(state.accuracy_count, len(snapshot.accuracies)):
         round_count = snapshot.version_rounds[index] if snapshot.version_rounds else index + 1
         accuracy = snapshot.accuracies[index]

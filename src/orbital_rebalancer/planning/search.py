@@ -25,8 +25,8 @@ class Search:
         self.models, model = dict(models), next(iter(models.values()))
         self._training, self._options = model.scenario.training, model.options
         self._remaining_wh = (self._training.energy_budget_wh or math.inf) - model.snapshot.spent_wh
-        current = model.snapshot.leader is not None, model.option_index
-        self._running_branch = current if model.snapshot.round_count else None
+        has_begun = model.snapshot.round_count > 0
+        self.lease_cost = TUNING.lease_tolerance + has_begun * TUNING.restart_tolerance
         self._has_moved = not np.array_equal(model.snapshot.held_counts, model.initial_counts)
         self.predict_outcome: Callable[[Action], Outcome] = cache(
             lambda action: self._get_model(action).predict_outcome(action)
@@ -51,8 +51,7 @@ class Search:
             + TUNING.time_tolerance * math.log2(energy_wh)
             + TUNING.move_tolerance
             * math.log2(1 + 8 * outcome.tile_count / (outcome.sample_count + 1))
-            + TUNING.lease_tolerance * action.is_in_orbit
-            + TUNING.restart_tolerance * (self._running_branch not in (None, action[:2]))
+            + self.lease_cost * action.is_in_orbit
             + TUNING.local_step_tolerance * self._has_local_steps(action)
             + OVERSPENDING_EXPONENT * excess
         )
@@ -69,7 +68,8 @@ class Search:
         for ideal in self.ideal_actions:
             if self.compute_cost(ideal) + TUNING.min_move_gain < self.compute_cost(best):
                 starts = [ideal._replace(target_name=name) for name in fixed_targets]
-                if (path := self.models[ideal.is_in_orbit].cohorts.path) and path.stock_count:
+                path = self.models[ideal.is_in_orbit].cohorts.path
+                if path and path.stock_count and not ideal.is_direct:
                     best = min(best, ideal._replace(target_name=STOCK), key=self.compute_cost)
                 for name in [None] if may_plan_moves else fixed_targets:
                     starts += self._list_floors(ideal._replace(target_name=name))

@@ -106,13 +106,13 @@ class Strategy:
             is_due and not state.pending_decision
         ):
             decision, last = self.decide(snapshot, state), state.decision
-            time_s = decision.outcome.time_s
+            due_s = start_s + LENGTH_RATIOS[-1] * decision.outcome.time_s
             state.pending_decision = msgspec.structs.replace(
                 decision,
                 search_s=start_s,
                 progress=state.progress.progress,
-                due_s=last.due_s if is_in_orbit else start_s + LENGTH_RATIOS[-1] * time_s,
-                ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state, time_s),
+                due_s=last.due_s if is_in_orbit else due_s,
+                ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state),
             )
             state.review_s = start_s + is_in_orbit * self.charge_planning(True)
         if state.pending_decision and state.review_s <= start_s:
@@ -129,9 +129,8 @@ class Strategy:
         outlasts_pass = decision.outcome.round_s > self._scenario.training.contact_wait_s
         if outlasts_pass and True in search.models and not decision.action.is_in_orbit:
             in_orbit = self._constrain_search(snapshot, state, Search({True: search.models[True]}))
-            ground_s = self._predict_scheduled_time(search.models[False], decision)
-            margin = search.compute_cost(in_orbit.action) - search.compute_cost(decision.action)
-            if margin < math.log(ground_s + 1e-9) - math.log(decision.outcome.time_s):
+            orbit_s = in_orbit.outcome.expected_s * math.exp(search.lease_cost)
+            if orbit_s < self._predict_scheduled_time(search.models[False], decision):
                 return in_orbit
         return decision
 
@@ -165,14 +164,18 @@ class Strategy:
         # Local steps need every class on each trainer. Tiles that travel with the leader do not
         # provide that, and whatever slows one gradient a round slows local steps more.
         is_open = not (snapshot.round_count or (is_in_orbit and state.path.stock_count))
-        indices = [
-            index
+        current, remaining = state.decision.action.option_index, state.remaining_progress
+        # One aggregator falls back only to earlier, more robust options, so it never alternates.
+        is_running = snapshot.round_count and is_in_orbit == (snapshot.leader is not None)
+        restart = TUNING.restart_progress * min(state.progress.progress, 1)
+        kept, switched = remaining + restart * (not is_running), min(remaining, 1) + restart
+        remaining_progress = {
+            index: kept if index == current else switched
             for index, (recipe, _, _) in enumerate(self._options[is_in_orbit])
             if recipe.algorithm in self._algorithms[is_in_orbit]
-            if is_open
-            or index == state.decision.action.option_index
-            or sends_one_gradient(recipe.algorithm)
-        ]
+            if is_open or index == current or sends_one_gradient(recipe.algorithm)
+            if index <= current or not is_running
+        }
         return CostModel(
             self._scenario,
             world,
@@ -181,12 +184,11 @@ class Strategy:
             self.initial_counts,
             Cohorts(timeline, state.path if is_in_orbit else None, False),
             self._options[is_in_orbit],
-            {index: state.get_remaining_progress(index) for index in indices},
+            remaining_progress,
             state.missed_progress,
             dict(self._baselines),
             self.charge_planning(is_in_orbit),
             state.overrun,
-            state.decision.action.option_index,
         )
 
     def may_move(self, state: PlannerState) -> bool:
@@ -257,16 +259,15 @@ class Strategy:
         round_s = draft.forest.deadline_s - later.time_s if draft else round_s
         return wait_s + decision.outcome.round_count * round_s
 
-    def _is_lease_slow(self, snapshot: PlannerInput, state: PlannerState, orbit_s: float) -> bool:
-        """Return whether the ground would beat orbit_s, or the recent pace, of an overdue lease."""
+    def _is_lease_slow(self, snapshot: PlannerInput, state: PlannerState) -> bool:
+        """Return whether the ground would beat the recent pace of an overdue lease."""
         last, time_s, replace = state.decision, snapshot.time_s, msgspec.structs.replace
         world, is_auto = self._world, self._scenario.training.aggregator == "auto"
-        if snapshot.leader is None or time_s + orbit_s < last.due_s or not is_auto:
+        if snapshot.leader is None or time_s < last.due_s or not is_auto:
             return False
         rate = (state.progress.progress - last.progress) / (time_s - (last.search_s or 0) + 1e-9)
         # A stall is assumed to last no longer than the job so far.
-        paced_s = min(state.remaining_progress / max(rate, 1e-30), time_s)
-        limit_s = max(paced_s, orbit_s) / math.exp(TUNING.restart_tolerance)
+        limit_s = min(state.remaining_progress / max(rate, 1e-30), time_s)
         bits = count_final_bits(self._scenario)
         wait_s = estimate_arrival(world, snapshot, world.satellite_count, bits, limit_s) - time_s
         if wait_s >= min(limit_s, world.energy.end_s - time_s):
@@ -296,7 +297,7 @@ class Strategy:
             state.path,
             predictor,
             demand,
-            state.get_remaining_progress(index),
+            state.remaining_progress,
             state.class_recency,
         )
         state.path = msgspec.structs.replace(path, uplink_s=uplink_s)

@@ -14,25 +14,20 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the time that a job's first move must save, and ideal data for a later one."""
     lease_tolerance: float = 0.2
     restart_tolerance: float = 0.3
-    """Log gains that a lease needs, and a new aggregator or algorithm, with an empty optimizer."""
+    """Log gains that a lease needs, and in addition one that is granted in mid-run."""
     local_step_tolerance: float = 0.2
     """Share of the time that local steps must save, since they can stall below the target."""
-    switch_share: float = 0.5
-    error_share: float = 0.8
-    """Shares of the progress, and of the log prediction error, that another algorithm inherits."""
+    restart_progress: float = 0.2
+    """Share of a whole job that a new algorithm or aggregator costs: its optimizer is empty."""
     link_efficiency: float = 0.5
     """Share of the usable link time that routed flows achieve."""
-    max_hop_count: int = 12
-    """Longest route over which a tile is expected to reach a receiver."""
     period_count: int = 8
     span_ratio: float = 1.5
     """A search rolls that many periods forward, over this multiple of the remaining time."""
     supply_lookahead_s: float = 480.0
     """A satellite's floor follows the samples that it will draw within this time."""
-    max_pass_count: float = 60.0
-    """After that many passes over their tiles, the same trainers wait for others."""
     max_round_ratio: float = 10.0
-    """A cohort in orbit waits above this multiple of the rounds of one satellite with all tiles."""
+    """A cohort waits above this multiple of the rounds of one satellite with all tiles."""
     max_missed_progress: float = 0.05
     """After that share of the job without a class, a round waits for one of its holders."""
     review_share: float = 0.2

@@ -84,12 +84,6 @@ def limit_progress(
     return progress, missed + progress * is_absent
 
 
-def scale_progress(state: ProgressState, factor: float) -> ProgressState:
-    """Return the state in the units of another predictor."""
-    names = ("progress", "last_step", "evaluated_progress", "mean_progress")
-    return msgspec.structs.replace(state, **{name: factor * getattr(state, name) for name in names})
-
-
 def record_accuracy(
     state: ProgressState, accuracy: float, target_accuracy: float, round_count: int | None = None
 ) -> ProgressState:
