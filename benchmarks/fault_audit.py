@@ -225,6 +225,9 @@ class Audit:
         is_stated = missing_count == 0 or summary["verdict"] != "passed"
         detail = f"{missing_count} tiles are missing, and the summary states {stated_count}"
         self.require_valid(is_stated and stated_count >= missing_count, "P1 verdict", detail)
+        if self.local_satellites is None:
+            counts = summary["recoverable_tile_count"], self.counts["missing_with_copy_count"]
+            self.require_valid(counts[0] <= counts[1], "P1 recoverable tiles exist", counts)
         events: Events = defaultdict(list)
         # A host's own file replaces host 0's copy.
         paths = {
@@ -235,7 +238,7 @@ class Audit:
                 events[event["event"]].append(event)
         self._audit_rounds(events)
         self._audit_steps(events)
-        self._audit_batteries(events)
+        self._audit_batteries(events, summary)
         numbers = [model.version for model in self._versions]
         self.require_valid(numbers == list(range(1, len(numbers) + 1)), "P2 versions", numbers)
         digest = hashlib.sha256(read_file(self._directories[0] / "model.safetensors")).hexdigest()
@@ -295,7 +298,7 @@ class Audit:
             )
             self.require_valid(is_valid, "P2 checkpoint source", checkpoint.model.version)
 
-    def _audit_batteries(self, events: Events) -> None:
+    def _audit_batteries(self, events: Events, summary: dict[str, Any]) -> None:
         """After the first lease the log's levels are estimates, so the gauges are compared."""
         world = build_decoder(WorldRecord).decode(read_file(self._directories[0] / "world.msgpack"))
         loads = list_plan_loads(world, events)
@@ -314,15 +317,19 @@ class Audit:
             key: gauge for host in self._directories for key, gauge in read_gauges(host).items()
         }
         exact = [commit for commit in self.commits if commit.time_s <= self._first_lease_s]
+        end_s, stated_margin_wh = summary["mission_time_s"], summary["min_reserve_margin_wh"]
         for satellite, reserve_wh in enumerate(world.reserve_wh):
             stated = [(commit.time_s, commit.levels_wh[satellite]) for commit in exact]
             stated += [gauges[satellite]] if schedules and satellite in gauges else []
-            times_s = [self.commits[-1].time_s, *(time_s for time_s, _ in stated)]
+            times_s = [self.commits[-1].time_s, end_s, *(time_s for time_s, _ in stated)]
             levels_wh = compute_levels(world, satellite, loads[satellite], times_s)
             margin_wh = min(levels_wh.values()) - reserve_wh
             excess_wh = max(level_wh - levels_wh[time_s] for time_s, level_wh in stated)
             self.require_valid(margin_wh > -TOLERANCE_WH, "P4 reserve", (satellite, margin_wh))
             self.require_valid(excess_wh < TOLERANCE_WH, "P4 charged", (satellite, excess_wh))
+            lowest_wh = min(level_wh for time_s, level_wh in levels_wh.items() if time_s <= end_s)
+            excess_wh = stated_margin_wh - (lowest_wh - reserve_wh)
+            self.require_valid(excess_wh < TOLERANCE_WH, "P4 stated margin", (satellite, excess_wh))
 
 
 def main() -> None:

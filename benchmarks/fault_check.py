@@ -66,6 +66,13 @@ def signal_coordinator(job: Job, numbers: list[int] = FATAL_SIGNALS) -> None:
     send_signal([leader], random.choice(numbers))
 
 
+def signal_auxiliaries(job: Job, number: int) -> None:
+    """Model workers are hit while they serve the requests that follow a broadcast."""
+    processes = job.list_auxiliaries()
+    job.wait_for_message(HopKind.BROADCAST)
+    send_signal(random.sample(processes, random.randint(1, len(processes))), number)
+
+
 def hang_satellites(job: Job, role: str = "any") -> None:
     for _, process in select_stores(job, role):
         for request in PTRACE_SEIZE, PTRACE_INTERRUPT:
@@ -155,6 +162,19 @@ def damage_stores(job: Job, kind: str, role: str = "tiles") -> None:
         send_signal(random.choice([[], processes]), signal.SIGKILL)
 
 
+def corrupt_new_tiles_until_end(job: Job) -> None:
+    """No satellite notices the last damage, so the run ends with tiles that former owners hold."""
+    while True:
+        store, process = job.wait_for_message(HopKind.TILES)
+        with suspend_processes([process]):
+            job.record_destruction(store)
+            for path in sorted(store.glob("segment-[1-9]*.tiles"), key=os.path.getmtime)[-1:]:
+                with path.open("r+b") as file:
+                    file.write(random.randbytes(8))
+                job.fault_count += 1
+        job.wait_for_commits(1)
+
+
 def get_leader_host(job: Job) -> int:
     return int(job.log.get_leadership().leader_id.partition("-")[0])
 
@@ -205,6 +225,12 @@ CASES: dict[str, list[Callable[[Job], None]]] = {
     "hangs": 4 * [hang_satellites, partial(signal_coordinator, numbers=[signal.SIGSTOP])],
     "freezes": 4 * [freeze_job, partial(freeze_job, first_index=1)],
     "overload": 2 * [overload_job],
+    "auxiliaries": 2
+    * [
+        partial(signal_auxiliaries, number=number)
+        for number in (*FATAL_SIGNALS[:2], signal.SIGSTOP)
+    ],
+    "unnoticed_damage": [corrupt_new_tiles_until_end],
     "mixed": 2 * [*DISK_FAULTS[:2], signal_coordinator, restart_job, kill_satellites],
     "hosts": 2 * [partial(restart_host, lost_name="tensors"), freeze_leader_host, restart_job],
     "hosts_erased": [partial(restart_host, offset=1, lost_name="satellites"), restart_host],
@@ -236,9 +262,25 @@ UNCHANGED_CASES = (
     "resume_often",
     "freezes",
     "overload",
+    "auxiliaries",
     "hosts_none",
     "hosts_resume",
 )
+
+
+def audit_returns(job: Job, previous: dict[str, Any]) -> None:
+    """Resume a finished run, whose summary is previous. Its recoverable tiles must return."""
+    job.start_host(0)
+    with suppress(JobEndedError):
+        job.wait_until(lambda: time.sleep(0.02))
+    run = job.directories[0]
+    summary = json.loads((run / "summary.json").read_text()) | check_run(run)
+    job.audit.require_valid(not summary["violations"], "check", summary["violations"][:3])
+    job.audit.audit_finished_job(summary)
+    before, after = (sum(item["missing_tile_counts"].values()) for item in (previous, summary))
+    detail = before, after, previous["recoverable_tile_count"]
+    job.audit.require_valid(before - after >= detail[2], "P1 resume returns tiles", detail)
+    job.audit.counts["resumed_return_count"] = before - after
 
 
 def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]) -> bool:
@@ -271,6 +313,8 @@ def run_case(directory: Path, case: str, options: list[str], outcomes: list[Any]
     audit.require_valid(not check["violations"], "check", check["violations"][:3])
     summary = json.loads((run / "summary.json").read_text()) | check
     audit.audit_finished_job(summary)
+    if summary["recoverable_tile_count"] and not endpoints:
+        audit_returns(job, summary)
     totals = summary["mission_time_s"], summary["energy_wh"], audit.counts["lease_count"]
     outcomes.append((summary["model_sha256"], *totals))
     if case in UNCHANGED_CASES:

@@ -86,6 +86,13 @@ class Job:
             if path.parent.name == "satellites" and path.name.isdigit()
         }
 
+    def list_auxiliaries(self) -> list[psutil.Process]:
+        """Return the launcher's children, except the satellites and the coordinator."""
+        nodes = [process for _, process in self.map_stores().values()]
+        nodes.append(self.map_open_paths().get(self.directories[0] / "commit-log.sqlite"))
+        children = psutil.Process(self.launchers[0].pid).children()
+        return [child for child in children if child not in nodes]
+
     def list_replicas(self) -> list[int]:
         """Wait until a satellite leads, and return it followed by its standbys."""
 
