@@ -88,7 +88,7 @@ def test_stock_is_not_discarded_for_a_small_lead_in_progress():
 
 @pytest.mark.parametrize(("subnets", "is_finished"), [([0, 1, 0], True), ([0, 1, 2], False)])
 def test_brief_handover_keeps_the_stock_only_within_a_subnet(subnets, is_finished):
-    contacts = connect_pairs([(0, 1)], 0, 200) + connect_pairs([(0, 2)], 300, 310)
+    contacts = connect_pairs([(0, 1)], 0, 200) + connect_pairs([(0, 2)], 300, 320)
     held_counts = 10**5 * np.array([[1, 0, 0], [0, 1, 1]] + [[1, 0, 0]] * 4)
     subnets = np.array([*subnets, 3, 4, 5])
     path = search_path(contacts + connect_station([2]), 0, held_counts=held_counts, subnets=subnets)

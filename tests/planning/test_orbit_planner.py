@@ -23,6 +23,7 @@ ORBIT_LEADER = {
     "training.target_accuracy": 0.88,
     "training.tiles_per_s": 2,
 }
+PLANNED = ORBIT_LEADER | {"planner.policy": "planned", "training.target_accuracy": 0.8}
 SEQUENTIAL_CONTACTS = [
     *connect_pairs([(3, 0)]),
     *connect_pairs([(0, 1)], 0, 200),
@@ -43,8 +44,7 @@ def run_until(scenario, world, label_counts, end_s):
 
 @cache
 def run_sequential_contacts():
-    overrides = ORBIT_LEADER | {"planner.policy": "planned", "training.target_accuracy": 0.8}
-    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, overrides)
+    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, PLANNED)
     return run_until(scenario, world, 10000 * np.eye(3, dtype=int), 3300)
 
 
@@ -82,11 +82,11 @@ def test_leader_collects_a_stock_from_satellites_that_never_meet():
         assert not len(schedule.transfers) or (schedule.plan_age_s >= 4 and schedule.move_reason)
 
 
-def test_training_pauses_until_a_starved_class_is_in_reach():
-    schedules, _ = run_sequential_contacts()
+def test_stock_that_lacks_most_classes_trains_only_rare_rounds():
+    scenario, world = build_table_world(3, SEQUENTIAL_CONTACTS, PLANNED)
+    schedules, _ = run_until(scenario, world, 10000 * np.eye(3, dtype=int)[:, [0, 1, 2, 2]], 3300)
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
-    assert not ((starts_s > 2500) & (starts_s < 2950)).any()
-    assert max(schedule.deadline_s - schedule.start_s for schedule in schedules) >= 45
+    assert 0 < (starts_s < 2900).sum() < 20
     assert any(schedule.sample_counts[2].any() for schedule in schedules)
 
 

@@ -1,4 +1,4 @@
-"""The cost of a round's shape, and the recency of classes."""
+"""The cost of a round's shape, and the rules that depend on energy."""
 
 from types import SimpleNamespace
 
@@ -13,7 +13,6 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     _wastes_energy,
     draft_round,
 )
-from orbital_rebalancer.planning.scheduling.recency import find_required_classes, record_classes
 from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 
@@ -34,18 +33,6 @@ def test_fewer_rounds_are_worth_a_little_time():
 
 def test_round_of_a_few_samples_loses_although_it_is_predicted_faster():
     assert compute_cost(15, 60, 300) < compute_cost(1, 4, 1000)
-
-
-def test_class_starves_only_after_several_rounds_and_only_if_the_target_needs_it():
-    predictor = SimpleNamespace(predict_rounds=lambda sample_counts: 4.0)
-    snapshot = SimpleNamespace(held_counts=np.ones((1, 4), int))
-    recency, required = (1.0,) * 4, []
-    for _ in range(40):
-        recency = record_classes(recency, np.array([[9, 9, 9, 0]]), predictor)
-        required.append(find_required_classes(recency, snapshot, 0.8, has_stock=True))
-    assert (required[30], required[-1]) == ((), (3,))
-    assert find_required_classes(recency, snapshot, 0.6, has_stock=True) == ()
-    assert find_required_classes(recency, snapshot, 0.8, has_stock=False) == ()
 
 
 def test_round_waits_if_drained_relays_would_spend_more_than_drained_trainers():

@@ -9,7 +9,7 @@ from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 from orbital_rebalancer.planning.subnets import find_subnets
-from orbital_rebalancer.planning.supply import count_member_stock, plan_supply
+from orbital_rebalancer.planning.supply import plan_supply
 
 CONTACTS = [
     *connect_pairs([(6, 0), (0, 1), (1, 2), (3, 4)]),
@@ -46,8 +46,3 @@ def test_stock_spreads_in_the_next_subnet_and_does_not_return():
     changes = count_changes([[0, 0], [0, 0], [0, 0], [300, 300], [0, 0], [0, 0]])
     assert not changes[:3].any()
     assert changes[4].all()
-
-
-def test_members_are_rated_with_the_stock_of_the_whole_subnet():
-    _, world, snapshot = build_case([[300, 0], [0, 0], [0, 0], [0, 300], [0, 0], [0, 0]])
-    assert count_member_stock(world, snapshot).round().tolist() == [173, 0]

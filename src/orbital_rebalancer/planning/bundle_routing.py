@@ -31,7 +31,7 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
     fragment_count = _count_fragments(world, request) if request.is_divisible else 1
     routes = []
     for _ in range(fragment_count):
-        if not (route := _find_route(world, request, request.bits / fragment_count, free_s)):
+        if not (route := find_route(world, request, request.bits / fragment_count, free_s)):
             return Routing()
         free_s.update(route)
         routes.append(route)
@@ -51,7 +51,7 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
 
 def _count_fragments(world: World, request: RouteRequest) -> int:
     """Return 0 if not even one bit has a route."""
-    if not (route := _find_route(world, request, 1.0, {})):
+    if not (route := find_route(world, request, 1.0, {})):
         return 0
     indices = world.contacts.get_overlapping(request.ready_s, route[-1][1])
     rows = world.contacts.rows
@@ -61,8 +61,12 @@ def _count_fragments(world: World, request: RouteRequest) -> int:
     return min(math.ceil(request.bits / fragment_bits), MAX_FRAGMENT_COUNT)
 
 
-def _find_route(
-    world: World, request: RouteRequest, bits: float, free_s: dict[int, float]
+def find_route(
+    world: World,
+    request: RouteRequest,
+    bits: float,
+    free_s: dict[int, float],
+    max_window_s: float = MAX_WINDOW_S,
 ) -> Route:
     """Search growing windows, since distant contacts are slow to generate."""
     window_s = FIRST_WINDOW_S
@@ -70,7 +74,7 @@ def _find_route(
         end_s = request.ready_s + window_s
         indices = world.contacts.get_overlapping(request.ready_s, end_s)
         route = _search_contacts(world, request, bits, free_s, indices)
-        is_last = end_s >= world.contacts.end_s or window_s >= MAX_WINDOW_S
+        is_last = end_s >= world.contacts.end_s or window_s >= max_window_s
         if is_last or (route and route[-1][1] <= end_s):
             return route
         window_s *= 3

@@ -14,6 +14,8 @@ from orbital_rebalancer.planning.timeline import Timeline
 FORGETTING_PROGRESS = 0.15
 """Share of the job after which a class that no round samples has lost 63% of its recency."""
 
+INITIAL_RECENCY = 0.5
+
 STOCK_RATIO = 7.5
 """The leader collects this multiple of PathModel.scarce_tile_count of each class."""
 
@@ -73,7 +75,8 @@ class LeaderPath(msgspec.Struct, frozen=True):
 
     def get_latest_deadline(self, leader: int | None, time_s: float) -> float:
         """Return the time by which an epoch that starts at time_s ends, to keep to the path."""
-        return max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
+        deadline_s = max(self.get_next_handover(leader, time_s)[0], time_s) + self.slot_s / 3
+        return np.inf if leader is None else min(deadline_s, time_s + (self.supply_s or np.inf))
 
 
 @dataclass(frozen=True)
@@ -93,7 +96,6 @@ class PathModel:
     """A class of which a cohort holds this many tiles counts as half present."""
     tile_bits: float
     state_bits: float
-    recency: FloatArray | float = 0.5
     subnets: IntArray | None = None
     """Each satellite's subnet, or None if no tile may move."""
 
@@ -111,13 +113,6 @@ class PathModel:
         return np.asarray(shares * (self.speeds / shares.sum(1))[:, None])
 
 
-def update_recency(
-    recency: FloatArray, presence: FloatArray, progress: float | FloatArray
-) -> FloatArray:
-    """Return the moving average of each class's presence after rounds that are worth progress."""
-    return np.asarray(presence + (recency - presence) * np.exp(-progress / FORGETTING_PROGRESS))
-
-
 def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None) -> LeaderPath:
     """Search by dynamic programming, with one label per slot and leading satellite.
 
@@ -129,7 +124,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     downlinks_s = compute_downlink_times(timeline)
     link_bps = float(np.median(timeline.graph.data)) if timeline.graph.nnz else 0.0
     progress = np.where(satellites == leader, 0.0, -np.inf)
-    stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, model.recency)
+    stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, INITIAL_RECENCY)
     predecessors, gains = np.tile(satellites, (slot_count, 1)), np.zeros((slot_count, count))
     best = (np.inf, 0.0, 0, -1)
     for slot in range(slot_count):
@@ -142,13 +137,15 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             values = _compute_values(model, progress, stocks)
             is_new = values < _compute_values(model, 0.0, model.own_stocks)
             is_new &= np.isin(labels, labels[is_reached])
-            progress[is_new], recency[is_new], predecessors[slot, is_new] = 0.0, model.recency, -1
+            progress[is_new], recency[is_new], predecessors[slot, is_new] = 0.0, INITIAL_RECENCY, -1
             stocks[is_new] = model.own_stocks[is_new]
         rates, cohort_counts = _sum_cohorts(model, labels, stocks)
         if model.subnets is None:
             presence = _compute_presence(model, cohort_counts)
             steps = rates * slot_s * presence.mean(1)
-            recency = update_recency(recency, presence, steps[:, None])
+            recency = (
+                presence + (recency - presence) * np.exp(-steps / FORGETTING_PROGRESS)[:, None]
+            )
             gains[slot] = steps * np.sqrt(recency.min(1))
         else:
             tile_counts = np.maximum(cohort_counts, stocks)

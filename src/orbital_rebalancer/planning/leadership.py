@@ -7,11 +7,11 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.actions import estimate_link_time
 from orbital_rebalancer.planning.leader_path import LeaderPath, PathModel, search_leader_path
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
-from orbital_rebalancer.planning.scheduling.links import get_links, search_arrivals
-from orbital_rebalancer.planning.scheduling.recency import find_required_classes
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
     compute_step_duration,
@@ -22,6 +22,7 @@ from orbital_rebalancer.prediction.predictor import Predictor
 from orbital_rebalancer.records.arrays import HOP, TRAINING, TRANSFER
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.cost import RoundCost
 
 ORBIT_PLANNING_RATIO = 4.0
 """A solve on a satellite takes this multiple of planner.planning_s."""
@@ -45,11 +46,11 @@ EXPIRY_SHARE = 0.25
 MIN_REMAINING_PROGRESS = 0.2
 """A job that outlasts its prediction is assumed to need this much more."""
 
-MIN_SCARCE_TILE_COUNT = 85
-SCARCE_DRAW_COUNT = 18
+MIN_SCARCE_TILE_COUNT = 30
+SCARCE_DRAW_COUNT = 15
 """A class counts as half present if the job would draw each of its tiles this often."""
 
-MAX_HANDOVER_HOP_COUNT = 10
+MIN_RESTORED_TILE_COUNT = 150
 
 MIN_TENURE_RATIO = 5
 """A drained leader hands over to a neighbor with the energy for this many handovers."""
@@ -58,6 +59,8 @@ MIN_SUPPLY_S = 15.0
 SUPPLY_ROUND_COUNT = 8
 """LeaderPath.supply_s has time for this many of the shortest rounds, each with one tile's hop."""
 
+MIN_STOCK_GAIN = 0.1
+"""Share of the remaining time that tiles must save to travel with the leader."""
 MIN_EPOCH_S = 1e-3
 
 
@@ -81,21 +84,8 @@ def build_lease_schedule(snapshot: PlannerInput, path: LeaderPath, planning_s: f
 def needs_restoration(scenario: Scenario, snapshot: PlannerInput) -> bool:
     """Return whether the ground must lead, to restore a class that has lost nearly all tiles."""
     held_counts = snapshot.held_counts.sum(0)
-    min_counts = np.minimum(snapshot.missing_counts.sum(0), MIN_SCARCE_TILE_COUNT)
+    min_counts = np.minimum(snapshot.missing_counts.sum(0), MIN_RESTORED_TILE_COUNT)
     return scenario.ground.archive and bool((held_counts < min_counts).any())
-
-
-def estimate_handover_arrival(
-    world: World, snapshot: PlannerInput, successor: int, bits: float, max_wait_s: float
-) -> float:
-    """Return when bits that leave snapshot.leader now reach successor, or infinity."""
-    nodes = np.minimum(np.arange(len(world.node_names)), world.satellite_count)
-    leader = world.satellite_count if snapshot.leader is None else snapshot.leader
-    links = get_links(world, snapshot.time_s, snapshot.time_s + max_wait_s)
-    is_silent = np.append(snapshot.silent, False)[nodes]
-    root_times_s = np.where(nodes == leader, snapshot.time_s, np.inf)
-    arrivals_s, _ = search_arrivals(root_times_s, links.select(~is_silent[links.target]), 0.0, bits)
-    return float(arrivals_s[nodes == successor].min())
 
 
 class LeaderPlanner:
@@ -104,6 +94,7 @@ class LeaderPlanner:
     def __init__(self, scenario: Scenario, world: World, budget: EnergyBudget) -> None:
         self._scenario, self._world, self._budget = scenario, world, budget
         self._state_bits = STATE_MODEL_COUNT * 8 * scenario.training.model_bytes
+        self._mesh_bps = 8 * scenario.training.model_bytes / (budget.hop_s + 1e-12)
 
     def update_path(
         self,
@@ -112,7 +103,6 @@ class LeaderPlanner:
         predictor: Predictor,
         demand: RoundDemand,
         remaining_progress: float,
-        class_recency: tuple[float, ...] = (),
     ) -> LeaderPath:
         """Return path, or a new one if it has expired or the leader has left it."""
         start_s, world = snapshot.time_s, self._world
@@ -133,8 +123,6 @@ class LeaderPlanner:
         while True:
             slot_count = max(min(int(span_s / MIN_SLOT_S), max_slot_count), MIN_SLOT_COUNT)
             model = self._build_model(snapshot, demand, curve, remaining_progress, span_s)
-            if class_recency:
-                model = replace(model, recency=np.array(class_recency)[snapshot.held_counts.any(0)])
             timeline = build_timeline(world, snapshot, span_s, slot_count)
             path = self._search_paths(timeline, model, snapshot.leader, has_stock)
             if path.finish_s < start_s + span_s or span_s >= max_span_s:
@@ -142,34 +130,15 @@ class LeaderPlanner:
             span_s = min(3 * span_s, max_span_s)
         expiry_s = start_s + max(EXPIRY_SHARE * min(path.finish_s - start_s, span_s), path.slot_s)
         if path.stock_count:
-            hop_count = 0.2 + self._scenario.data.tile_bytes / self._scenario.training.model_bytes
-            work = compute_work(demand.cost, demand.min_sample_count)
-            round_s = work / np.median(world.tiles_per_s) + hop_count * self._budget.hop_s
-            round_s += compute_step_duration(self._scenario, demand.cost)
-            supply_s = max(SUPPLY_ROUND_COUNT * float(round_s), MIN_SUPPLY_S)
+            round_s = self._estimate_round(demand.cost, 2, demand.min_sample_count)
+            tile_s = 8 * self._scenario.data.tile_bytes / self._mesh_bps
+            supply_s = max(SUPPLY_ROUND_COUNT * (round_s + tile_s), MIN_SUPPLY_S)
             path = msgspec.structs.replace(path, supply_s=supply_s)
         planning_s = self._scenario.planner.planning_s
         if snapshot.leader is not None and planning_s != "measured":
             ready_s = start_s + ORBIT_PLANNING_RATIO * planning_s
             path = msgspec.structs.replace(path, search_s=start_s, ready_s=ready_s)
         return msgspec.structs.replace(path, expiry_s=max(expiry_s, path.ready_s + path.slot_s))
-
-    def limit_round(
-        self,
-        snapshot: PlannerInput,
-        path: LeaderPath,
-        demand: RoundDemand,
-        class_recency: tuple[float, ...],
-    ) -> RoundDemand:
-        """Return demand with the latest deadline of path, and the starved classes."""
-        end_s = np.inf
-        if snapshot.leader is not None:
-            end_s = path.get_latest_deadline(snapshot.leader, snapshot.time_s)
-            end_s = min(end_s, snapshot.time_s + (path.supply_s or np.inf))
-        target = self._scenario.training.target_accuracy
-        has_stock = snapshot.leader is not None and path.stock_count > 0
-        classes = find_required_classes(class_recency, snapshot, target, has_stock)
-        return demand._replace(end_s=end_s, required_classes=classes)
 
     def choose_successor(
         self, snapshot: PlannerInput, path: LeaderPath, deadline_s: float, round_s: float
@@ -180,12 +149,11 @@ class LeaderPlanner:
         due_s, successor = path.get_next_handover(snapshot.leader, snapshot.time_s)
         if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
             return self._relieve_drained_leader(snapshot, deadline_s)
-        later = msgspec.structs.replace(snapshot, time_s=deadline_s)
-        limit_s = MAX_HANDOVER_HOP_COUNT * STATE_MODEL_COUNT * self._budget.hop_s + path.slot_s / 2
-        arrival_s = estimate_handover_arrival(
-            self._world, later, successor, self._state_bits, limit_s
-        )
-        return successor if arrival_s <= deadline_s + limit_s else None
+        # State that misses its contact may travel for an orbit, so it gets twice its link time.
+        end_s = max(due_s + path.slot_s / 2, deadline_s + 2 * self._state_bits / self._mesh_bps)
+        later = msgspec.structs.replace(snapshot, time_s=end_s)
+        (labels,) = build_timeline(self._world, later, 0.0, 1).labels
+        return successor if labels[successor] == labels[snapshot.leader] else None
 
     def _relieve_drained_leader(self, snapshot: PlannerInput, deadline_s: float) -> int | None:
         """Return the neighbor with the most energy, if the leader can just pay for a handover."""
@@ -211,33 +179,34 @@ class LeaderPlanner:
         if has_stock:
             return search_with_stock()
         path = search_leader_path(timeline, model, leader)
-        sizes = timeline.sum_components(np.ones(timeline.labels.shape))
-        if self._scenario.planner.policy != "planned" or sizes.mean() > len(model.speeds) / 2:
+        size = timeline.sum_components(np.ones(timeline.labels.shape)).mean()
+        if self._scenario.planner.policy != "planned" or not 1 < size <= len(model.speeds) / 2:
             return path
         moving_path = search_with_stock()
-        if moving_path.finish_s < path.finish_s:
+        min_gain_s = MIN_STOCK_GAIN * (path.finish_s - timeline.bounds_s[0])
+        if moving_path.finish_s + min_gain_s < path.finish_s:
             return msgspec.structs.replace(moving_path, unmoved_finish_s=path.finish_s)
         return path
+
+    def _estimate_round(self, cost: RoundCost, cohort_size: int, sample_total: float) -> float:
+        training_s = float(compute_work(cost, sample_total) / np.median(self._world.tiles_per_s))
+        link_s = estimate_link_time(cost, cohort_size, [self._mesh_bps]) * (cohort_size > 1)
+        return training_s + link_s + compute_step_duration(self._scenario, cost)
 
     def _tabulate_rounds(
         self, snapshot: PlannerInput, predictor: Predictor, demand: RoundDemand
     ) -> FloatArray:
         """Return the size, progress rate, rounds and samples of the best balanced cohorts."""
         count, class_count = snapshot.held_counts.shape
-        training, cost = self._scenario.training, demand.cost
-        step_s = compute_step_duration(self._scenario, cost)
-        link_s = self._budget.hop_s * (cost.broadcast_bits + cost.update_bits)
-        link_s /= 8 * training.model_bytes
+        training, columns = self._scenario.training, []
         totals = [demand.min_sample_count * 3**power for power in range(7)]
         if training.samples_per_round != "auto":
             totals = [training.samples_per_round]
-        tiles_per_s, columns = float(np.median(self._world.tiles_per_s)), []
         for size in np.unique(np.geomspace(1, count, 6).round().astype(int)).tolist():
             options = []
             for total in map(float, totals):
                 rounds = predictor.predict_rounds(np.full((size, class_count), total / class_count))
-                round_s = step_s + float(compute_work(cost, total)) / tiles_per_s
-                round_s += link_s * (size > 1)
+                round_s = self._estimate_round(demand.cost, size, total)
                 options.append((size, 1 / (rounds * round_s), rounds, rounds * size * total))
             columns.append(max(options))
         return np.array(columns).T

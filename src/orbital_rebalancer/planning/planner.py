@@ -27,7 +27,6 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_control_epoch,
     draft_round,
 )
-from orbital_rebalancer.planning.scheduling.recency import record_classes
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MIN_WAIT_S,
@@ -42,7 +41,6 @@ from orbital_rebalancer.planning.snapshots import (
 )
 from orbital_rebalancer.planning.spending import is_within_budget, require_budget
 from orbital_rebalancer.planning.strategy import Strategy
-from orbital_rebalancer.planning.supply import count_member_stock
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.defaults import get_effective_target
@@ -54,6 +52,9 @@ from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.sampler import compute_sample_counts
+
+MIN_STOCK_CLASS_SHARE = 0.65
+"""While the leader collects a stock, a round needs this share of the classes."""
 
 SAMPLE_COUNT_STREAM = 0x5C4ED
 """Separates the random stream of the sample counts from the seed's other uses."""
@@ -182,9 +183,6 @@ class Planner:
             self._training.get_sampler(option.recipe.algorithm),
             rng,
         )
-        if start_s - state.busy_until_s > self.world.energy.period_s.max():
-            state.class_recency = (1.0,)  # The starved classes may never come into reach.
-        state.class_recency = record_classes(state.class_recency, sample_counts, option.predictor)
         successor = strategy.leaders.choose_successor(
             snapshot, state.path, draft.forest.deadline_s, state.round_s
         )
@@ -281,9 +279,7 @@ class Planner:
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)
         if snapshot.leader is not None:
-            wait_s = max(wait_s, state.round_s / 2)
-            if supply_s := state.path.supply_s:
-                wait_s = max(supply_s, plan.end_s - start_s)
+            wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
             wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
         counts = reservation.transfer_counts
         return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
@@ -296,13 +292,15 @@ class Planner:
         if snapshot.time_s - state.busy_until_s > max_wait_s:
             return False  # The target needs further versions, and the prediction may be wrong.
         recipe, predictor, _ = self.strategy.get_option(state.decision.action)
-        may_wait = not state.path.stock_count
-        if snapshot.leader is None:
-            may_wait = sends_one_gradient(recipe.algorithm)
+        may_wait = snapshot.leader is not None or sends_one_gradient(recipe.algorithm)
         if not may_wait or self._training.min_participation != "auto":
             return False
-        after = replace(state)
-        after.record_round(draft, snapshot, self._training.target_accuracy)
+        after = replace(state, predicted_rounds=draft.predicted_rounds)
+        is_sampled = (draft.sample_totals @ snapshot.held_counts)[snapshot.held_counts.any(0)] > 0
+        if snapshot.leader is None or not state.path.stock_count:
+            after.record_round(draft, snapshot, self._training.target_accuracy)
+        elif is_sampled.mean() < MIN_STOCK_CLASS_SHARE:
+            return True
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
         # A model that awaits its evaluation may have reached the target, and has more to lose.
@@ -348,10 +346,8 @@ class Planner:
             training = replace(training, max_samples_per_round=total)
         may_omit = training.min_participation == "auto" and snapshot.round_count > 0
         is_overdue = np.array(state.missed_progress) >= may_omit * TUNING.max_missed_progress
-        demand = option.demand._replace(is_overdue=is_overdue)
-        demand = self.strategy.leaders.limit_round(
-            snapshot, state.path, demand, state.class_recency
-        )
+        end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
+        demand = option.demand._replace(is_overdue=is_overdue, end_s=end_s)
         for share in sorted({action.trainer_share, 1.0}):
             held_counts = (
                 snapshot.held_counts * select_trainers(snapshot.held_counts, share)[:, None]
@@ -361,7 +357,7 @@ class Planner:
             )
             if snapshot.leader is not None and state.path.stock_count:
                 # A member's few tiles are a changing part of the leader's stock.
-                distinct_counts = distinct_counts.clip(count_member_stock(self.world, snapshot))
+                distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
             if draft := draft_round(
                 replace(self._scenario, training=training),
                 self.world,

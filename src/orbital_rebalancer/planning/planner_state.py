@@ -58,8 +58,6 @@ class PlannerState(msgspec.Struct, kw_only=True):
     path: LeaderPath = LeaderPath()
     supply_reason: MoveReason | None = None
     """Why tiles travel with the leader."""
-    class_recency: tuple[float, ...] = ()
-    """Per class: the moving average of its presence in the rounds."""
     is_training: bool = False
     """False while a policy that moves first is still moving."""
     adopted_flows: SolvedFlows | None = None

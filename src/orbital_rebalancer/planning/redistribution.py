@@ -24,7 +24,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
 from orbital_rebalancer.planning.scheduling.pricing import compute_surplus_energy
 from orbital_rebalancer.planning.snapshots import apply_transfers
 from orbital_rebalancer.planning.strategy import Strategy
-from orbital_rebalancer.planning.supply import IDLE_RATIO, plan_supply
+from orbital_rebalancer.planning.supply import plan_supply
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
@@ -136,11 +136,7 @@ class Redistributor:
             return None
         later = apply_transfers(snapshot, snapshot.open_transfers.list_unsettled())
         later = replace(later, time_s=start_s)
-        duration_s = state.path.supply_s * (1 if len(draft.training) else IDLE_RATIO)
-        duration_s = min(
-            duration_s, state.path.get_latest_deadline(later.leader, start_s) - start_s
-        )
-        forest = draft_control_epoch(world, self._budget, later, duration_s).forest
+        forest = draft_control_epoch(world, self._budget, later, state.path.supply_s).forest
         plan = plan_supply(world, later, state.path, forest, 8 * self._scenario.data.tile_bytes)
         payload = self._fit_energy_budget(plan, snapshot, state).to_bytes()
         planning_s = self._strategy.charge_planning(True, time.perf_counter() - wall_start_s)

@@ -5,10 +5,11 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.leadership import estimate_handover_arrival
+from orbital_rebalancer.planning.bundle_routing import MAX_WINDOW_S, find_route
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, LOAD
+from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.transfers import count_transferred
 
@@ -53,13 +54,15 @@ def apply_transfers(snapshot: PlannerInput, transfers: RecordArray) -> PlannerIn
 
 
 def estimate_arrival(
-    world: World, snapshot: PlannerInput, target: int, bits: float, max_wait_s: float = np.inf
+    world: World, snapshot: PlannerInput, target: int, bits: float, max_wait_s: float = MAX_WINDOW_S
 ) -> float:
-    """Return when bits from the leader reach target, or infinity. Near contacts are tried first."""
-    wait_s, arrival_s = 15.0, np.inf
-    while arrival_s == np.inf and wait_s < min(world.energy.end_s, max_wait_s):
-        arrival_s = estimate_handover_arrival(world, snapshot, target, bits, wait_s := 4 * wait_s)
-    return arrival_s
+    """Return when bits from the leader reach target, or infinity if not in about max_wait_s."""
+    source = world.satellite_count if snapshot.leader is None else snapshot.leader
+    if source == target:
+        return snapshot.time_s
+    request = RouteRequest(source, target, snapshot.time_s, bits)
+    route = find_route(world, request, bits, {}, max_wait_s)
+    return route[-1][1] if route else np.inf
 
 
 def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -> PlannerInput:

@@ -293,12 +293,7 @@ class Strategy:
             uplink_s = max(min(uplink_s, end_s - start_s - MIN_SPAN_S), 0)
             snapshot = delay_snapshot(snapshot, world, uplink_s)
         path = self.leaders.update_path(
-            snapshot,
-            state.path,
-            predictor,
-            demand,
-            state.remaining_progress,
-            state.class_recency,
+            snapshot, state.path, predictor, demand, state.remaining_progress
         )
         state.path = msgspec.structs.replace(path, uplink_s=uplink_s)
         if state.path.unmoved_finish_s < np.inf and not state.supply_reason:

@@ -22,14 +22,8 @@ from orbital_rebalancer.records.schedule import PlannerInput
 LINK_SHARE = 0.8
 """Share of a link's time that tiles may fill. Models and checkpoints need the rest."""
 
-MIN_OPEN_SHARE = 0.2
-"""A link that is open for less of the epoch is not used."""
-
 OVERRUN_SHARE = 0.2
 """A third of the tiles is kept for the case that the job takes this much longer than predicted."""
-
-IDLE_RATIO = 3.0
-"""An epoch without a round lasts this multiple of LeaderPath.supply_s, to outlast link gaps."""
 
 BATCHES_PER_LINK = 5
 MAX_ROUTE_COUNT = 60
@@ -43,8 +37,7 @@ def plan_supply(
     start_s, end_s = snapshot.time_s, forest.deadline_s
     links = get_links(world, start_s, end_s, snapshot.failed_links).delay_until(forest.arrivals_s)
     open_s = np.minimum(links.end_s, forest.departures_s[links.target]) - links.start_s
-    is_usable = links.is_crosslink(world.satellite_count)
-    is_usable &= open_s >= MIN_OPEN_SHARE * (end_s - start_s)
+    is_usable = links.is_crosslink(world.satellite_count) & (open_s > 0)
     if not is_usable.any():
         return FlowPlan()
     capacities = np.ceil(LINK_SHARE * open_s * links.rate_bps / tile_bits)[is_usable].astype(int)
@@ -128,13 +121,6 @@ def _count_future_draws(
         draws[gateway, 1] += max(slot_draws[slot:].sum() - is_peer @ own_draws, 0)
         ranks[is_peer] = slot
     return draws, ranks
-
-
-def count_member_stock(world: World, snapshot: PlannerInput) -> FloatArray:
-    """Return the distinct tiles[C] that pass through one member of the leader's cohort."""
-    subnets = find_subnets(world)
-    counts = snapshot.held_counts[subnets == subnets[snapshot.leader]]
-    return np.asarray(counts.sum(0) / np.sqrt(len(counts)))
 
 
 def explain_supply(

@@ -48,14 +48,8 @@ class RoundDemand(NamedTuple):
     """Per class: whether the round must wait for an eligible satellite that holds it."""
     min_duration_s: float = 0.0
     """Shorter rounds have been evaluated already."""
-    required_classes: tuple[int, ...] = ()
-    """A round whose participants the planner chooses must sample one of these, if any is given."""
     transfer_counts: IntArray | int = 0
     """Adopted transfers at each satellite. They wait while it is outside the forest."""
-
-    def has_required_class(self, held_counts: IntArray, trains: BoolArray) -> bool:
-        classes = list(self.required_classes)
-        return not classes or bool(held_counts[trains][:, classes].any())
 
 
 class Candidate(NamedTuple):
@@ -155,7 +149,7 @@ class CandidateBuilder:
 
     def _build_candidate(self, duration_s: float) -> Candidate:
         """Give each satellite as many samples as its time, energy and tiles allow."""
-        search, held_counts = self.search, self._snapshot.held_counts
+        search = self.search
         end_s = min(search.start_s + duration_s, search.world.contacts.end_s)
         forest = search.build_forest(end_s - self.demand.ground_s)
         affordable = self._compute_affordable_samples(forest)
@@ -170,11 +164,7 @@ class CandidateBuilder:
         required_count += math.ceil(self._slack_share * (eligible.sum() - required_count))
         candidate = Candidate(forest, totals * trains, affordable, eligible, required_count)
         is_missing = (eligible @ self._holds_class) > (trains @ self._holds_class)
-        if (
-            trains.sum() < required_count
-            or is_missing.any(where=self.demand.is_overdue)
-            or not self.demand.has_required_class(held_counts, trains)
-        ):
+        if trains.sum() < required_count or is_missing.any(where=self.demand.is_overdue):
             return candidate
         duration_s -= forest.compute_slack(self.compute_training_times(candidate.sample_totals))
         rounds = self._predictor.predict_rounds(self.compute_samples(candidate.sample_totals))

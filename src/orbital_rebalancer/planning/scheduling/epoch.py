@@ -139,7 +139,7 @@ def draft_round(
     waits_s = _list_waits(training, world, snapshot, previous_s)
     best, best_time_s, best_share = None, math.inf, 0.0
     is_auto = training.min_participation == "auto"
-    demand = demand if is_auto else demand._replace(end_s=math.inf, required_classes=())
+    demand = demand if is_auto else demand._replace(end_s=math.inf)
     levels_wh = snapshot.levels_wh - reservation.energy_wh
     unreserved = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
 
@@ -163,12 +163,10 @@ def draft_round(
         is_last = wait_s == waits_s[-1] or snapshot.time_s + wait_s >= demand.end_s
         reached_share = float(is_reached.sum() / max(search.may_join.sum(), 1))
         is_last |= wait_s >= training.contact_wait_s and reached_share == 1
-        if not demand.has_required_class(snapshot.held_counts, is_reached):
-            return None
         if not (is_last or (reached_share > best_share if is_auto else _reaches_all(search))):
             continue
         draft = fit_draft(search, build_draft, MAX_REROUTE_COUNT)
-        if draft is None and (demand.required_classes or is_last):
+        if draft is None and is_last:
             break
         if draft is None:
             continue
