@@ -74,7 +74,12 @@ def test_a_stalled_lease_returns_to_the_ground_and_is_not_granted_again():
 
 
 def test_a_stalled_lease_stays_if_the_ground_is_even_slower():
-    assert None not in list_leaders_after_stall({"ground.round_overhead_s": 500}, 60)
+    assert None not in list_leaders_after_stall({"ground.round_overhead_s": 250}, 60)
+
+
+def test_a_stalled_lease_stays_if_ground_rounds_would_outlast_a_pass():
+    overrides = {"ground.round_overhead_s": 5, "training.max_contact_wait_s": 4}
+    assert None not in list_leaders_after_stall(overrides, 60)
 
 
 def test_a_lease_after_the_first_round_waits_for_the_uplink_of_a_checkpoint():

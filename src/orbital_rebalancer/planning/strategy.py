@@ -268,13 +268,16 @@ class Strategy:
         rate = (state.progress.progress - last.progress) / (time_s - (last.search_s or 0) + 1e-9)
         # A stall is assumed to last no longer than the job so far.
         limit_s = min(state.remaining_progress / max(rate, 1e-30), time_s)
+        limit_s /= math.exp(TUNING.restart_tolerance)
         bits = count_final_bits(self._scenario)
         wait_s = estimate_arrival(world, snapshot, world.satellite_count, bits, limit_s) - time_s
         if wait_s >= min(limit_s, world.energy.end_s - time_s):
             return False
         later = delay_snapshot(replace(snapshot, leader=None), world, wait_s)
-        on_ground = self.decide(later, replace(state, decision=replace(last, ends_lease=True)))
-        return bool(wait_s + on_ground.outcome.expected_s < limit_s)
+        ended = replace(state, decision=replace(last, ends_lease=True))
+        ground = self.decide(later, ended).outcome
+        fits_pass = ground.round_s <= self._scenario.training.contact_wait_s
+        return bool(fits_pass and wait_s + ground.expected_s < limit_s)
 
     def _is_steady(self, snapshot: PlannerInput, state: PlannerState, choices: list[bool]) -> bool:
         models = (self.build_model(snapshot, state, key, STEADY_SPAN_S) for key in choices)
