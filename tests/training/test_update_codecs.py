@@ -11,6 +11,7 @@ from orbital_rebalancer.training.update_codec import (
     StochasticCodec,
     Update,
     UpdateGrid,
+    compute_peak,
     compute_weight_unit,
 )
 
@@ -59,6 +60,13 @@ def test_stochastic_rounding_gives_the_weighted_mean(bits):
     np.testing.assert_allclose(mean.change[BUFFER], expected[BUFFER], atol=1e-6)
     assert not mean.change[FROZEN].any()
     assert mean.loss == pytest.approx(0.75)
+
+
+@pytest.mark.parametrize("value", [-3.0, 2.0, np.nan])
+def test_peak_covers_every_chunk(value):
+    values = np.ones(3 * CHUNK_LENGTH + 1, np.float32)
+    values[-1] = value
+    np.testing.assert_equal(compute_peak(values), abs(value))
 
 
 def test_chunks_of_a_long_tensor_have_unbiased_and_uncorrelated_errors():

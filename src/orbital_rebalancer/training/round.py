@@ -55,6 +55,7 @@ from orbital_rebalancer.training.update_codec import (
     UpdateCodec,
     UpdateGrid,
     build_update_codec,
+    compute_peak,
     compute_weight_unit,
 )
 from orbital_rebalancer.training.whitening import (
@@ -229,7 +230,7 @@ def train_on_broadcast(
             difference = buffer.read(model.parameters) - buffer.read(received.parameters)
             buffer.write(change, (difference / BUFFER_UNIT).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))
     update = Update(change, task.statistics, task.loss_sum / len(labels))
-    magnitude = max(float(change.max()), -float(change.min()))
+    magnitude = compute_peak(change)
     is_finite = all(np.isfinite(value).all() for value in task.statistics.values())
     if not (is_finite and math.isfinite(update.loss) and magnitude <= MAX_MAGNITUDE):
         if not recipe.has_recovery:

@@ -174,9 +174,7 @@ class StochasticCodec:
         exact = np.zeros(self.exact_count, np.int64)
         scalars, seed, scales, buffers, peak_words, *sketches = self._split_exact(exact)
         tensors = self._list_segments(update)
-        peaks = weight * np.array(
-            [max(max(part.max(), -part.min()) for part in parts) for parts in tensors], np.float64
-        )
+        peaks = weight * np.array([max(map(compute_peak, parts)) for parts in tensors])
         limits = np.maximum(grid.ranges, np.maximum(peaks * self._is_factor, MIN_PEAK))
         values = np.zeros(self.value_count, get_unsigned_type(self._bits))
         for index, segments in enumerate(tensors):
@@ -256,6 +254,14 @@ class StochasticCodec:
             levels += self._max_level
             # Floating-point rounding can carry the largest magnitude to the next level.
             output[start : start + CHUNK_LENGTH] = levels.clip(0, 2 * self._max_level, out=levels)
+
+
+def compute_peak(values: NDArray[Any]) -> float:
+    """Return the largest magnitude in flat values, or NaN. A chunk is read from memory once."""
+    if len(values) > 2 * CHUNK_LENGTH:
+        chunks = np.array_split(values, len(values) // CHUNK_LENGTH)
+        values = np.array([compute_peak(chunk) for chunk in chunks])
+    return max(float(values.max()), -float(values.min()))
 
 
 def _to_fixed_point(values: ArrayLike) -> IntArray:
