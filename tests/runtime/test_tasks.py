@@ -11,6 +11,7 @@ import pytest
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.runtime import children, supervisor, tensor_transfer
+from orbital_rebalancer.runtime.activity import allocate_counters
 from orbital_rebalancer.runtime.control import FetchTensors, StopRun
 from orbital_rebalancer.runtime.tasks import Task
 
@@ -53,6 +54,17 @@ def test_repeated_failures_errors_and_the_deadline_end_the_task():
     assert outcome == StopRun("bad_input", "invalid key")
     outcome = Task("the task", FAULTS["blocked"], 60, 60).wait_for_outcome(0.2)
     assert outcome == StopRun("stalled", "the task did not end within 0.2 s")
+
+
+def test_failures_with_progress_between_them_do_not_end_the_task():
+    counters = allocate_counters(1)
+
+    def fail_after_progress():
+        counters[0] += 1
+        return b"done" if counters[0] > 25 else FAULTS["killed"]()
+
+    task = Task("the task", fail_after_progress, 60, 60, get_progress_count=lambda: counters[0])
+    assert task.wait_for_outcome(60) == b"done"
 
 
 def test_child_closes_only_the_range_of_open_descriptors(monkeypatch):

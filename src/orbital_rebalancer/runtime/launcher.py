@@ -169,9 +169,8 @@ class Launcher:
             timeouts_s = timeout_s, self._settings.stall_timeout_s
             for index in range(workers.worker_count):
                 function = partial(workers.serve_forever, index, *timeouts_s)
-                start_service(
-                    Task(f"model worker {index}", function, *timeouts_s, [workers.listener])
-                )
+                name, sockets = f"model worker {index}", [workers.listener]
+                start_service(Task(name, function, *timeouts_s, sockets, workers.get_update_count))
         if host.topology.host_count > 1:
             function = partial(send_heartbeats_forever, host, os.getpid())
             timeout_s *= STOPPED_TIMEOUT_SHARE

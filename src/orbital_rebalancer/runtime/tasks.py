@@ -48,8 +48,13 @@ class Task:
         stopped_timeout_s: float,
         blocked_timeout_s: float,
         kept_sockets: Sequence[socket.socket] = (),
+        get_progress_count: Callable[[], int] = lambda: 0,
     ) -> None:
-        """blocked_timeout_s limits the time in which neither the process nor a descendant runs."""
+        """blocked_timeout_s limits the time in which neither the process nor a descendant runs.
+
+        Failures are not consecutive if the result of get_progress_count changes between them.
+        """
+        self._get_progress_count = get_progress_count
         self._name, self._function, self._kept_sockets = name, function, kept_sockets
         self._timeouts_s = {
             ProcessState.STOPPED: stopped_timeout_s,
@@ -110,11 +115,13 @@ class Task:
             control.send(_RESULT_PREFIX + (self._function() or b""))
 
         self._timer, self._uptime_s = StallTimer(self._timeouts_s), 0.0
+        self._start_progress_count = self._get_progress_count()
         self._tree: dict[int, tuple[ProcessState, int]] = {}
         (self.child,) = fork_children([(send_result, self._kept_sockets)])
 
     def _restart_process(self, failure: ProcessFailure) -> None:
         has_progressed = self._uptime_s > 2 * max(self._timeouts_s.values())
+        has_progressed |= self._get_progress_count() != self._start_progress_count
         self._failure_count = 1 if has_progressed else self._failure_count + 1
         if reason := find_fatal_reason(self._name, failure, self._failure_count):
             self.outcome = StopRun("failed", reason)
