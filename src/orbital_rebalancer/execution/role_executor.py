@@ -95,5 +95,7 @@ class RoleExecutor:
         """source is the node whose reply to the present call the time service awaits."""
         call = self._call
         endpoint = target + call.slot if target == self._ground else target
-        message = CallMessage(call.tag, source, call.time_s, call.slot, encode(payload))
+        message = CallMessage(
+            call.tag, source, call.time_s, call.slot, encode(payload), call.earlier_deadline_s
+        )
         self._execute_effect(effects.SendCall(endpoint, message))

@@ -25,6 +25,7 @@ from orbital_rebalancer.protocol.orbit import courier, orbit_leader
 from orbital_rebalancer.protocol.orbit.bundles import Replication
 from orbital_rebalancer.protocol.orbit.calls import Parcel, Wake
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
+from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
@@ -285,3 +286,28 @@ def test_fault_is_armed_again_if_a_new_time_service_goes_back():
     schedule.begin_attempt(1, 0, 10, {})
     assert schedule.begin_attempt(1, 60, 60, {}).paused == set()
     assert schedule.begin_attempt(0, 10, 10, {}, is_led_by_ground=False).paused == {0}
+
+
+@pytest.mark.parametrize(("is_reply_lost", "expected_leader"), [(True, 1), (False, 0)])
+def test_failed_handover_leaves_one_leader_under_a_budget(
+    tmp_path, monkeypatch, is_reply_lost, expected_leader
+):
+    @wrap_function(monkeypatch, TimeService, "_await_arrival")
+    def lose_reply(original, self, node, target):
+        reply = yield from original(self, node, target)
+        return None if target == 1 else reply
+
+    job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": 8, "training.horizon_s": 30})
+    faults = [] if is_reply_lost else [build_fault("pause", (1,), 5, 100)]
+    successions = list_records(run_job(job, faults, successors={2: 1}), Succession)
+    assert [entry.leader for entry in successions if entry.cause == "handover"] == [expected_leader]
+
+
+def test_parcel_tells_a_satellite_without_a_gauge_which_plans_have_begun(job):
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
+    node = cluster._nodes[target := cluster.events[-1].target]
+    node.disk.replace_files({})
+    node.gauge, cluster.satellites[target] = None, cluster.start_satellite(target)
+    run_until(cluster, lambda: node.gauge)
+    assert node.gauge.compute_end_s == list_records(cluster, Plan)[-1].schedule.deadline_s

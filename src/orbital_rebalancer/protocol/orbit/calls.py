@@ -103,6 +103,8 @@ class Acknowledge(msgspec.Struct, frozen=True, tag=True):
     segments: Segments
     is_sent: bool
     is_accepted: bool
+    may_have_arrived: bool
+    """Whether a failure leaves it open if target has the parcel."""
 
 
 class Status(msgspec.Struct, frozen=True, tag=True):

@@ -219,6 +219,7 @@ class Courier:
         if call.is_accepted:
             return []
         may_open = parcel.confers_leadership and self.node != self._ground
+        may_open &= self.may_retry or not call.may_have_arrived  # a budget allows no second fork
         is_refused_by_destination = call.is_sent and len(parcel.route) == 1
         may_retry = self.may_retry and parcel.failure_count < MAX_FAILURE_COUNT
         if may_retry and not (may_open and is_refused_by_destination):

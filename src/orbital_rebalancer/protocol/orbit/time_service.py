@@ -300,6 +300,7 @@ class TimeService:
             yield from self._note_failure(node)
             return
         is_sent = is_accepted = False
+        may_have_arrived = hop.is_complete  # now, or before a failure of node or of the service
         if hop.segments:
             is_open = not state.is_link_cut(hop.source, hop.target, self._time_s)
             is_complete = hop.is_complete and is_open
@@ -312,18 +313,29 @@ class TimeService:
                 if is_delivered and target != self._ground:
                     yield from self._note_failure(target)  # it may have the parcel
                 return
-            if (is_sent := not status.is_refused) and is_delivered:
-                is_accepted = yield from self._await_arrival(node, target)
-        acknowledge = calls.Acknowledge(parcel.key, target, hop.segments, is_sent, is_accepted)
+            is_sent, is_refused = (
+                not status.is_refused,
+                status.is_refused and parcel in status.parcels,
+            )
+            if (
+                is_sent
+                and is_delivered
+                and (reply := (yield from self._await_arrival(node, target)))
+            ):
+                is_accepted, is_refused = not reply.is_refused, reply.is_refused
+            is_blocked = not is_complete or state.get_recovery_s(target) > hop.due_s
+            may_have_arrived = not (is_blocked or (is_refused and self._time_s == hop.due_s))
+        acknowledge = calls.Acknowledge(
+            parcel.key, target, hop.segments, is_sent, is_accepted, may_have_arrived
+        )
         yield from self._call_node(node, acknowledge)
 
-    def _await_arrival(self, node: int, target: int) -> Effects[bool]:
-        """Return whether target has stored the parcel of the last call."""
+    def _await_arrival(self, node: int, target: int) -> Effects[Status | None]:
+        """Return the answer of target to the parcel of the last call, or None after a failure."""
         tag = Tag(self._term, CALL_EPOCH, self._call_count)
         if target != self._ground:
-            status = yield from self._complete_call(tag, target, node)
-            return status is not None and not status.is_refused
+            return (yield from self._complete_call(tag, target, node))
         reply = yield from self._receive_reply(tag, target, node)
         if isinstance(reply, calls.Arrival):
-            yield from self._call_ground(tag, reply)
-        return reply is not None
+            return (yield from self._call_ground(tag, reply))
+        return None
