@@ -84,8 +84,9 @@ def test_summary_counts_the_copies_that_the_horizon_kept_from_returning(
 
 @pytest.mark.parametrize("kind", LOSSY_KINDS)
 def test_lost_tiles_stay_missing_without_an_archive(start_run, tmp_path, kind):
-    # An old copy loses tiles only once their former owners have deleted them.
-    rows = [f"150,{kind},sat0;sat1,150"] if kind in OLD_COPY_FAULT_KINDS else FAULT_ROWS[kind]
+    # An old copy loses tiles only once their former owners have deleted them. At 120 s they have,
+    # and the policy's next moves have not begun.
+    rows = [f"120,{kind},sat0;sat1,120"] if kind in OLD_COPY_FAULT_KINDS else FAULT_ROWS[kind]
     settings = write_faults(tmp_path / "faults.csv", rows) | {"ground.archive": "false"}
     summary = start_run(settings).wait(exit_status=4)
     assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
