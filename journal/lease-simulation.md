@@ -58,6 +58,8 @@ interleaving, and five failing seeds then passed with their bugs still present.
 | The committed owner deleted its tile | It had lost the tile, got a copy from an abandoned fork, and a provisional return took the tile away. | A return retains the owner's copy, as a handoff does. | 3000771 |
 | Energy refunded | A stale disk after a lost gauge brought back an old account. | No account is trusted without a gauge. | 3000292 |
 | Budget exceeded | The final report and the notices of a lease were in no commit, so the ground spent that energy again. | `Lease.bundle_energy_wh` | 3000190 |
+| Budget exceeded | After a lost reply, both the last relay and the successor opened a handover. | With a budget, a relay leads only if the parcel cannot have arrived. | 3304615 |
+| A processor used twice | The first call to a satellite without a gauge was a parcel, which lacked the deadline of the plans that had begun. | The sender passes it on. | 3304699 |
 | Budget granted twice | Why a revocation ends the job was only in the coordinator's memory. | It follows from the log. | Resuming |
 | A fault fired twice | A new time service advances the clock in epoch 0, which the fault schedule took for its own start. | An explicit flag. | Resuming |
 | Another log after `resume` | A repeated call appended an empty Delivery. | It is left out. | Resuming |
@@ -135,11 +137,13 @@ The run at aba8964 had 181,899 epochs. The table counts its seeds.
 | A deletion on a lost fork | 2,148 |
 | A fragmented checkpoint; fragmented weights | 888; 906 |
 
-**Seed 3000156 at dc35dd7 was the simulator's own fault.** In a job with low energy, the leader spent 900 s on short
+**Seed 3000156 at dc35dd7 had a drained leader.** In a job with low energy, the leader spent 900 s on short
 waits and rounds of its own, so the others got no plan and never freed their surplus copies. The leader had 0.14 Wh to
 spare, too little to broadcast, while the others had up to 13 Wh. The simulator skips the path search in four fifths of
-the seeds and stops its random handovers after the faults, so nothing could move the leader. It now hands over from a
-leader with less than a tenth of the median spare energy. With only that change, the seed recovers at 169 s on dc35dd7.
+the seeds and stops its random handovers after the faults, and the planner had no other rule that moves a leader.
+With a handover from a leader that has less than a tenth of the median spare energy, the seed recovers at 169 s on dc35dd7.
+That rule was first put into the simulator, where it could hide a stall of the product. The planner now relieves a
+drained leader itself, and the simulator's copy is gone.
 
 After the changes in `resume-under-a-lease.md` and `last-copies.md`, the 1,600 new seeds from
 3,300,000 to 3,300,599 and from 3,301,000 to 3,301,999 passed.

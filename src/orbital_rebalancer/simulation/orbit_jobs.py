@@ -6,7 +6,6 @@ from functools import cache, lru_cache
 from random import Random
 from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray
@@ -20,8 +19,6 @@ from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.simulation.jobs import ShuttlePolicy, build_custom_job, build_planner
 
 FIRST_ORBIT_SEED = 3_000_000
-DRAINED_SHARE = 0.1
-"""A leader with less than this share of the median spare energy hands over."""
 
 _COMMON: dict[str, Any] = {
     "training.aggregator": "orbit",
@@ -135,11 +132,6 @@ class RotatingPlanner:
             return schedule
         if snapshot.leader is None:
             return replace(schedule, successor=rng.randrange(len(snapshot.silent)))
-        floors_wh = build_orbit_job(self._job_index).world.energy.get_floors(snapshot.time_s)
-        spare_wh = (snapshot.levels_wh - floors_wh) * ~snapshot.silent
-        is_drained = spare_wh[snapshot.leader] < DRAINED_SHARE * np.median(spare_wh)
-        if is_drained and not self._reviews_strategy:  # in place of the path search
-            return replace(schedule, standbys=(), successor=int(spare_wh.argmax()))
         if rng.random() < self._handover_probability and not self.is_settling:
             nodes = set(range(len(snapshot.silent) + 1)) - {snapshot.leader}
             return replace(schedule, standbys=(), successor=rng.choice(sorted(nodes)))
