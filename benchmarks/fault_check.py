@@ -165,14 +165,23 @@ def damage_stores(job: Job, kind: str, role: str = "tiles") -> None:
 def corrupt_new_tiles_until_end(job: Job) -> None:
     """No satellite notices the last damage, so the run ends with tiles that former owners hold."""
     while True:
-        store, process = job.wait_for_message(HopKind.TILES)
-        with suspend_processes([process]):
-            job.record_destruction(store)
-            for path in sorted(store.glob("segment-[1-9]*.tiles"), key=os.path.getmtime)[-1:]:
-                with path.open("r+b") as file:
-                    file.write(random.randbytes(8))
-                job.fault_count += 1
+        for store, process in job.map_stores().values():
+            with suspend_processes([process]):
+                job.fault_count += corrupt_newest_segment(job, store)
         job.wait_for_commits(1)
+
+
+def corrupt_newest_segment(job: Job, store: Path) -> bool:
+    """Damage one received tile, and return whether there was one. Only that tile may be lost."""
+    path = max(store.glob("segment-[1-9]*.tiles"), key=os.path.getmtime, default=None)
+    if path is None or not (data := path.read_bytes()):
+        return False
+    held = set(job.audit.read_store(store).tolist())
+    path.write_bytes(bytes([data[0] ^ 0xFF]) + data[1:])
+    if not (destroyed := held.difference(job.audit.read_store(store).tolist())):
+        path.write_bytes(data)  # the journal lacks the tile, or it was already damaged
+    job.audit.destroyed[int(store.name)] |= destroyed
+    return bool(destroyed)
 
 
 def get_leader_host(job: Job) -> int:
