@@ -13,6 +13,7 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
 from orbital_rebalancer.protocol.model_server import ModelConfig
@@ -115,9 +116,6 @@ class Job:
         )
 
     def build_restoration_planner(self) -> EpochPlanner:
-        """The import is local because only a coordinator may load the solvers."""
-        from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
-
         return RestorationPlanner(self.scenario, self.world)
 
     def export_model(self, parameters: Float32Array) -> bytes:

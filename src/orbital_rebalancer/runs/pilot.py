@@ -70,7 +70,7 @@ def load_pilot(inputs: "Inputs") -> Pilot:
         started_s, trainer = time.perf_counter(), inputs.trainer
 
         def train_in_worker() -> tuple[Calibration | None, int, int]:
-            # The caller forks the satellites, so it must not load SciPy or run a backward pass.
+            # The caller forks the satellites, so it must not run a backward pass.
             from orbital_rebalancer.planning.pilot import train_pilot
 
             return train_pilot(scenario, inputs.world, inputs.label_counts, inputs.dataset, trainer)

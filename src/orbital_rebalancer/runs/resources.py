@@ -9,7 +9,7 @@ import psutil
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.datasets.cache import get_cache_directory
-from orbital_rebalancer.planning.deferred import DeferredPlanner
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.estimates import (
     BASE_DISK_BYTES,
@@ -108,7 +108,7 @@ def prepare_run(scenario: Scenario, output_directory: Path | None) -> Inputs:
     inputs = load_inputs(scenario)
     require_host_resources(inputs, output_directory or Path.cwd(), 1)
     # A bad policy or predictor is refused before the output directory is created.
-    DeferredPlanner(
+    Planner(
         scenario,
         inputs.world,
         inputs.label_counts,

@@ -19,7 +19,7 @@ from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
-from orbital_rebalancer.planning.deferred import DeferredPlanner
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -82,9 +82,7 @@ def run_scenario(
 def build_job(inputs: Inputs, job_id: str, profile: JobProfile) -> Job:
     """Build the trainer and the planner."""
     scenario, dataset = inputs.scenario, inputs.dataset
-    planner = DeferredPlanner(
-        scenario, inputs.world, inputs.label_counts, inputs.class_names, profile
-    )
+    planner = Planner(scenario, inputs.world, inputs.label_counts, inputs.class_names, profile)
     return Job(
         job_id=job_id,
         scenario=scenario,
