@@ -31,8 +31,10 @@ from orbital_rebalancer.scenario.schema import Scenario
 MAX_EPOCH_COUNT = 160
 MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
-SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.0, 3.5
+SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.0, 4.5
 """An epoch that reaches under half of the fleet counts as this many hops per satellite."""
+SLOT_SATELLITE_COUNT = 800
+"""A baseline of this many satellites solves once per router slot, and a smaller one more often."""
 MAX_IDLE_EPOCH_COUNT = 2000
 """Epochs for which the first round is awaited."""
 MIN_INTERVAL_RATIO = 1.35
@@ -186,6 +188,8 @@ def _schedule_epochs(
     snapshots, schedules, hop_count = [planner.build_initial_snapshot()], list[Schedule](), 0.0
     count = planner.world.satellite_count
     split_count = count * (BASELINE_SPLIT_HOP_COUNT if is_baseline else SPLIT_HOP_COUNT)
+    if is_baseline and count / SLOT_SATELLITE_COUNT > planner.redistributor.interval_share:
+        planner.redistributor.interval_share = count / SLOT_SATELLITE_COUNT
     while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
         if snapshot.time_s >= horizon_s:
             return snapshots, schedules, "the horizon has passed"

@@ -32,6 +32,7 @@ from orbital_rebalancer.prediction.ground_training import estimate_ground_transf
 from orbital_rebalancer.prediction.predictor import build_predictor
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.schedule import PlannerInput
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -203,6 +204,8 @@ class Strategy:
         world, decision, start_s = self._world, state.decision, snapshot.time_s
         remaining_s = min(state.predict_remaining_time(), self._scenario.training.horizon_s)
         span_s = min(max(TUNING.span_ratio * remaining_s, MIN_SPAN_S), TUNING.supply_lookahead_s)
+        if self._policy and not is_import_path(self._scenario.planner.policy):
+            span_s = MIN_SPAN_S  # A built-in fixed policy reads no contacts.
         model = self.build_model(snapshot, state, snapshot.leader is not None, span_s)
         if self._policy is None:
             targets = model.compute_targets(decision.action, start_s, start_s)
