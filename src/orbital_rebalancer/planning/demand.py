@@ -83,25 +83,12 @@ class Demand(msgspec.Struct, frozen=True, kw_only=True):
         priorities = 0.5 ** np.arange(segment_counts.shape[-1])
         offers[requests > 0] = 0
         surplus_counts = np.clip(held_counts - MIN_SENDER_TILE_COUNT, 0, offers)
-        return cls.from_segments(segment_counts, priorities, offers, surplus_counts)
-
-    @classmethod
-    def from_segments(
-        cls,
-        segment_counts: IntArray,
-        priorities: FloatArray,
-        offer_counts: IntArray,
-        surplus_counts: IntArray,
-        reason: MoveReason | None = None,
-    ) -> Self:
-        """Build a mandatory demand. Offers beyond surplus_counts cost one more hop."""
         return cls(
             request_counts=segment_counts,
             request_gains_s=np.broadcast_to(priorities, segment_counts.shape),
-            offer_counts=np.stack([surplus_counts, offer_counts - surplus_counts], -1),
-            offer_losses_s=np.broadcast_to([0.0, 1.0], (*offer_counts.shape, 2)),
+            offer_counts=np.stack([surplus_counts, offers - surplus_counts], -1),
+            offer_losses_s=np.broadcast_to([0.0, 1.0], (*offers.shape, 2)),
             is_mandatory=True,
-            reason=reason,
         )
 
     @classmethod

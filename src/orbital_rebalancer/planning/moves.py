@@ -1,14 +1,10 @@
-"""Moves towards target counts: how much of one the links deliver, and its demand on the router."""
+"""Estimates how much of a move the links deliver, without routing it."""
 
 import numpy as np
 from scipy.sparse import csr_array
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray
-from orbital_rebalancer.planning.demand import Demand
-from orbital_rebalancer.records.move_reason import MoveReason
+from orbital_rebalancer.base.arrays import FloatArray
 
-SEGMENT_BOUNDS = np.array([0, 1 / 16, 1 / 4, 1 / 2, 1])
-"""Shares of the floor at which a tile's priority halves, so that every class arrives early."""
 _TINY = 1e-9
 
 
@@ -44,17 +40,3 @@ def estimate_delivery(
     time_share = min(time_share, 1) if requests.sum() > 0.9 * requested_count else 1.0
     changes = requests - offers * (requests.sum(0) / (offers.sum(0) + _TINY))
     return changes, link_counts * min(load, 1), time_share
-
-
-def build_floor_demand(
-    held_counts: IntArray, target_counts: FloatArray, reason: MoveReason | None
-) -> Demand:
-    """Request up to target_counts[N, C], first for the highest targets, and offer the excess."""
-    targets = target_counts.astype(np.int64)
-    levels = np.ceil(targets[..., None] * SEGMENT_BOUNDS).astype(np.int64)
-    request_counts = np.diff(np.maximum(levels, held_counts[..., None]))
-    offer_counts = np.maximum(held_counts - targets, 0)
-    # Routes take one more hop rather than leave a sender with under half of a class.
-    spare_counts = np.minimum(held_counts // 2, offer_counts)
-    priorities = targets.max(1)[:, None, None] * 0.5 ** np.arange(request_counts.shape[2])
-    return Demand.from_segments(request_counts, priorities, offer_counts, spare_counts, reason)

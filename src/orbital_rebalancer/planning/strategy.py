@@ -13,7 +13,6 @@ from orbital_rebalancer.planning.cohorts import Cohorts
 from orbital_rebalancer.planning.cost_model import LENGTH_RATIOS, CostModel, count_final_bits
 from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO, LeaderPlanner
-from orbital_rebalancer.planning.moves import build_floor_demand
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
 from orbital_rebalancer.planning.policies.registry import build_policy, get_initial_counts
@@ -209,7 +208,8 @@ class Strategy:
         model = self.build_model(snapshot, state, snapshot.leader is not None, span_s)
         if self._policy is None:
             targets = model.compute_targets(decision.action, start_s, start_s)
-            return build_floor_demand(snapshot.held_counts, targets, decision.reason)
+            demand = Demand.from_targets(snapshot.held_counts, targets)
+            return msgspec.structs.replace(demand, reason=decision.reason)
         round_s = state.round_s or decision.outcome.round_s
         sample_totals = model.count_samples(decision.ideal_action, 1.0).clip(1).astype(np.int64)
         contact_indices = world.contacts.get_overlapping(start_s, start_s + span_s)
