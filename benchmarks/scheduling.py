@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from orbital_rebalancer.planning.actions import Action
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot
@@ -29,20 +30,19 @@ def main() -> None:
     planner = Planner(scenario, world, inputs.label_counts, inputs.class_names, inputs.profile)
     snapshot = planner.build_initial_snapshot()
     progress, moved_count, plan_age_s, epoch_times_s = 0.0, 0, 0.0, []
+    predictor = planner.strategy.get_option(Action()).predictor
     while progress < 1 and snapshot.time_s < scenario.training.horizon_s:
         start_s = time.process_time()
         schedule = planner.schedule_epoch(snapshot)
         epoch_times_s.append(time.process_time() - start_s)
         if len(schedule.training):
-            progress += 1 / planner.predictor.predict_rounds(schedule.sample_counts.astype(float))
+            progress += 1 / predictor.predict_rounds(schedule.sample_counts.astype(float))
         moved_count += int(schedule.transfers["tile_count"].sum())
         plan_age_s = max(plan_age_s, schedule.plan_age_s)
         snapshot = advance_snapshot(snapshot, schedule, world)
 
     start_s = time.process_time()
-    forecast = forecast_run(
-        scenario, world, inputs.label_counts, inputs.class_names, inputs.profile
-    )
+    forecast = forecast_run(planner)
     forecast_s = time.process_time() - start_s
     median_ms, max_ms = 1000 * np.percentile(epoch_times_s, [50, 100])
     moved_share = moved_count / inputs.label_counts.sum()

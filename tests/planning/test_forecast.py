@@ -11,15 +11,17 @@ from planning.scheduling_worlds import (
 )
 
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.planning.actions import Action
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import forecast_run
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 CLASS_NAMES = [f"class{index}" for index in range(10)]
 
 
 def forecast_case(scenario, world, label_counts):
-    return forecast_run(scenario, world, label_counts, CLASS_NAMES, build_profile(scenario))
+    return forecast_run(build_planner(scenario, world, label_counts))
 
 
 def test_forecast_agrees_with_scheduling_every_epoch():
@@ -27,9 +29,10 @@ def test_forecast_agrees_with_scheduling_every_epoch():
     forecast = forecast_case(scenario, world, label_counts)
     planner = build_planner(scenario, world, label_counts)
     snapshot, progress, moved_count = planner.build_initial_snapshot(), 0.0, 0
+    predictor = planner.strategy.get_option(Action()).predictor
     while progress < 1:
         schedule = planner.schedule_epoch(snapshot)
-        progress += 1 / planner.predictor.predict_rounds(schedule.sample_counts.astype(float))
+        progress += 1 / predictor.predict_rounds(schedule.sample_counts.astype(float))
         moved_count += schedule.transfers["tile_count"].sum()
         snapshot = advance_snapshot(snapshot, schedule, world)
     assert forecast.reaches_target
@@ -41,7 +44,7 @@ def test_forecast_agrees_with_scheduling_every_epoch():
 
 def test_explanation_prefers_a_partial_move_on_severe_skew():
     case = build_walker_case({"planner.policy": "planned"})
-    explanation = explain_plan(*case, CLASS_NAMES, build_profile(case[0]))
+    explanation = explain_plan(build_planner(*case))
     chosen, none, full = map(explanation.forecasts.get, ("planned", "none", "full"))
     assert none.moved_share == 0 < chosen.moved_share < full.moved_share
     assert chosen.mission_time_s < none.mission_time_s / 1.5
@@ -103,5 +106,5 @@ def test_forecast_schedules_only_what_its_work_limit_allows(
     contacts = connect_pairs([(4, satellite) for satellite in range(reached_count)])
     scenario, world = build_table_world(4, contacts)
     arguments = scenario, world, np.full((4, 10), 20000), CLASS_NAMES, build_profile(scenario)
-    forecast = forecast_run(*arguments, **options)
+    forecast = forecast_run(Planner(*arguments), **options)
     assert forecast.phases[0].round_count == expected_count < forecast.round_count

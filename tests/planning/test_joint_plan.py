@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from planning.scheduling_worlds import (
     build_planner,
-    build_profile,
     build_shard_counts,
     build_table_world,
     build_walker_case,
@@ -34,7 +33,7 @@ CLASS_NAMES = [f"class{index}" for index in range(10)]
 
 
 def forecast_case(scenario, world, label_counts):
-    return forecast_run(scenario, world, label_counts, CLASS_NAMES, build_profile(scenario), True)
+    return forecast_run(build_planner(scenario, world, label_counts), True)
 
 
 def forecast_builtin(overrides):

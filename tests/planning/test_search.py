@@ -20,6 +20,7 @@ from planning.scheduling_worlds import (
 from orbital_rebalancer.planning.cost_model import STOCK, select_trainers
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 from orbital_rebalancer.runs.inputs import load_inputs
@@ -45,7 +46,7 @@ def decide_first(scenario, world, label_counts):
 
 
 def forecast_case(scenario, world, label_counts):
-    return forecast_run(scenario, world, label_counts, CLASS_NAMES, build_profile(scenario))
+    return forecast_run(build_planner(scenario, world, label_counts))
 
 
 def list_algorithms(overrides, round_count, accuracy):
@@ -191,7 +192,7 @@ def test_the_lease_of_a_pretrained_model_waits_for_its_weights():
     scenario, world = build_table_world(1, contacts, AUTO | {"training.aggregator": "orbit"})
     profile = build_profile(scenario)
     profile = msgspec.structs.replace(profile, layout=replace(profile.layout, is_pretrained=True))
-    forecast = forecast_run(scenario, world, np.full((1, 10), 2000), CLASS_NAMES, profile)
+    forecast = forecast_run(Planner(scenario, world, np.full((1, 10), 2000), CLASS_NAMES, profile))
     assert 800 < forecast.phases[0].start_s < 850
 
 

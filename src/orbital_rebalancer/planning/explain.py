@@ -2,21 +2,17 @@
 
 import math
 import time
-from collections.abc import Sequence
 from functools import partial
 from itertools import chain
 
 import msgspec
+from msgspec.structs import replace
 
-from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.parallel import map_in_workers, start_call, start_map
-from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.forecast import Forecast, forecast_run
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
-from orbital_rebalancer.prediction.calibration import JobProfile
-from orbital_rebalancer.scenario.schema import Scenario
 
 CURVE_FLOOR_SHARES = (1 / 80, 1 / 20)
 """The floor policies on the curve, relative to the mean count of a satellite and class."""
@@ -59,38 +55,28 @@ class PlanExplanation(msgspec.Struct, frozen=True):
     """Wall-clock time of the chosen forecast."""
 
 
-def explain_plan(
-    scenario: Scenario,
-    world: World,
-    label_counts: IntArray,
-    class_names: Sequence[str],
-    profile: JobProfile,
-) -> PlanExplanation:
-    """Forecast scenario.planner.policy and its alternatives. May raise InfeasibleError."""
-    replace, policy = msgspec.structs.replace, scenario.planner.policy
-
-    def build_planner(changed: Scenario) -> Planner:
-        return Planner(changed, world, label_counts, class_names, profile)
+def explain_plan(planner: Planner) -> PlanExplanation:
+    """Forecast the policy of planner's scenario and its alternatives. May raise InfeasibleError."""
+    scenario, policy = planner.scenario, planner.scenario.planner.policy
 
     def forecast_policy(name: str) -> Forecast:
-        changed = replace(scenario, planner=replace(scenario.planner, policy=name))
-        arguments = changed, world, label_counts, class_names, profile
-        return forecast_run(*arguments, has_details=name == policy, is_baseline=name != policy)
+        variant = planner.build_variant(planner=replace(scenario.planner, policy=name))
+        return forecast_run(variant, has_details=name == policy, is_baseline=name != policy)
 
     def predict_outcome(budget_wh: float | None) -> Outcome:
-        changed = replace(scenario, training=replace(scenario.training, energy_budget_wh=budget_wh))
-        planner = build_planner(changed)
+        training = replace(scenario.training, energy_budget_wh=budget_wh)
+        strategy = planner.build_variant(training=training).strategy
         snapshot = planner.build_initial_snapshot()
-        return planner.strategy.decide(snapshot, planner.restore_state(snapshot)).outcome
+        return strategy.decide(snapshot, planner.restore_state(snapshot)).outcome
 
     def predict_budgets() -> list[Outcome]:
         base = predict_outcome(scenario.training.energy_budget_wh)
         budgets_wh = [share * base.energy_wh or None for share in CURVE_BUDGET_SHARES]
         return [base, *map_in_workers(predict_outcome, budgets_wh, len(budgets_wh))]
 
-    floors = [f"floor:{math.ceil(share * label_counts.mean())}" for share in CURVE_FLOOR_SHARES]
+    mean_count = planner.initial_counts.mean()
+    floors = [f"floor:{math.ceil(share * mean_count)}" for share in CURVE_FLOOR_SHARES]
     names = [name for name in ("full", *floors, "none") if name != policy]
-    planner = build_planner(scenario)  # generates the first contacts before the workers fork
     with (
         start_map(forecast_policy, names, len(names)) as other_forecasts,
         start_call(predict_budgets) as await_outcomes,

@@ -1,7 +1,6 @@
 """Predicts a whole run by rolling the planner forward, without training and without faults."""
 
 import math
-from collections.abc import Sequence
 from itertools import groupby
 
 import msgspec
@@ -11,22 +10,20 @@ from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.income import HOUR_S
-from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Decision, Outcome
 from orbital_rebalancer.planning.cost_model import count_final_bits
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.snapshots import advance_snapshot, estimate_arrival
 from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.planning.tuning import TUNING
-from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.prediction.progress import ProgressState, estimate_remaining_progress
 from orbital_rebalancer.records.arrays import HOP, TRANSFER
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
-from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_EPOCH_COUNT = 160
 MAX_HOP_COUNT = 150_000
@@ -87,21 +84,14 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def forecast_run(
-    scenario: Scenario,
-    world: World,
-    label_counts: IntArray,
-    class_names: Sequence[str],
-    profile: JobProfile,
+    planner: Planner,
     has_details: bool = False,
     max_epoch_count: int = MAX_EPOCH_COUNT,
     is_baseline: bool = False,
 ) -> Forecast:
-    """Predict the run of scenario.planner.policy. Raise InfeasibleError if it cannot start."""
-    planner = Planner(scenario, world, label_counts, class_names, profile)
-    training = scenario.training
-    snapshots, schedules, stop_reason = _schedule_epochs(
-        planner, training.horizon_s, max_epoch_count, is_baseline
-    )
+    """Predict the run of planner's scenario. Raise InfeasibleError if it cannot start."""
+    scenario, world, training = planner.scenario, planner.world, planner.scenario.training
+    snapshots, schedules, stop_reason = _schedule_epochs(planner, max_epoch_count, is_baseline)
     final, states = snapshots[-1], list(map(planner.restore_state, snapshots))
     progresses = np.maximum.accumulate([state.progress.progress for state in states])
 
@@ -137,7 +127,7 @@ def forecast_run(
         )
     elif energy_wh > (training.energy_budget_wh or math.inf):
         stop_reason = f"{missed} within training.energy_budget_wh = {training.energy_budget_wh:g}"
-    stop_reason = profile.unreachable_reason or stop_reason
+    stop_reason = planner.profile.unreachable_reason or stop_reason
     low_s, high_s = (end_s if stop_reason else bound_s for bound_s, _ in bounds)
     rounds = [schedule for schedule in schedules if schedule.recipe]
     trainer_count = sum(len(schedule.training) for schedule in rounds)
@@ -168,7 +158,7 @@ def forecast_run(
         ),
         aggregator="ground" if final.leader is None else "orbit",
         moved_tile_count=tile_count,
-        moved_share=tile_count / int(label_counts.sum()),
+        moved_share=tile_count / int(planner.initial_counts.sum()),
         moved_bits=float(tile_hops["bits"].sum()) + 8 * scenario.data.tile_bytes * rest.tile_count,
         energy_wh=energy_wh,
         transfer_energy_wh=float(compute_radio_energy(world, tile_hops).sum()) + rest.transfer_wh,
@@ -176,13 +166,13 @@ def forecast_run(
         move_details=describe_transfers(world, moving if has_details else ()),
         move_reasons=tuple(filter(None, dict.fromkeys(epoch.move_reason for epoch in moving))),
         final_counts=final.held_counts,
-        limit=_name_limit(scenario, planner, final, decision, time_use),
+        limit=_name_limit(planner, final, decision, time_use),
         time_use=time_use,
     )
 
 
 def _schedule_epochs(
-    planner: Planner, horizon_s: float, max_epoch_count: int, is_baseline: bool
+    planner: Planner, max_epoch_count: int, is_baseline: bool
 ) -> tuple[list[PlannerInput], list[Schedule], str | None]:
     """Return the snapshots, the schedules between them, and why the run stops, if it does."""
     snapshots, schedules, hop_count = [planner.build_initial_snapshot()], list[Schedule](), 0.0
@@ -191,7 +181,7 @@ def _schedule_epochs(
     if is_baseline and count / SLOT_SATELLITE_COUNT > planner.redistributor.interval_share:
         planner.redistributor.interval_share = count / SLOT_SATELLITE_COUNT
     while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
-        if snapshot.time_s >= horizon_s:
+        if snapshot.time_s >= planner.scenario.training.horizon_s:
             return snapshots, schedules, "the horizon has passed"
         max_count = max_epoch_count if snapshot.round_count else MAX_IDLE_EPOCH_COUNT
         if len(schedules) >= max_count or (snapshot.round_count and hop_count >= MAX_HOP_COUNT):
@@ -207,16 +197,11 @@ def _schedule_epochs(
     return snapshots, schedules, None
 
 
-def _name_limit(
-    scenario: Scenario, planner: Planner, final: PlannerInput, first: Decision, time_use: TimeUse
-) -> str:
-    world, state = planner.world, planner.restore_state(final)
-    rows = world.contacts.rows[
-        : int(world.contacts.get_overlapping(0, final.time_s).max(initial=0)) + 1
-    ]
+def _name_limit(planner: Planner, final: PlannerInput, first: Decision, time_use: TimeUse) -> str:
+    scenario, world, state = planner.scenario, planner.world, planner.restore_state(final)
     if not final.round_count:
         return "energy" if time_use.energy_wait_s > time_use.contact_wait_s else "ground contacts"
-    if (np.maximum(rows["source"], rows["target"]) >= world.satellite_count).all():
+    if not get_links(world, 0, final.time_s).is_crosslink(world.satellite_count).any():
         return "links"
     if scenario.planner.policy != "planned":
         may_move = planner.strategy.may_move(state)

@@ -2,14 +2,13 @@
 
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
-from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.actions import Action
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
 from orbital_rebalancer.planning.leadership import (
     build_lease_schedule,
@@ -32,14 +31,14 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     MIN_WAIT_S,
     choose_wait,
     require_feasibility,
-    require_model_capacity,
+    require_ground_capacity,
 )
 from orbital_rebalancer.planning.snapshots import (
     apply_transfers,
     build_initial_snapshot,
     delay_snapshot,
 )
-from orbital_rebalancer.planning.spending import is_within_budget, require_budget
+from orbital_rebalancer.planning.spending import EnergyBudgetError, require_budget
 from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -49,7 +48,6 @@ from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
-from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
@@ -86,14 +84,18 @@ class Planner:
         profile: JobProfile,
         omits_frozen: bool = False,
     ) -> None:
-        self._scenario, self._training, self.world = scenario, scenario.training, world
+        self.scenario, self._training, self.world = scenario, scenario.training, world
         arguments = scenario, world, label_counts, class_names, profile
         self.strategy = Strategy(*arguments, omits_frozen)
         sends_frozen = bool(profile.layout.frozen) and not omits_frozen
         self._planner_without_frozen = Planner(*arguments, True) if sends_frozen else None
         self.budget, self.initial_counts = self.strategy.budget, self.strategy.initial_counts
-        self.predictor = self.strategy.get_option(Action()).predictor
+        self._labels, self.profile = (label_counts, class_names), profile
         self.redistributor = Redistributor(scenario, world, self.strategy)
+
+    def build_variant(self, **sections: object) -> "Planner":
+        """Return the planner of the same job with the given sections of its scenario replaced."""
+        return Planner(replace(self.scenario, **sections), self.world, *self._labels, self.profile)
 
     def restore_state(self, snapshot: PlannerInput) -> PlannerState:
         predictor = self.strategy.get_option(decode_state(snapshot).decision.action).predictor
@@ -113,12 +115,11 @@ class Planner:
         round_s *= AMENDMENT_SUCCESS_PROBABILITY if snapshot.silent.any() else 1.0
         max_duration_s = max(round_s, MIN_AMENDMENT_HOP_COUNT * self.budget.hop_s, MIN_WAIT_S)
         world, cost = self.world, self.strategy.get_option(state.decision.action).demand.cost
-        draft = draft_amendment(self._scenario, world, snapshot, targets, cost, max_duration_s)
-        schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan())) if draft else None
-        if schedule and is_within_budget(
-            self._training.energy_budget_wh, world, snapshot, schedule
-        ):
-            return replace(schedule, planner_state=snapshot.planner_state)
+        if draft := draft_amendment(self.scenario, world, snapshot, targets, cost, max_duration_s):
+            schedule = draft.build_schedule(snapshot, PackedTransfers(FlowPlan()))
+            with suppress(EnergyBudgetError):
+                require_budget(self._training.energy_budget_wh, world, snapshot, schedule)
+                return replace(schedule, planner_state=snapshot.planner_state)
         return None
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
@@ -143,14 +144,14 @@ class Planner:
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
         strategy.review_decision(snapshot, state)
         option = strategy.get_option(state.decision.action)
-        needs_ground = state.decision.ends_lease or needs_restoration(self._scenario, snapshot)
+        needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)
         if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
             snapshot = replace(snapshot, planner_state=state.to_bytes())
             return build_lease_schedule(snapshot, state.path, strategy.charge_planning(False))
         if snapshot.leader is None and snapshot.round_count == 0:
-            self._require_ground_capacity(option.demand.cost)
+            require_ground_capacity(self.scenario, self.world, option.demand.cost)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
@@ -176,7 +177,7 @@ class Planner:
             state.busy_until_s = draft.forest.deadline_s
 
         schedule = draft.build_schedule(snapshot, packed)
-        rng = np.random.default_rng([self._scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
+        rng = np.random.default_rng([self.scenario.seed, SAMPLE_COUNT_STREAM, snapshot.epoch])
         sample_counts = compute_sample_counts(
             snapshot.held_counts,
             draft.sample_totals,
@@ -214,14 +215,6 @@ class Planner:
             path_search_s=None if successor is None or needs_ground else state.path.search_s,
         )
 
-    def _require_ground_capacity(self, cost: RoundCost) -> None:
-        require_model_capacity(self._scenario, self.world, cost.broadcast_bits)
-        if cost.server_s >= self._training.horizon_s:
-            raise InfeasibleError(
-                f"the server's step takes {cost.server_s:.3g} s at ground.flops = "
-                f"{self._scenario.ground.flops:g}, which exceeds training.horizon_s"
-            )
-
     def _can_block(self, snapshot: PlannerInput, draft: RoundDraft) -> bool:
         """Return whether the epoch should wait for a solve instead of running beside it."""
         planning_s = self.strategy.charge_planning(snapshot.leader is not None)
@@ -232,7 +225,7 @@ class Planner:
         self, snapshot: PlannerInput, state: PlannerState
     ) -> tuple[PlannerInput, RoundDraft, FlowPlan]:
         """Draft the epoch. If it waits for a solve, draft it again from the snapshot after that."""
-        state.is_training |= self._scenario.planner.policy != "full-first"
+        state.is_training |= self.scenario.planner.policy != "full-first"
         draft, plan = self._draft_epoch(snapshot, state)
         is_busy = state.adopted_flows or state.pending_flows or snapshot.time_s < state.next_solve_s
         flows = None
@@ -268,7 +261,7 @@ class Planner:
     ) -> tuple[RoundDraft, FlowPlan]:
         """Draft a round around the adopted flows, or else an epoch without one."""
         flows, start_s = state.adopted_flows, snapshot.time_s
-        plan = flows.decode_plan() if flows else FlowPlan()
+        plan = FlowPlan.from_bytes(flows.payload) if flows else FlowPlan()
         displaced_satellites = flows.displaced_satellites if flows else ()
         reservation = self.redistributor.reserve_resources(plan, displaced_satellites, snapshot)
         draft = (
@@ -359,7 +352,7 @@ class Planner:
                 # A member's few tiles are a changing part of the leader's stock.
                 distinct_counts = np.maximum(distinct_counts, held_counts[snapshot.leader])
             if draft := draft_round(
-                replace(self._scenario, training=training),
+                replace(self.scenario, training=training),
                 self.world,
                 bind_held_counts(option.predictor, distinct_counts, state.overrun),
                 self.budget,

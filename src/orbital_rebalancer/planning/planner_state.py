@@ -5,7 +5,6 @@ import numpy as np
 
 from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
-from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.scheduling.epoch import RoundDraft
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.predictor import Predictor
@@ -33,9 +32,6 @@ class SolvedFlows(msgspec.Struct, frozen=True):
     displaced_satellites: tuple[int, ...]
     """Satellites that train less to afford the flows."""
     reason: MoveReason | None = None
-
-    def decode_plan(self) -> FlowPlan:
-        return FlowPlan.from_bytes(self.payload)
 
 
 class PlannerState(msgspec.Struct, kw_only=True):

@@ -15,21 +15,13 @@ def compute_schedule_energy(world: World, schedule: Schedule) -> float:
     return sum_energy_wh(world.energy.build_loads(schedule.hops, schedule.training))
 
 
-def is_within_budget(
-    budget_wh: float | None, world: World, snapshot: PlannerInput, schedule: Schedule
-) -> bool:
-    """Return whether the job has spent at most budget_wh after schedule."""
-    return budget_wh is None or (
-        snapshot.spent_wh + compute_schedule_energy(world, schedule) <= budget_wh
-    )
-
-
 def require_budget(
     budget_wh: float | None, world: World, snapshot: PlannerInput, schedule: Schedule
 ) -> None:
-    """Raise EnergyBudgetError unless is_within_budget."""
-    if not is_within_budget(budget_wh, world, snapshot, schedule):
+    """Raise EnergyBudgetError if the job has spent over budget_wh after schedule."""
+    needed_wh = compute_schedule_energy(world, schedule)
+    if budget_wh is not None and snapshot.spent_wh + needed_wh > budget_wh:
         raise EnergyBudgetError(
             f"training.energy_budget_wh = {budget_wh:g} is exhausted: {snapshot.spent_wh:.4g} Wh "
-            f"are spent, and the next epoch needs {compute_schedule_energy(world, schedule):.4g} Wh"
+            f"are spent, and the next epoch needs {needed_wh:.4g} Wh"
         )

@@ -14,6 +14,7 @@ from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.cache import lock_entry
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.fingerprint import describe_settings, hash_file, hash_product_code
 from orbital_rebalancer.scenario.imports import is_import_path
@@ -53,7 +54,8 @@ def load_forecast(
 
         retain_heap()
         gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
-        forecast = forecast_run(scenario, world, label_counts, class_names, profile, **options)
+        planner = Planner(scenario, world, label_counts, class_names, profile)
+        forecast = forecast_run(planner, **options)
         return ForecastSummary(
             forecast.mission_time_s,
             forecast.interval_s,

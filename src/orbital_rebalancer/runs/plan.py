@@ -8,6 +8,7 @@ from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.table import write_move_table
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.runs.inputs import Inputs
@@ -32,9 +33,10 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         require_replaceable(moves_path, get_input_paths(inputs.scenario).values())
     retain_heap()
     gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
-    explanation = explain_plan(
+    planner = Planner(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
+    explanation = explain_plan(planner)
     obstacle = inputs.profile.unreachable_reason
     policy = inputs.scenario.planner.policy
     chosen = explanation.forecasts["none" if obstacle else policy]

@@ -7,6 +7,7 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.scheduling.links import get_links, get_uplink_rate
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
+from orbital_rebalancer.training.cost import RoundCost
 
 MIN_WAIT_S = 1.0
 MAX_WAIT_S = 300.0
@@ -47,8 +48,8 @@ def get_max_wait(training: TrainingSettings, world: World, leader: int | None) -
     return max(training.contact_wait_s, 8 * training.model_bytes / get_uplink_rate(world))
 
 
-def require_model_capacity(scenario: Scenario, world: World, model_bits: float) -> None:
-    """Raise InfeasibleError if all uplinks together cannot carry model_bits in time."""
+def require_ground_capacity(scenario: Scenario, world: World, cost: RoundCost) -> None:
+    """Raise InfeasibleError if the uplinks or the server cannot serve a round in time."""
     ground, max_wait_s = scenario.ground, get_max_wait(scenario.training, world, None)
     link_count = len(ground.stations) * min(ground.terminal_count, world.satellite_count)
     capacity_bits = (ground.uplink_rate_bps or ground.rate_bps) * link_count * max_wait_s
@@ -57,11 +58,16 @@ def require_model_capacity(scenario: Scenario, world: World, model_bits: float) 
         rows = rows[rows["source"] >= world.satellite_count]
         durations_s = np.minimum(rows["end_s"] - rows["start_s"], max_wait_s)
         capacity_bits = float(rows["rate_bps"] @ durations_s)
-    if capacity_bits < model_bits:
+    if capacity_bits < (model_bits := cost.broadcast_bits):
         raise InfeasibleError(
             f"training.model_bytes = {scenario.training.model_bytes:g} makes a broadcast of "
             f"{model_bits / 8:g} bytes, but the uplinks carry at most {capacity_bits / 8:g} bytes "
             f"within training.max_contact_wait_s = {max_wait_s:g}"
+        )
+    if cost.server_s >= scenario.training.horizon_s:
+        raise InfeasibleError(
+            f"the server's step takes {cost.server_s:.3g} s at ground.flops = "
+            f"{ground.flops:g}, which exceeds training.horizon_s"
         )
 
 
