@@ -83,7 +83,7 @@ def test_a_later_epoch_has_routes_for_the_time_that_a_model_hop_vacates():
     assert packed.transfers["tile_count"].sum() == 199
 
 
-@pytest.mark.parametrize(("bottlenecks", "expected"), [((0,), 3.6), ((), 3.0)])
+@pytest.mark.parametrize(("bottlenecks", "expected"), [((0,), 3.7), ((), 3.0)])
 def test_a_part_of_a_tile_fills_the_rest_of_a_bottleneck(bottlenecks, expected):
     _, world = build_table_world(2, [(0, 1, 0, 100, 1e9)])
     state = build_state([[50], [0]], end_s=1.0, window_end_s=[0.375] * 2)

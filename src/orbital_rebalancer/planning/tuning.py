@@ -36,7 +36,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """An action must fit in training.energy_budget_wh at this multiple of its predicted rounds."""
     slot_s: float = 60.0
     """The preferred length of a router slot."""
-    interval_share: float = 0.125
+    interval_share: float = 0.1
     """Length of a solve interval relative to a slot, unless rounds or tiles need more."""
     max_backoff_interval_count: float = 8.0
     """Solve intervals between solves that find nothing to move."""
@@ -63,7 +63,7 @@ class PlannerTuning(msgspec.Struct, frozen=True, kw_only=True):
     """Premium of the highest mandatory priority, relative to its least cost."""
     connected_share: float = 0.9
     """A mesh whose largest component has fewer of the satellites gets look-ahead slots."""
-    min_span_share: float = 0.02
+    min_span_share: float = 0.008
     """Share of an epoch that a part of a tile must fill to be worth its rows in the plan."""
 
 

@@ -6,12 +6,16 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
-from orbital_rebalancer.planning.routing.reservations import Reservations, TileCosts
+from orbital_rebalancer.planning.routing.reservations import (
+    LONG_TILE_SHARE,
+    Reservations,
+    TileCosts,
+)
 from orbital_rebalancer.planning.routing.state import RoutingState
 from orbital_rebalancer.planning.scheduling.links import Links
 from orbital_rebalancer.planning.tuning import TUNING
 
-OVERBOOKING_RATIO = 1.2
+OVERBOOKING_RATIO = 1.35
 """A later epoch may leave a link more time than this one, and should have routes to fill it."""
 
 
@@ -52,7 +56,7 @@ def build_network(
     satellite_count, tile_count = len(state.held_counts), int(state.held_counts.sum())
     costs, usable_s = epoch.costs, _compute_usable_seconds(links, epoch, state, slot_bounds_s)
     # A tile that takes longer than a slot can begin on a link that is free for much of the slot.
-    can_begin = usable_s >= TUNING.min_span_share * np.diff(slot_bounds_s)[:, None]
+    can_begin = usable_s >= LONG_TILE_SHARE * np.diff(slot_bounds_s)[:, None]
     capacities = np.maximum(usable_s / costs.tile_s, can_begin).clip(max=tile_count)
     is_budgeted = slot_bounds_s[:-1] < end_s
     affordable_counts = costs.count_affordable(links, state.energy_budgets_wh)

@@ -23,12 +23,16 @@ TIGHT_RATIO = 1.01
 SCAN_CUTOFF = 1.6
 """A scan ends at the first duration whose predicted mission time is this far above the best."""
 
+BLOCKED_TRANSFER_COST = 3.0
+"""A round may last this many percent longer for each percent of the transfers that it admits."""
+
 
 def compute_cost(candidate: Candidate) -> float:
     """Return about the time to target with such rounds only. Infinite below min_participation."""
     shortfall = max(MIN_SAMPLE_COUNT / (int(candidate.sample_totals.sum()) + 1), 1)
     rounds = math.pow(candidate.predicted_rounds, ROUND_COUNT_EXPONENT)
-    return shortfall**2 * candidate.duration_s * rounds * (1 + candidate.blocked_share)
+    penalty = shortfall**2 * (1 + BLOCKED_TRANSFER_COST * candidate.blocked_share)
+    return penalty * candidate.duration_s * rounds
 
 
 def choose_candidate(builder: CandidateBuilder, previous_s: float) -> Candidate | None:
