@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 from planning.routing_cases import TILE_BYTES, build_state, validate_packing
 from planning.scheduling_worlds import (
     build_planner,
@@ -121,13 +120,3 @@ def test_a_fixed_demand_is_cut_to_its_useful_part_only_if_energy_is_scarce(overr
     floor_count = planner.restore_state(snapshot).decision.action.floor_count
     assert floor_count > 0
     assert (demands[0].request_counts.sum(2).max() <= floor_count) == is_limited
-
-
-def test_a_link_that_carries_updates_into_a_standby_is_not_also_reserved_for_replicas():
-    contacts = connect_pairs([(3, 0), (0, 1), (1, 2)])
-    planner = build_planner(*build_table_world(3, contacts), np.full((3, 10), 500))
-    snapshot = replace(planner.build_initial_snapshot(), leader=0)
-    draft = draft_beside(3, contacts, TransferReservation())._replace(standbys=(1,))
-    hops = planner.redistributor._build_state(snapshot, draft, np.ones(3)).reserved_hops
-    rows = planner.world.contacts.rows[hops["contact"][len(draft.hops) :]]
-    assert rows[["source", "target"]].tolist() == [(0, 1)]

@@ -2,6 +2,7 @@
 
 import msgspec
 import numpy as np
+from planning.routing_cases import apply_transfers
 from planning.scheduling_worlds import build_table_world, connect_pairs
 
 from orbital_rebalancer.planning.leader_path import LeaderPath
@@ -29,7 +30,8 @@ def build_case(held_counts):
 def count_changes(held_counts):
     scenario, world, snapshot = build_case(held_counts)
     forest = draft_control_epoch(world, EnergyBudget(world, scenario.training), snapshot, 15).forest
-    return plan_supply(world, snapshot, PATH, forest, 2e8).get_count_changes(6, 2)
+    transfers = plan_supply(world, snapshot, PATH, forest, 2e8).list_transfers()
+    return apply_transfers(0 * snapshot.held_counts, transfers)
 
 
 def test_subnet_includes_a_link_with_short_gaps_but_no_passing_contact():

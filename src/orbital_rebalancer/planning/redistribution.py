@@ -26,7 +26,6 @@ from orbital_rebalancer.planning.snapshots import apply_transfers
 from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.supply import plan_supply
 from orbital_rebalancer.planning.tuning import TUNING
-from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.records.transfers import OpenTransfers
 from orbital_rebalancer.scenario.schema import Scenario
@@ -72,11 +71,10 @@ class Redistributor:
         if start_s + epoch_s / 2 < (remaining.end_s if remaining.routes else state.next_solve_s):
             return None
         # Solve from the state that the flows already under way will leave.
-        held_counts = apply_transfers(snapshot, packed.transfers).held_counts
-        held_counts = np.maximum(held_counts + remaining.get_count_changes(*held_counts.shape), 0)
+        transfers = np.concatenate([packed.transfers, remaining.list_transfers()])
         levels_wh = snapshot.levels_wh - compute_radio_energy(self._world, packed.hops)
         levels_wh -= self.compute_plan_energy(remaining)
-        snapshot = replace(snapshot, held_counts=held_counts, levels_wh=levels_wh)
+        snapshot = replace(apply_transfers(snapshot, transfers), levels_wh=levels_wh)
         return self.solve(snapshot, state, draft, start_s)
 
     def solve(
@@ -112,11 +110,10 @@ class Redistributor:
             limits = np.maximum(floor_count - snapshot.held_counts, 0)[..., None]
             counts = np.diff(np.minimum(demand.request_counts.cumsum(2), limits), prepend=0)
             demand = replace(demand, request_counts=counts)
-        plan = self._fit_energy_budget(
-            self.router.solve(demand, routing, start_s, end_s), snapshot, state
-        )
+        plan = self.router.solve(demand, routing, start_s, end_s)
+        plan = self._fit_energy_budget(plan, snapshot, state)
         backoff_count = min(max(2 * state.backoff_count, 1), TUNING.max_backoff_interval_count)
-        state.backoff_count = float(backoff_count * (plan.is_empty and not state.adopted_flows))
+        state.backoff_count = float(backoff_count * plan.is_empty)
         state.next_solve_s = plan.is_empty * (start_s + state.backoff_count * interval_s)
         if demand.is_empty:
             return None
@@ -211,13 +208,9 @@ class Redistributor:
 
     def compute_plan_energy(self, plan: FlowPlan) -> FloatArray:
         """Return the watt-hours that the plan's routes cost each satellite."""
-        tile_counts = np.repeat(
-            [route.tile_count for route in plan.routes],
-            np.array([len(route.contacts) for route in plan.routes], int),
-        )
-        rows = self._get_contact_rows(
-            [route.contacts for route in plan.routes], plan.look_ahead_end_s
-        )
+        paths = [route.contacts for route in plan.routes]
+        rows = self._get_contact_rows(paths, plan.look_ahead_end_s)
+        tile_counts = np.array([route.tile_count for route in plan.routes for _ in route.contacts])
         durations_s = tile_counts * 8 * self._scenario.data.tile_bytes / rows["rate_bps"]
         return sum_radio_energy(self._world, rows["source"], rows["target"], durations_s)
 
@@ -234,8 +227,6 @@ class Redistributor:
         indices = contacts.get_overlapping(start_s, end_s)
         rows = contacts.rows[indices]
         is_used = (rows["source"] == snapshot.leader) | np.isin(rows["target"], draft.standbys)
-        reports = draft.hops[draft.hops["kind"] == HopKind.REDUCE]  # They lead the other way.
-        is_used &= ~np.isin(indices, reports["contact"])
         hops = np.zeros(is_used.sum(), state.reserved_hops.dtype)
         hops["contact"], hops["start_s"], hops["end_s"] = indices[is_used], start_s, end_s
         return replace(state, reserved_hops=np.concatenate((state.reserved_hops, hops)))

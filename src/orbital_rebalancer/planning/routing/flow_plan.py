@@ -1,12 +1,14 @@
 """The result of a solve: routes over contacts, without times."""
 
 import zlib
+from operator import attrgetter
 from typing import Self
 
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.records.arrays import TRANSFER
 
 
 class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -38,13 +40,9 @@ class FlowPlan(msgspec.Struct, frozen=True, kw_only=True):
         """Whether there is no route."""
         return not self.routes
 
-    def get_count_changes(self, satellite_count: int, class_count: int) -> IntArray:
-        """Return the change of the held counts if every route is completed."""
-        changes = np.zeros((satellite_count, class_count), np.int64)
-        for route in self.routes:
-            changes[route.source, route.class_index] -= route.tile_count
-            changes[route.target, route.class_index] += route.tile_count
-        return changes
+    def list_transfers(self) -> RecordArray:
+        """Return one TRANSFER row per route."""
+        return np.array(list(map(attrgetter(*TRANSFER.names or ()), self.routes)), TRANSFER)
 
     def to_bytes(self) -> bytes:
         """Serialize the plan."""

@@ -3,7 +3,7 @@
 from typing import Any
 
 import numpy as np
-from scipy.sparse import block_array, csr_array, eye_array, kron, vstack
+from scipy.sparse import block_array, csr_array, eye_array, hstack, kron, vstack
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.routing.network import FlowNetwork
@@ -26,9 +26,7 @@ def build_linear_program(
     """
     arc_count, link_count = len(network.tails), len(network.links.contact)
     class_count, vertex_count = len(classes), network.vertex_count
-    incidence = _build_indicator(network.heads, vertex_count) - _build_indicator(
-        network.tails, vertex_count
-    )
+    heads, tails = (_build_indicator(ends, vertex_count) for ends in (network.heads, network.tails))
 
     def build_segment_columns(segments: Segments, vertex_offset: int) -> csr_array:
         rows = np.searchsorted(classes, segments.classes) * vertex_count + segments.satellites
@@ -40,29 +38,19 @@ def build_linear_program(
     energy_unit_wh = float(energy.data.max(initial=1e-30))
     shared: Any = vstack([eye_array(link_count, arc_count), energy[may_bind] / energy_unit_wh])
     requests, offers = supply_demand
-    blocks: list[list[Any]] = [
-        [
-            kron(eye_array(class_count), incidence, format="csr"),
-            -build_segment_columns(requests, network.delivery_offset),
-            build_segment_columns(offers, 0),
-        ],
-        [kron(csr_array(np.ones((1, class_count))), shared, format="csr"), None, None],
+    conservation: list[Any] = [
+        kron(eye_array(class_count), heads - tails, format="csr"),
+        -build_segment_columns(requests, network.delivery_offset),
+        build_segment_columns(offers, 0),
     ]
+    costs_s = np.tile(network.costs_s, class_count), -requests.values_s, offers.values_s
+    counts = np.tile(network.capacities, class_count), requests.counts, offers.counts
+    limits = network.capacities[:link_count], network.energy_budgets_wh[may_bind] / energy_unit_wh
     return LinearProgram(
-        costs=np.concatenate(
-            [np.tile(network.costs_s, class_count), -requests.values_s, offers.values_s]
-        ),
-        upper_bounds=np.concatenate(
-            [np.tile(network.capacities, class_count), requests.counts, offers.counts], dtype=float
-        ),
-        matrix=block_array(blocks, format="csr"),
-        limits=np.concatenate(
-            [
-                np.zeros(class_count * vertex_count),
-                network.capacities[:link_count],
-                network.energy_budgets_wh[may_bind] / energy_unit_wh,
-            ]
-        ),
+        costs=np.concatenate(costs_s),
+        upper_bounds=np.concatenate(counts, dtype=float),
+        matrix=block_array([conservation, [hstack([shared] * class_count), None, None]]).tocsr(),
+        limits=np.concatenate([np.zeros(class_count * vertex_count), *limits]),
         equality_count=class_count * vertex_count,
     )
 
