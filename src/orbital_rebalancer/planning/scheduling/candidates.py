@@ -15,7 +15,6 @@ from orbital_rebalancer.planning.scheduling.budget import (
 )
 from orbital_rebalancer.planning.scheduling.forest import Forest, ForestSearch
 from orbital_rebalancer.prediction.predictor import Predictor
-from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
 from orbital_rebalancer.training.sampler import compute_expected_samples
@@ -76,14 +75,14 @@ class CandidateBuilder:
         self,
         training: TrainingSettings,
         predictor: Predictor,
-        snapshot: PlannerInput,
+        reserved_wh: FloatArray | float,
         search: ForestSearch,
         budget: EnergyBudget,
         demand: RoundDemand,
     ) -> None:
-        self._predictor, self._snapshot, self._budget = predictor, snapshot, budget
+        self._predictor, self._reserved_wh, self._budget = predictor, reserved_wh, budget
         self.training, self.search, self.demand, world = training, search, demand, search.world
-        self.build_candidate = cache(self._build_candidate)
+        self.build_candidate, snapshot = cache(self._build_candidate), search.snapshot
         self.max_totals = np.minimum(snapshot.held_counts.sum(1), training.sample_limit)
         self.median_tiles_per_s = float(np.median(world.tiles_per_s))
         self.sample_s = demand.cost.sample_cost / self.median_tiles_per_s
@@ -144,7 +143,7 @@ class CandidateBuilder:
 
     def compute_samples(self, totals: IntArray) -> FloatArray:
         """Return the expected samples per satellite and class."""
-        held_counts = self._snapshot.held_counts
+        held_counts = self.search.snapshot.held_counts
         return compute_expected_samples(held_counts, totals, self.training.get_sampler())
 
     def _build_candidate(self, duration_s: float) -> Candidate:
@@ -176,8 +175,8 @@ class CandidateBuilder:
 
     def _compute_affordable_samples(self, forest: Forest) -> FloatArray:
         """Return the samples that the energy up to each report buys after the model traffic."""
-        budget, cost = self._budget, self.demand.cost
+        budget, snapshot, count = self._budget, self.search.snapshot, len(forest.trains)
         end_s = np.where(forest.departures_s > -np.inf, forest.departures_s, forest.deadline_s)
-        spare_wh = budget.compute_spare_energy(self._snapshot, end_s[: len(forest.trains)])
+        spare_wh = budget.compute_spare_energy(snapshot, end_s[:count], self._reserved_wh)
         spare_wh -= compute_radio_energy(self.search.world, forest.hops)
-        return count_samples(cost, spare_wh / np.maximum(budget.sample_wh, 1e-18))
+        return count_samples(self.demand.cost, spare_wh / np.maximum(budget.sample_wh, 1e-18))

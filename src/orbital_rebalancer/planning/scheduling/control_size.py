@@ -32,34 +32,25 @@ HOP_BITS = 8.0 * HOP.itemsize
 NODE_BYTES = PLAN_NODE.itemsize + 4 * 4
 """A satellite's row, and its four offsets into the other tables of a plan."""
 
-
-def _count_open_transfers(snapshot: PlannerInput) -> IntArray:
-    return np.bincount(snapshot.open_transfers.rows["target"], minlength=len(snapshot.silent))
+Counts = IntArray | int
 
 
-def bound_plan_bits(
-    snapshot: PlannerInput, hop_counts: IntArray | int, transfer_counts: IntArray | int
-) -> FloatArray:
-    """Return the size of each satellite's part, if it sends transfer_counts spans."""
+def bound_control_bits(
+    snapshot: PlannerInput, hop_counts: Counts, sent_counts: Counts, received_counts: Counts
+) -> tuple[FloatArray, FloatArray]:
+    """Return the sizes of each satellite's part and report, given its hops and transfers."""
+    open_counts = np.bincount(snapshot.open_transfers.rows["target"], None, len(snapshot.silent))
     range_counts, class_count = snapshot.range_counts, snapshot.held_counts.shape[1]
-    dispatch_counts = transfer_counts + range_counts * (transfer_counts > 0)
+    dispatch_counts = sent_counts + range_counts * (sent_counts > 0)
     count_bytes = np.min_scalar_type(snapshot.held_counts.max(initial=2**8)).itemsize
     tile_count = snapshot.held_counts.sum() + snapshot.missing_counts.sum()
     range_bytes = 2 * np.min_scalar_type(max(tile_count, 2**16)).itemsize
     byte_counts = NODE_BYTES + count_bytes * class_count + range_bytes * range_counts
     byte_counts = byte_counts + DISPATCH.itemsize * dispatch_counts
-    byte_counts += RECEIPT_REQUEST.itemsize * _count_open_transfers(snapshot)
-    return np.asarray(8.0 * byte_counts + HOP_BITS * hop_counts)
-
-
-def bound_report_bits(
-    snapshot: PlannerInput, hop_counts: IntArray | int, transfer_counts: IntArray | int
-) -> FloatArray:
-    """Return the size of each satellite's report, if it receives transfer_counts transfers."""
-    receipt_counts = MAX_RECEIPT_COUNT * (transfer_counts + _count_open_transfers(snapshot))
-    row_counts = snapshot.range_counts + 2 * receipt_counts
-    class_count = snapshot.held_counts.shape[1]
-    return np.asarray(8.0 * (64 + 5 * (class_count + hop_counts) + 16 * row_counts))
+    byte_counts += RECEIPT_REQUEST.itemsize * open_counts
+    row_counts = range_counts + 2 * MAX_RECEIPT_COUNT * (received_counts + open_counts)
+    report_bits = 8.0 * (64 + 5 * (class_count + hop_counts) + 16 * row_counts)
+    return 8.0 * byte_counts + HOP_BITS * hop_counts, report_bits
 
 
 class ControlSize(NamedTuple):
@@ -95,10 +86,7 @@ def reserve_sizes(
     hop_counts = EXPECTED_HOP_COUNT + 2 * transfer_counts
     plans, reports = (
         ControlSize(bits, HEADER_BITS + float(bits[snapshot.silent].sum()))
-        for bits in (
-            bound_plan_bits(snapshot, hop_counts, transfer_counts),
-            bound_report_bits(snapshot, hop_counts, transfer_counts),
-        )
+        for bits in bound_control_bits(snapshot, hop_counts, transfer_counts, transfer_counts)
     )
     return MessageSizes(plans, reports, cost)
 
@@ -118,12 +106,12 @@ def has_control_capacity(
 
     hop_counts = count_rows(hops["source"]) + count_rows(hops["target"])
     plans, reports = (hops[hops["kind"] == kind] for kind in (HopKind.BROADCAST, HopKind.REDUCE))
-    bits = bound_plan_bits(snapshot, hop_counts, count_rows(transfers["source"]))
-    bits += 8 * RECEIPT_REQUEST.itemsize * count_rows(transfers["target"])
+    sent_counts, received_counts = count_rows(transfers["source"]), count_rows(transfers["target"])
+    bits, report_bits = bound_control_bits(snapshot, hop_counts, sent_counts, received_counts)
+    bits += 8 * RECEIPT_REQUEST.itemsize * received_counts
     bits = Tree(plans["source"], plans["target"]).sum_subtrees(bits)
     if (bits + HEADER_BITS + plans["has_model"] * sizes.cost.broadcast_bits > plans["bits"]).any():
         return False
     tree = Tree(reports["target"], reports["source"])
-    bits = bound_report_bits(snapshot, hop_counts, count_rows(transfers["target"]))
-    bits = tree.sum_subtrees(bits) + sizes.cost.count_sum_bits(tree.sum_subtrees(senders))
+    bits = tree.sum_subtrees(report_bits) + sizes.cost.count_sum_bits(tree.sum_subtrees(senders))
     return bool((bits + HEADER_BITS <= reports["bits"]).all())

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
@@ -127,7 +126,7 @@ def draft_round(
     reservation: TransferReservation,
 ) -> RoundDraft | None:
     """Return the best affordable round, or None. previous_s is the last round's duration."""
-    training, cost = scenario.training, demand.cost
+    training, cost, reserved_wh = scenario.training, demand.cost, reservation.energy_wh
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
     demand = demand._replace(transfer_counts=reservation.transfer_counts)
     step_s = 0.0
@@ -140,11 +139,9 @@ def draft_round(
     best, best_time_s, best_share = None, math.inf, 0.0
     is_auto = training.min_participation == "auto"
     demand = demand if is_auto else demand._replace(end_s=math.inf)
-    levels_wh = snapshot.levels_wh - reservation.energy_wh
-    unreserved = msgspec.structs.replace(snapshot, levels_wh=levels_wh)
 
     def build_draft(search: ForestSearch) -> RoundDraft | None:
-        builder = CandidateBuilder(training, predictor, unreserved, search, budget, demand)
+        builder = CandidateBuilder(training, predictor, reserved_wh, search, budget, demand)
         if (candidate := choose_candidate(builder, previous_s)) and is_auto:
             rng = np.random.default_rng([scenario.seed, PARTICIPANT_STREAM, snapshot.epoch])
             samples = builder.compute_samples(candidate.sample_totals)
