@@ -115,3 +115,10 @@ def test_small_stock_cannot_finish_the_job_on_any_processor(contact_s, is_finish
 def test_early_or_late_leader_returns_to_the_path(leader, time_s, expected):
     path = LeaderPath((0, 100, 110), (0, 1, 2), slot_s=10)
     assert path.get_next_handover(leader, time_s) == expected
+
+
+def test_stock_is_handed_over_one_slot_before_its_contact_ends():
+    contacts = connect_pairs([(0, 1)], 0, 200) + connect_station([1], 300)
+    held_counts = 10**5 * np.array([[1, 1, 0]] + [[0, 0, 1]] * 5)
+    path = search_path(contacts, 0, held_counts=held_counts, subnets=SINGLETONS)
+    assert (path.starts_s[-1], path.leaders[-1]) == (180, 1)

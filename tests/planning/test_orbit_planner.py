@@ -14,6 +14,7 @@ from planning.scheduling_worlds import (
     run_epochs,
 )
 
+from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 ORBIT_LEADER = {
@@ -95,6 +96,15 @@ def test_shifts_replace_replay_on_few_tiles():
     _, first, *_, last = run_until(scenario, world, np.full((2, 3), 30), 300)[0]
     assert (first.recipe.replay_share > 0, first.recipe.shifts) == (True, False)
     assert (last.recipe.replay_share, last.recipe.shifts) == (0, True)
+
+
+def test_handover_is_refused_if_the_state_could_miss_the_contact():
+    contacts = connect_pairs([(2, 0)]) + connect_pairs([(0, 1)], 0, 120)
+    scenario, world = build_table_world(2, contacts, ORBIT_LEADER)
+    planner = build_planner(scenario, world, np.full((2, 3), 10000))
+    snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
+    path, leaders = LeaderPath((0, 100), (0, 1), slot_s=10), planner.strategy.leaders
+    assert [leaders.choose_successor(snapshot, path, end_s, 5) for end_s in (103, 116)] == [1, None]
 
 
 def test_drained_leader_hands_over_to_its_most_charged_neighbor():

@@ -252,8 +252,10 @@ def _hand_over(
     count, slot_s = len(progress), timeline.bounds_s[1] - timeline.bounds_s[0]
     links = timeline.graph[slot * count : (slot + 1) * count].tocoo()
     own_values = _compute_values(model, progress, stocks)
-    edges = np.flatnonzero(own_values[links.col % count] > own_values[links.row])
-    sources, targets, rates_bps = links.col[edges] % count, links.row[edges], links.data[edges]
+    sources, targets, later = links.col % count, links.row, timeline.labels[: slot + 2][-1]
+    # A handover may be late, so its ends must still be connected in the next slot.
+    is_useful = (own_values[sources] > own_values[targets]) & (later[sources] == later[targets])
+    sources, targets, rates_bps = sources[is_useful], targets[is_useful], links.data[is_useful]
     carried = stocks[sources]
     if model.subnets is not None:
         history = timeline.labels[max(slot - HISTORY_SLOT_COUNT, 0) : slot]
