@@ -94,7 +94,7 @@ def test_forecast_without_a_downlink_is_infeasible():
     [
         (4, {}, 7),
         (4, {"is_baseline": True}, 7),
-        (1, {}, 7),
+        (1, {}, 6),
         (1, {"is_baseline": True}, 4),
         (4, {"max_epoch_count": 2}, 2),
     ],

@@ -28,7 +28,7 @@ from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 MAX_EPOCH_COUNT = 160
 MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
-SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.0, 4.5
+SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.5, 4.5
 """An epoch that reaches under half of the fleet counts as this many hops per satellite."""
 SLOT_SATELLITE_COUNT = 800
 """A baseline of this many satellites solves once per router slot, and a smaller one more often."""

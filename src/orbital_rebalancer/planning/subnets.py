@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 import numpy as np
-from scipy.sparse import csc_array, csr_array
+from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
@@ -27,5 +27,6 @@ def find_subnets(world: World) -> IntArray:
 
 def sum_groups(groups: IntArray, values: FloatArray | IntArray) -> FloatArray:
     """Return the sum of the rows of values for each index in groups."""
-    members = csc_array((np.ones(len(groups)), groups, np.arange(len(groups) + 1)))
-    return np.asarray(members @ values)
+    column_count = values.shape[1]
+    cells = (column_count * groups[:, None] + np.arange(column_count)).ravel()
+    return np.asarray(np.bincount(cells, values.ravel()).reshape(-1, column_count), np.float64)

@@ -79,6 +79,7 @@ def plan_supply(
     for groups in find_subnets(world), np.arange(world.satellite_count):
         group_counts, group_draws = sum_groups(groups, counts), sum_groups(groups, draws)
         is_short = (group_draws[:, 1:] >= group_counts + 1) & counts[forest.members].any(0)
+        is_short &= np.isin(np.arange(len(is_short)), groups[forest.members])[:, None]
         requests = sorted(rank_request(*cell) for cell in np.argwhere(is_short).tolist())
         while requests and len(routes) < MAX_ROUTE_COUNT:
             _, group, class_index = heapq.heappop(requests)
