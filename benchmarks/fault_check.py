@@ -29,6 +29,7 @@ from fault_job import BUNDLE_KINDS, Job, JobEndedError, Store, send_signal, susp
 from fault_runs import check_run, parse_case_arguments, read_last_message
 
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.log import Finish, decode_log_record
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -177,6 +178,9 @@ def corrupt_newest_segment(job: Job, store: Path) -> bool:
     if path is None or not (data := path.read_bytes()):
         return False
     held = set(job.audit.read_store(store).tolist())
+    job.follow_log()
+    if isinstance(decode_log_record(job.audit.payloads[-1]), Finish):
+        return False  # the run may already have verified this store
     path.write_bytes(bytes([data[0] ^ 0xFF]) + data[1:])
     if not (destroyed := held.difference(job.audit.read_store(store).tolist())):
         path.write_bytes(data)  # the journal lacks the tile, or it was already damaged
