@@ -103,9 +103,6 @@ Shortly before, a replan at 600 satellites took at most 0.35 s at p99 in five re
 after its solve. Delivery took 1.17 and 1.30 times the maximum-flow bound. Beside the default rounds it took **2.68 times**, against a goal of
 1.6, and beside `fedavgm`'s 1.61 times.
 
-## What remains
-- If the trainers or their tiles keep changing, passes over few tiles go uncounted. #5, #6, #25 and #27 train over 2,000 rounds.
-- One scarce class is averaged away by the predictor. #27 took 2,293 s against a forecast of 513 s.
-- A lease returns to the ground only when the cohort's tiles are exhausted or a class is lost.
-- The search plans for the predicted end. It does not see that a slightly longer job would miss a pass.
-- `planning/` is larger than before, because leading from orbit added more than the search removed.
+## What came next
+[random-jobs.md](random-jobs.md) has the causes of those losses. It replaces the margins for a lease, `multi_pass_ratio` and the count of
+passes, and makes the travelling tiles a candidate of the search.

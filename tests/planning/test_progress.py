@@ -44,6 +44,13 @@ def test_the_first_estimate_is_the_prediction_with_an_interval():
     assert 0.45 * ROUNDS < estimate.low < ROUNDS < estimate.high < 2.1 * ROUNDS
 
 
+def test_rounds_without_predicted_progress_leave_the_whole_job_ahead():
+    state = ProgressState()
+    for accuracy in 0.1, 0.2, 0.3, 0.35:
+        state = record_accuracy(record_progress(state, 1e10), accuracy, TARGET)
+    assert estimate_remaining_progress(PREDICTOR, state).median == pytest.approx(1)
+
+
 def test_a_forecast_adds_the_reciprocal_rounds_and_ends_at_zero():
     state = record_progress(record_progress(ProgressState(), 2), 4)
     assert estimate_remaining_progress(PREDICTOR, state).median == 0.25

@@ -23,6 +23,7 @@ from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.prediction.progress import ProgressState
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
 
@@ -153,6 +154,36 @@ def test_tiles_that_travel_with_the_leader_count_for_its_lease():
         decide_first(scenario, build_world(scenario), build_shard_counts(600)).action.target_name
         == STOCK
     )
+
+
+@pytest.mark.parametrize(("finish_ratio", "keeps_stock"), [(0.5, True), (2, False)])
+def test_tiles_travel_with_the_leader_only_if_that_beats_moving_none(finish_ratio, keeps_stock):
+    planner = build_planner(*build_walker_case(AUTO | {"training.aggregator": "orbit"}))
+    snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
+    state = planner.restore_state(snapshot)
+    finish_s = finish_ratio * planner.strategy.decide(snapshot, state).unmoved_s
+    state.path = msgspec.structs.replace(
+        state.path, stock_count=500.0, finish_s=finish_s, unmoved_finish_s=10 * finish_s
+    )
+    planner.strategy.review_decision(snapshot, state)
+    planner.strategy.review_decision(msgspec.structs.replace(snapshot, time_s=4.0), state)
+    assert bool(state.path.stock_count) == bool(state.supply_reason) == keeps_stock
+
+
+@pytest.mark.parametrize(("progress", "trainer_count"), [(0.9, 1), (1.1, 0)])
+def test_a_leader_with_a_stock_waits_for_a_long_absent_class_after_the_predicted_end(
+    progress, trainer_count
+):
+    overrides = {"training.aggregator": "orbit", "training.target_accuracy": 0.85}
+    case = build_table_world(2, connect_pairs([(2, 0)]), AUTO | overrides)
+    planner = build_planner(*case, [[5000] * 9 + [0], [0] * 9 + [5000]])
+    snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), leader=0)
+    state = planner.restore_state(snapshot)
+    state.adopt_decision(planner.strategy.decide(snapshot, state), 0.0)
+    state.path = msgspec.structs.replace(state.path, stock_count=500.0)
+    state.progress, state.missed_progress = ProgressState(progress), (0.0,) * 9 + (0.3,)
+    draft, _ = planner._draft_epoch(snapshot, msgspec.structs.replace(state, is_training=True))
+    assert len(draft.training) == trainer_count
 
 
 def test_a_few_selected_trainers_hold_every_class():

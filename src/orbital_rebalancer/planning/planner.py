@@ -290,7 +290,7 @@ class Planner:
             return False
         after = replace(state, predicted_rounds=draft.predicted_rounds)
         is_sampled = (draft.sample_totals @ snapshot.held_counts)[snapshot.held_counts.any(0)] > 0
-        if snapshot.leader is None or not state.path.stock_count:
+        if snapshot.leader is None or not state.path.stock_count or state.overrun > 1:
             after.record_round(draft, snapshot, self._training.target_accuracy)
         elif is_sampled.mean() < MIN_STOCK_CLASS_SHARE:
             return True

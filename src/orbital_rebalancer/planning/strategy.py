@@ -117,6 +117,8 @@ class Strategy:
             state.review_s = start_s + is_in_orbit * self.charge_planning(True)
         if state.pending_decision and state.review_s <= start_s:
             state.adopt_decision(state.pending_decision, start_s)
+        if state.decision.action.is_in_orbit and state.path.stock_count and not state.supply_reason:
+            self._review_stock(snapshot, state)
 
     def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
         """Search, and search again over a longer timeline if the result far outlasts the first."""
@@ -302,8 +304,14 @@ class Strategy:
             snapshot, state.path, predictor, demand, state.remaining_progress
         )
         state.path = msgspec.structs.replace(path, uplink_s=uplink_s)
-        if state.path.unmoved_finish_s < np.inf and not state.supply_reason:
-            tile_ratio = self._scenario.data.tile_bytes / self._scenario.training.model_bytes
-            tile_wh = float(self.budget.leaf_wh.mean()) * tile_ratio
-            algorithm = self._options[True][index].recipe.algorithm
-            state.supply_reason = explain_supply(snapshot, state.path, algorithm, tile_wh)
+
+    def _review_stock(self, snapshot: PlannerInput, state: PlannerState) -> None:
+        """Let tiles travel with the leader only if that beats the best action without a move."""
+        decision = state.decision
+        if state.path.finish_s > (decision.search_s or 0) + decision.unmoved_s:
+            state.path = msgspec.structs.replace(state.path, stock_count=0.0, supply_s=0.0)
+            return
+        tile_ratio = self._scenario.data.tile_bytes / self._scenario.training.model_bytes
+        tile_wh = float(self.budget.leaf_wh.mean()) * tile_ratio
+        algorithm = self.get_option(decision.action).recipe.algorithm
+        state.supply_reason = explain_supply(snapshot, state.path, algorithm, tile_wh)

@@ -23,6 +23,9 @@ MAX_MISSED_PROGRESS = 0.25
 MAX_RECALL = 0.9
 """The mean recall that is assumed for the classes that do train."""
 
+MIN_CURVE_PROGRESS = 1e-3
+"""Rounds on too few tiles for the target raise the accuracy at first, with almost no progress."""
+
 SMOOTHING_SHARE = 0.1
 """The accuracy is averaged over about this share of the rounds so far."""
 
@@ -115,7 +118,7 @@ def estimate_remaining_progress(predictor: Predictor, state: ProgressState) -> E
     model = (
         predictor.error_model if isinstance(predictor, BuiltinPredictor) else GENERIC_ERROR_MODEL
     )
-    if state.evaluated_count == 0:
+    if state.evaluated_progress < MIN_CURVE_PROGRESS:
         ends = np.exp([0, -model.log_half_width, model.log_half_width])
         return Estimate(*np.maximum(ends - state.progress, 0.0).tolist())
     ends = _estimate_final_progress(model, state)
