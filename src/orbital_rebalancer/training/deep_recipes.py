@@ -52,13 +52,14 @@ KFAC_SETTINGS = {
 }
 FINE_TUNING_SETTINGS = {
     "scales_outputs": True,
-    "server_learning_rate": 0.22,
-    "max_loss_decrease": 0.7,
+    "server_learning_rate": 0.8,
+    "max_relative_step": 0.04,
+    "max_loss_decrease": 1.2,
     "weight_decay": 0.0,
     "rate_decay": 0.1,
     "rate_decay_power": 1.0,
-    "last_layer_ratio": 1.2,
-    "vector_ratio": 0.01,
+    "last_layer_ratio": 0.3,
+    "vector_ratio": 0.002,
     "output_power": 0.55,
     "input_damping": 0.015,
     "output_damping": 0.03,
