@@ -74,7 +74,6 @@ def test_update_equals_the_local_one(failure):
             assert np.array_equal(result.update.packed, expected.update.packed)
             client_state = result.client_state
     assert len(local_calls) == (2 if failure else 0)
-    assert workers.get_update_count() == (2 if failure else 5)
 
 
 @pytest.mark.parametrize("failure", [None, kill_process])

@@ -18,7 +18,9 @@ class SharedCounters:
         self.transitions = allocate_counters(endpoint_count)
         """Per endpoint. Odd while a satellite handles events, or while a coordinator leads."""
         self.failures = allocate_counters(endpoint_count)
-        """Per endpoint, the unscheduled faults since it last trained or saw a new epoch."""
+        """Per endpoint, the unscheduled faults since it last made progress."""
+        self.has_unfinished_training = allocate_counters(endpoint_count)
+        """Per satellite. SatelliteProgress writes it."""
         self.exclusions = allocate_counters(host_count)
         """Per host. Odd while the leader leaves the host out. A change ends older connections."""
         self.launcher_ticks = allocate_counters(2)

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import os
 import signal
+import socket
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -152,7 +153,13 @@ class Launcher:
     def _start_services(self) -> None:
         host, timeout_s = self._host, self._settings.failure_timeout_s
 
-        def start_service(service: Task) -> None:
+        def start_service(
+            name: str,
+            function: Callable[[], None],
+            timeouts_s: tuple[float, float],
+            sockets: Sequence[socket.socket] = (),
+        ) -> None:
+            service = Task(name, function, *timeouts_s, sockets, lambda: self._progress.epoch)
             self._services.append(service)
             self._supervisor.watch_task(service, handle_outcome)
 
@@ -162,19 +169,16 @@ class Launcher:
 
         gauge_path = host.directory.root / GAUGE_FILE_NAME
         function = partial(sync_history_forever, host.directory.history, gauge_path)
-        start_service(
-            Task("the history sync", function, timeout_s, DISK_TIMEOUT_FACTOR * timeout_s)
-        )
+        start_service("the history sync", function, (timeout_s, DISK_TIMEOUT_FACTOR * timeout_s))
         if (workers := host.workers) is not None:
             timeouts_s = timeout_s, self._settings.stall_timeout_s
             for index in range(workers.worker_count):
                 function = partial(workers.serve_forever, index, *timeouts_s)
-                name, sockets = f"model worker {index}", [workers.listener]
-                start_service(Task(name, function, *timeouts_s, sockets, workers.get_update_count))
+                start_service(f"model worker {index}", function, timeouts_s, [workers.listener])
         if host.topology.host_count > 1:
             function = partial(send_heartbeats_forever, host, os.getpid())
             timeout_s *= STOPPED_TIMEOUT_SHARE
-            start_service(Task("the heartbeat service", function, timeout_s, timeout_s))
+            start_service("the heartbeat service", function, (timeout_s, timeout_s))
 
     async def _hand_over_history(self) -> None:
         """Verify the local stores for `check`, and serve the history until host 0 has it."""

@@ -97,12 +97,6 @@ def _receive_message(connection: socket.socket) -> tuple[bytes, bytes]:
     return header, tensor
 
 
-def _decode_result(header: bytes, tensor: bytes) -> ClientResult:
-    reply = _REPLY_DECODER.decode(header)
-    update = msgspec.structs.replace(reply.update, packed=np.frombuffer(tensor, np.uint8))
-    return ClientResult(update, reply.checksum, decode_tensors(reply.client_state), reply.errors)
-
-
 def count_model_workers(model: Model) -> int:
     """Return the number of workers on this host, which is 0 for a small NumPy model."""
     if model.layout.size <= MAX_INLINE_PARAMETER_COUNT and isinstance(model, Network):
@@ -127,12 +121,7 @@ class ModelWorkers:
         self.transitions = allocate_counters(worker_count)
         """Per worker. Odd while it serves a request."""
         self._polled_transitions = self.transitions.tolist()
-        self._update_counts = allocate_counters(1)
         self._decoded: tuple[Recipe, bytes, Broadcast] | None = None
-
-    def get_update_count(self) -> int:
-        """Return the updates that callers have obtained. Concurrent ones may count as one."""
-        return self._update_counts[0]
 
     def poll_activity(self) -> bool:
         """Return whether a worker has served a request at any time since the previous call."""
@@ -154,11 +143,12 @@ class ModelWorkers:
         rng_state = json.dumps(rng.bit_generator.state)
         request = _UpdateRequest(recipe, tiles, labels, rng_state, encode_tensors(client_state))
         if (message := self._start_request(request, broadcast.data)()) is None:
-            result = compute_locally(model, recipe, broadcast, tiles, labels, rng, client_state)
-        else:
-            result = _decode_result(*message)
-        self._update_counts[0] += 1
-        return result
+            return compute_locally(model, recipe, broadcast, tiles, labels, rng, client_state)
+        reply = _REPLY_DECODER.decode(message[0])
+        update = msgspec.structs.replace(reply.update, packed=np.frombuffer(message[1], np.uint8))
+        return ClientResult(
+            update, reply.checksum, decode_tensors(reply.client_state), reply.errors
+        )
 
     def evaluate(self, parameters: Float32Array) -> FloatArray:
         """Return the result of Trainer.evaluate on the validation tiles."""

@@ -36,6 +36,7 @@ from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults,
 from orbital_rebalancer.runtime.gauge_file import GaugeFile
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.satellite_progress import SatelliteProgress
 from orbital_rebalancer.runtime.shared_arrays import share_array
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
 from orbital_rebalancer.storage.disk import DirectoryDisk
@@ -63,6 +64,7 @@ class SatelliteProcess:
         self._host = host
         self._satellite = satellite
         self._control = control
+        self._progress = SatelliteProgress(host.counters, satellite)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
         self._disk, self._store = self._recover_store(is_fresh)
@@ -146,11 +148,11 @@ class SatelliteProcess:
             os.sched_yield()  # relays go first, and training starts a new time slice
         elif self._queue is None:
             self._dispatch_while(self._links.has_unsent_bytes, SEND_WAIT_S)
-        if self._queue is None:
-            self._executor.train()
-        else:
-            self._train_in_order(self._queue)
-        self._host.counters.failures[self._satellite] = 0
+        with self._progress.track_training():
+            if self._queue is None:
+                self._executor.train()
+            else:
+                self._train_in_order(self._queue)
         self._flush_buffers()
         self._trim_heap()
 
@@ -217,8 +219,14 @@ class SatelliteProcess:
             self._load_faults()
         if event.tag < self._armed_tag and not is_call:
             return  # it waited in the socket while this satellite was down
+        machine = self._executor.machine
+        is_new_plan = isinstance(event, PlanMessage) and event.tag > machine.tag
+        previous_tag, was_executing = machine.tag, machine.is_executing
         self._executor.handle_event(event)
         self._flush_buffers()
+        is_new_plan |= is_call and machine.tag > previous_tag  # a leader's own plan
+        if (is_new_plan or was_executing) and not machine.is_executing:
+            self._progress.add_completed_plan()
         self._needs_trim = self._trims_heap and (self._needs_trim or not is_call)
 
     def _flush_buffers(self) -> None:
