@@ -145,5 +145,9 @@ With a handover from a leader that has less than a tenth of the median spare ene
 That rule was first put into the simulator, where it could hide a stall of the product. The planner now relieves a
 drained leader itself, and the simulator's copy is gone.
 
-After the changes in `resume-under-a-lease.md` and `last-copies.md`, the 1,600 new seeds from
-3,300,000 to 3,300,599 and from 3,301,000 to 3,301,999 passed.
+After the changes in `resume-under-a-lease.md` and `last-copies.md`, 4,298 of 4,300 new seeds between
+3,300,000 and 3,305,199 passed, on several commits. The other two, 3304615 and 3304699, are in the table of bugs. After
+their fixes, the 2,600 seeds 3,306,000 to 3,307,499 and 3,308,000 to 3,309,099 passed.
+
+**Not fixed:** with an allowance of 130 Wh instead of 190 Wh in the ground-led low-energy jobs, 1 of 150 seeds (561) did not
+restore 94 tiles within 30 epochs, while the policy's moves went on. That setting was only tried to get more refusals.

@@ -37,7 +37,7 @@ by one.
 |---|---|
 | Before | 40 of 66 |
 | With the first five fixes | 1 of 330, which showed the sixth cause |
-| With all nine | 0 of 199, including that seed |
+| With all nine | 0 of 265, including that seed |
 
 The last three causes were found by reading, and each has a directed test. The in-process disk has its own
 corruption, so the harness leaves that kind out.
