@@ -10,6 +10,18 @@ cause, which concerned only `hot_spot` and `ground_track`.
 Unless stated, figures are link-free rounds of `patch_cnn` on EuroSAT to 0.80 with `shards`, as geometric means over 8 to
 16 seeds from 100. Their standard error is 2 to 4%. "Large" rounds have 100 satellites × 90 samples, and "small" ones 65 × 25.
 
+## Result
+
+These are real runs of `planned` on seeds 120 to 129 with varied start times, and all pass `check`. They have 1,000 tiles a satellite, except
+for `ground_track`. No tile moves, and `none` gave the same times on three of the seeds. The earlier figures are from seeds from 200.
+
+| Time (s) | `ocean` | `dirichlet` | `shards` | `iid` | `hot_spot` | `ground_track` | `sparse` | `low_energy` |
+|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 22 | 22 | 21 | 21 | 21 | 21 | 25 | 28 |
+| Before both changes | 23 | 23 | 23 | 23 | 26 | 24 | 28 | 30 |
+| **After** | 18.9 | 18.5 | 19.6 | 19.6 | 19.3 | 19.9 | 24.6 | 23.8 |
+| Its slowest seed | 20.9 | 19.8 | 23.9 | 22.4 | 22.6 | 24.1 | 27.4 | 26.4 |
+
 ## One change at a time
 
 | Change | Large | Small |

@@ -130,4 +130,5 @@ A round is 14% shorter, so this gains 13% and 7% by itself. `one_station` has on
 average out less: 13 bits took 70 rounds and 201 s, and 18 bits 65 rounds and 205 s (six seeds).
 
 The width is still fixed for the job. A much larger round can exhaust a rare class: `ground_track` has a weight of 10 at 256 samples a
-satellite. Its updates are then unbiased, but coarser than the rule intends.
+satellite. Its updates are then unbiased, but coarser than the rule intends. With 100 × 256 samples to 0.85, that cost nothing: 19.4 rounds at
+12 bits and 19.8 at 18 (three seeds). `orbit.toml` went from 14 bits to 13, and from 1,115 s to 1,101 s (eight seeds).
