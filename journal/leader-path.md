@@ -10,6 +10,8 @@ A leading satellite is node `satellite_count`, joined to its host by a loopback 
 therefore needed no second implementation. The step takes the place of the ground's round overhead.
 
 ## The path
+This section and the next describe the first design. [The second](#the-second-design-for-rings) keeps its structure.
+
 `planning/leader_path.py` runs a dynamic program over at most 250 slots, with one label per satellite. A label holds the
 progress, a moving average of each class's presence, and the leader's stock of tiles. One label cannot represent the
 trade between progress and stock, so labels are ranked by progress + 2 × the filled share of the stock.
@@ -57,9 +59,88 @@ request with the fewest tiles per draw from the nearest member that has clearly 
 - Passing members hold few tiles, so the predictor took their rounds for heavy reuse, with up to 80 times the rounds.
   They are now rated with the leader's stock.
 
-Tiles do not travel ahead of the leader through satellites that it cannot reach. Every satellite that acts must report
-within its epoch, so that would need epochs of half an hour. `rings` is therefore bound by the cross-plane contacts of
-one path, and some seeds offer no path under 3,500 s. A discarded prototype that flooded its plan took 2,700 s.
+## The second design, for `rings`
+The design above took 4,752 s in `rings`, against a limit of 3,300 s. In this section, link-free times include the last
+downlink. *In-process* runs use the whole protocol in one process, with 1,600 to 2,800 tiles a satellite and without
+`check`. All have the benchmark's start times. Times follow the ground passes, so a mean of 24 to 36 seeds still varies
+by about 4% between equivalent versions.
+
+### Where the time went
+Arithmetic means of in-process runs:
+
+| Part | First design (24 seeds) | With the [reuse rule](scarce-tiles.md) | Present design (24 other seeds) |
+|---|---|---|---|
+| Waiting for the lease | 23 | 23 | 75 |
+| Until the leader's ring has 50 tiles of each class | 2,548 | 2,539 | 1,793 |
+| From then to the first good version | 1,092 | 727 | 678 |
+| From then to the third consecutive one | 201 | 123 | 82 |
+| Of all that, handovers | 298 | 255 | 202 |
+| Samples in rounds without; with all classes | 8,800; 45,300 | 9,000; 35,100 | 19,200; 30,100 |
+| Tiles a second between planes, while another plane is in reach | 4.6 | 4.4 | 7.2 |
+
+One cross-plane link carries 6.5 tiles a second, and a ring's link 4.9. A ring's links close for 30 s of every 270 s, so
+a leader reaches 13 of its 25 satellites on average. The stock belonged to one satellite, so the search avoided moving it.
+
+### Bounds
+With unlimited links, 600 s of training after the classes have met, and the next downlink (16 seeds):
+
+| Design | Bound |
+|---|---|
+| One leader path that carries all tiles | 1,910 |
+| Orders and tiles are flooded, also where the leader is not | 1,710 |
+
+Sending tiles ahead of the leader's reach would gain 10%, and nothing in half of the seeds. It needs a second ownership
+protocol, so it was not built.
+
+### What changed
+- **Subnets.** The stock belongs to the satellites that persistent links join, and a handover among them keeps it.
+- **A limit on progress.** Progress converges to a limit that follows from the tiles of each class. The formula is a rough
+  fit to the trials in [scarce-tiles.md](scarce-tiles.md): nine classes reach about 0.6, eight 0.4, and ten need about 70
+  tiles each to reach 1.
+- **Subnets are supplied first,** with the class that they lack most as a whole. Tiles for later subnets move only forward.
+- **Handovers go to neighbors,** end one slot before their contact does, and are refused without twice their link time.
+
+Each row changes one thing. They were measured on different intermediate versions, so compare only within a row.
+
+| Change (link-free unless stated) | With; without |
+|---|---|
+| The limit on progress, instead of the recency model (24 seeds) | 2,518; 2,921 |
+| Subnets are supplied first (25 seeds, with the beam search below) | 2,499; 2,762 |
+| Handovers only to neighbors (`sparse`, `none`, 10 seeds) | 1,310; 1,493 |
+| The spare slot before a contact ends (in-process, 24 seeds) | 2,554; 3,122 |
+| 500 instead of 250 slots (35 seeds). 400 was chosen. | 2,384; 2,500 |
+| One threshold instead of the recency rule below (36 seeds) | 2,292; 2,431 |
+
+In one `pairwise` run, a handover at the very end of a contact missed it, and the state travelled for 4,000 s. The first
+fix refused such handovers, but the path still planned them, so the stock crossed and the leader did not. That cost
+22% in `rings`, and was found only on fresh seeds: the spare slot had been removed after a test on `pairwise` alone.
+
+### What did not help
+| Option | With; without |
+|---|---|
+| A beam search over contracted subnets, and a second search for the leaders in them (35 seeds) | 2,615; 2,654 for one label per satellite. It took 250 more lines. |
+| There, 33 labels per subnet instead of one (24 seeds) | about 2,500; 2,591 |
+| A lower priority for classes that the path will meet again (25 seeds) | 2,499; 2,582 |
+| Idle epochs of 45 s that outlast a ring's gaps, and rating members with the subnet's stock (36 seeds) | 2,292; 2,294 |
+| Discounting short contacts and the tiles of passing subnets (35 seeds) | 2,500; 2,449. The beam search needed it: 2,615; 3,087. |
+| Not lending scarce tiles to passing subnets, which sometimes leave with them (in-process, 24 seeds) | 2,550; 2,554 |
+| Dividing the stock by the predicted progress instead of by time (likewise) | 2,514; 2,550 |
+| Planning for 15% more progress | 2,346; 2,292. `pairwise` 6,840; 6,410. `sparse` 1,134; 1,180. |
+| Twice the stock (`pairwise`, 36 seeds) | 6,959; 6,798, for 21% more energy |
+| Sending three instead of five checkpoint intervals to a pass (`pairwise`, in-process, 12 seeds) | 7,532; 7,464 |
+
+### When to take a stock
+The margin was a quarter. With `links.cross_plane_share = 0.1`, a stock is predicted to save 14% but saves 38% (425
+against 691, 14 seeds). Without any margin, `sparse` gained 2% for twice the energy (in-process, 1,273 against 1,296), and
+one job with 200 MB tiles on 10 Mbit/s links took four times as long. The margin is now a tenth.
+
+`pairwise` stays near one orbit. A pair draws 3.3 samples a second, so 17,000 samples take 5,100 s, and a run that misses
+the passes near 6,000 s waits 2,000 to 4,000 s for the next.
+
+### A drained leader
+The path averages a battery over its whole span, so a leader on slow links could drain and then idle. It now hands over
+to its most charged neighbor. With `training.aggregator = "orbit"`, two random jobs went from 29,956 to 13,937 s and from
+1,161 to 872 s. Under the defaults, 115 random jobs did not change in the mean (1.003), and one took 1.46 times as long.
 
 ## Waiting for starved classes
 Training pauses if the classes that recent rounds lacked make up a given share. The first version used a low share for
@@ -74,8 +155,10 @@ every policy. It helped `planned` a little and made `none` up to five times slow
 | 75% | | 11,700 | |
 | Never | 20,300 | over 14,100 | 3,156 (512) |
 
-`none` has two seeds and `planned` six. The share is now 75%, or 35% with a stock. With a stock, one class that has been
-absent for about 40% of the job also suffices: a small fleet with fast processors otherwise ran hundreds of useless rounds.
+`none` has two seeds and `planned` six. The share was then 75%, or 35% with a stock. That rule and its state are now
+deleted, since the planner also skips rounds that it predicts to be nearly useless. `none` went from 10,300 to 11,200 s in
+`rings` and from 27,500 to 26,600 s in `pairwise` (nine seeds each), both within the noise. With a stock, a round now needs
+65% of the classes. Applying the general rule there instead took 2,506 against 2,292 s.
 
 ## Reaching the ground
 In a real `pairwise` run, the pass at 6,000 s carried 23 checkpoints that were thousands of seconds old, and the good

@@ -60,4 +60,4 @@ Samples that 8 × 300 still needs after earlier rounds on a part of the classes 
 | Four | | 18,600 | | |
 
 Such rounds never did harm, and with eight or nine classes they do half of the job. Before the rule they gained nothing.
-[leader-path.md](leader-path.md#the-stock) uses these figures.
+[leader-path.md](leader-path.md#what-changed) uses these figures.

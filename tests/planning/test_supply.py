@@ -18,7 +18,7 @@ CONTACTS = [
     *connect_pairs([(4, 5)], 730),
     *connect_pairs([(2, 3)], 0, 200),
 ]
-PATH = LeaderPath((0, 190, 300), (2, 3, 5), milestones_s=(400, 700, 1000), stock_count=600)
+PATH = LeaderPath((0, 190, 300), (2, 3, 5), finish_s=4000, stock_count=600)
 
 
 def build_case(held_counts):
@@ -44,7 +44,7 @@ def test_link_to_the_next_subnet_carries_the_class_that_it_lacks_as_a_whole():
     assert changes[3:, 1].sum() >= 50
 
 
-def test_stock_spreads_in_the_next_subnet_and_does_not_return():
+def test_stock_spreads_in_the_next_subnet_and_returns_only_for_training():
     changes = count_changes([[0, 0], [0, 0], [0, 0], [300, 300], [0, 0], [0, 0]])
-    assert not changes[:3].any()
+    assert (changes[:3].sum(0) <= 15).all()  # The first subnet draws 2.5% of the samples.
     assert changes[4].all()

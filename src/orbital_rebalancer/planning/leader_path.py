@@ -31,8 +31,6 @@ HANDOVER_COST_RATIO = 3.0
 ABSENT_RATIO = 0.04
 """Added to each class's multiple of scarce_tile_count, since the others teach shared features."""
 
-MILESTONE_COUNT = 9
-
 HISTORY_SLOT_COUNT = 32
 """Another subnet receives the stock in those of the last slots in which it was connected."""
 
@@ -47,12 +45,10 @@ class LeaderPath(msgspec.Struct, frozen=True):
     slot_s: float = 0.0
     state_bits: float = 0.0
     """The size of a handover."""
-    milestones_s: tuple[float, ...] = ()
-    """The times that divide the remaining progress into equal parts."""
     stock_count: float = 0.0
     """Tiles of each class that should travel with the leader."""
     supply_s: float = 0.0
-    """With a stock: the longest round. Tiles are routed and change owners once an epoch."""
+    """With a stock: the longest epoch. Tiles are routed and change owners once in each."""
     search_s: float | None = None
     ready_s: float = 0.0
     expiry_s: float = 0.0
@@ -125,7 +121,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     link_bps = float(np.median(timeline.graph.data)) if timeline.graph.nnz else 0.0
     progress = np.where(satellites == leader, 0.0, -np.inf)
     stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, INITIAL_RECENCY)
-    predecessors, gains = np.tile(satellites, (slot_count, 1)), np.zeros((slot_count, count))
+    predecessors = np.tile(satellites, (slot_count, 1))
     best = (np.inf, 0.0, 0, -1)
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
@@ -143,21 +139,18 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
         if model.subnets is None:
             presence = _compute_presence(model, cohort_counts)
             steps = rates * slot_s * presence.mean(1)
-            recency = (
-                presence + (recency - presence) * np.exp(-steps / FORGETTING_PROGRESS)[:, None]
-            )
-            gains[slot] = steps * np.sqrt(recency.min(1))
+            decays = np.exp(-steps / FORGETTING_PROGRESS)
+            recency = presence + (recency - presence) * decays[:, None]
+            gains = steps * np.sqrt(recency.min(1))
         else:
             tile_counts = np.maximum(cohort_counts, stocks)
-            gains[slot] = _limit_gains(model, progress, tile_counts, rates * slot_s)
+            gains = _limit_gains(model, progress, tile_counts, rates * slot_s)
             bits = slot_s * np.minimum(timeline.mesh_bps[slot], link_bps)
             stocks = _receive_tiles(model, stocks, cohort_counts, bits)
-        progress += gains[slot]
+        progress += gains
 
         end_s, shortfalls = bounds_s[slot + 1], model.remaining_progress - progress
-        finishes_s = np.maximum(
-            downlinks_s[slot], end_s + slot_s * shortfalls / (gains[slot] + 1e-12)
-        )
+        finishes_s = np.maximum(downlinks_s[slot], end_s + slot_s * shortfalls / (gains + 1e-12))
         later_s = np.inf
         if slot == slot_count - 1:
             # Without a finished path, rank the others by the rate at which they gain value.
@@ -170,21 +163,16 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             break
     finish_s, _, last_slot, last = best
     starts_s: dict[float, int] = {}
-    path_gains = np.zeros(last_slot + 2)
     for slot in range(last_slot, -1, -1):
-        path_gains[slot + 1] = 1e-12 + (last >= 0) * gains[slot, last]
         if last >= 0 and (slot == 0 or predecessors[slot, last] != last):
             starts_s = {float(bounds_s[slot]): last} | starts_s
             last = int(predecessors[slot, last])
-    shares = np.linspace(0, path_gains.sum(), MILESTONE_COUNT)
-    milestones_s = np.interp(shares, path_gains.cumsum(), bounds_s[: last_slot + 2]).tolist()
     return LeaderPath(
         tuple(starts_s),
         tuple(starts_s.values()),
         finish_s,
         slot_s,
         model.state_bits,
-        tuple(milestones_s),
         float(STOCK_RATIO * model.scarce_tile_count * (model.subnets is not None)),
     )
 

@@ -23,7 +23,7 @@ LINK_SHARE = 0.8
 """Share of a link's time that tiles may fill. Models and checkpoints need the rest."""
 
 OVERRUN_SHARE = 0.2
-"""A third of the tiles is kept for the case that the job takes this much longer than predicted."""
+"""The stock is divided as if the job took this much longer than predicted."""
 
 BATCHES_PER_LINK = 5
 MAX_ROUTE_COUNT = 60
@@ -103,23 +103,20 @@ def _count_future_draws(
     In the second column of the draws[N, 2], a subnet's last leader also has those of later subnets.
     The ranks[N] order the subnets along the path, and are -1 for the others.
     """
-    subnets, end_s = find_subnets(world), max(path.milestones_s[-1], snapshot.time_s + 1)
-    milestones_s = np.append(path.milestones_s, end_s * (1 + OVERRUN_SHARE * np.arange(1, 5) / 4))
-    span_s = min(milestones_s[-1] - snapshot.time_s, world.energy.period_s.max())
+    span_s = (1 + OVERRUN_SHARE) * max(path.finish_s, snapshot.time_s + 1) - snapshot.time_s
+    subnets, span_s = find_subnets(world), min(span_s, world.energy.period_s.max())
     timeline = build_timeline(world, snapshot, span_s, SLOT_COUNT)
     leaders = path.get_leaders(np.maximum(timeline.bounds_s[:-1], path.starts_s[0]))
     assert snapshot.leader is not None
     leaders[0] = snapshot.leader
     is_member = timeline.labels == timeline.labels[np.arange(SLOT_COUNT), leaders, None]
-    progress = np.interp(timeline.bounds_s, milestones_s, np.linspace(0, 1, len(milestones_s)))
-    slot_draws = path.stock_count * np.diff(progress) / (progress[-1] - progress[0])
-    speeds = is_member * world.tiles_per_s
-    own_draws = slot_draws @ (speeds / speeds.sum(1, keepdims=True))
+    speeds, slot_draw_count = is_member * world.tiles_per_s, path.stock_count / SLOT_COUNT
+    own_draws = slot_draw_count * (speeds / speeds.sum(1, keepdims=True)).sum(0)
     draws, ranks = np.column_stack([own_draws, own_draws]), np.full(len(subnets), -1)
     for subnet, slot in zip(*np.unique(subnets[leaders], return_index=True), strict=True):
         is_peer = subnets == subnet
         gateway = leaders[slot + is_peer[leaders[slot:]].cumprod().sum() - 1]
-        draws[gateway, 1] += max(slot_draws[slot:].sum() - is_peer @ own_draws, 0)
+        draws[gateway, 1] += max(slot_draw_count * (SLOT_COUNT - slot) - is_peer @ own_draws, 0)
         ranks[is_peer] = slot
     return draws, ranks
 
@@ -140,5 +137,5 @@ def explain_supply(
         gain_s=path.unmoved_finish_s - path.finish_s,
         cost_s=0.0,
         energy_wh=tile_count * len(path.leaders) * tile_wh,
-        delivery_s=path.milestones_s[-1] - snapshot.time_s,
+        delivery_s=path.finish_s - snapshot.time_s,
     )
