@@ -93,6 +93,53 @@ slowest epoch took 1.4 s at 600 satellites and 19 s at 6,000 in wall-clock time.
 Packing kept one tile of energy as a rounding margin, while the planner passed exactly the plan's
 energy as the budget. Routes of one tile never moved, and `full-first` waited for orbits.
 
+## What each part gains
+The sections above describe the first design. Each part was later removed in turn, starting from de1bb2a.
+*Hot spot* is the delivery time without training over the bound, as the mean of six seeds (1.196 with everything).
+*Times* are the planner's predicted mission times on two seeds of six jobs: `water_only`, `mixed_incomes` with `planned`
+and with `full`, and lab.toml's `fixed_trainer`, `sparse` and `low_energy` with `fedavgm`. Unrelated changes move `full` on
+`mixed_incomes` by up to 5%. [delivery-beside-rounds.md](delivery-beside-rounds.md) has the rules for short rounds.
+
+| Kept | Without it |
+|---|---|
+| The joint estimate | Hot spot 1.506. The first epoch is 20% to 46% below the optimum in four of six cases, instead of 1% to 5%. |
+| Our own primal-dual method | OR-Tools' PDLP saves 49 lines and delivers as fast at 600 satellites. At 5,184 its slowest epoch takes 5.5 s instead of 2.4 s. |
+| Its rebalanced steps | Times equal, but 3% to 38% more hops in the plans |
+| Zeroing a class's small share of an arc | Hot spot 1.199; the gain is the hops, as above |
+| Only the estimated arcs above 10,000 links | 7% fewer tiles a second at 5,184 satellites. It no longer saves CPU time. |
+| Long routes first | Hot spot 1.322 |
+| Moves that take energy from training | `mixed_incomes` 11,024 s instead of 3,737 s |
+| Reserving that energy before the round | `mixed_incomes` 43,526 s |
+| Cutting a fixed demand to its useful part | `full` on `mixed_incomes` 4,750 s instead of 4,493 s |
+| Reservations out of ground reach | 12% fewer tiles on `sparse`, in the same time |
+| Look-ahead slots | `sparse` 2% sooner with 23% more hops. Those reservations and contact tables need them. |
+| The surcharge on later slots | 3% more energy on `sparse` |
+| Backing off after an empty solve | Times equal. It saves solves and their charge. |
+| The greedy routes of tiles that travel with the leader | With this router instead, `rings` and `pairwise` take the same time, 11% and 3% more energy, and a quarter more CPU time. |
+
+| Removed | Effect |
+|---|---|
+| Energy prices on hops | Times within 0.8%. Energy budgets still bind. |
+| The deferral of priced requests, and clearing prices | No built-in policy used them any more. |
+| The surcharge on contacts that close | Hot spot 1.196; `sparse` 1% sooner |
+| Packing the rarest class first | Hot spot 1.192. The solve already prefers it. |
+| Limiting offers and requests by their links | Hot spot 1.204; times within 0.7% |
+| Scaling the estimate to the energy budgets | Times within 0.9% |
+| Keeping a batch's energy, and the plan's energy as the limit, in packing | Times within 0.5% |
+| At least eight solves a job; a backoff that follows the forest's size | Times equal |
+| A second model of free link time in the network | It now reads the packer's gaps. |
+| Removing loops from routes | A min-cost flow has none, since waiting is free. |
+| Slots of a third of the median contact, 40 to 80 s | 60 s: hot spot beside rounds 1.59 instead of 1.57 on four seeds |
+| Levelling the classes of a restoration | Times within 0.6% with 6 or 48 of 60 satellites wiped |
+| Building the planner only after the satellites are forked | lab.toml on 8 cores takes 17.8 s instead of 18.3 s (medians of four alternating runs). OR-Tools loads late anyway. |
+
+Tracing routes over any arc instead of the fullest changes nothing (1.184 against 1.180), and saves no code. The naive router
+and the continuation of partial tiles are features, and share one shortest-path search with the restorations.
+
+Two mistakes were made on the way. Rerouting partial tiles rebuilt the graph for each source, which took 22 s at 5,184
+satellites once short tiles were split. And smaller spans exposed an old flaw: the one tile that restorations get in each
+epoch takes the whole link if it outlasts the epoch. Moves had advanced only through gaps too small for a restoration.
+
 ## The present design
 
 `solve` finds routes for the next rounds; its result is stored in the commit log and
@@ -102,13 +149,13 @@ may be adopted later. `pack` runs in every epoch and gives those routes their ti
 
 | Step | Module in `planning/routing/` | What it does |
 |---|---|---|
-| Network | `network.py` | Expands the contacts over 1 to 4 time slots. An arc's capacity is the link time that model traffic leaves, and its cost is the energy of both ends in mission seconds. A contact that covers only part of its slot costs more. A split mesh gets slots beyond the solved interval. |
-| Market | `market.py` | Drops requests that are unreachable, cost more than they gain or exceed the free storage. Limits what a request may spend on detours, since it can also be served later. |
-| Joint estimate | `relaxation.py`, `primal_dual.py` | Approximates the linear program of all classes with 75 to 200 first-order iterations. This decides how classes share links and batteries. |
+| Network | `network.py` | Expands the contacts over 1 to 4 time slots. An arc's capacity is the link time that model traffic leaves, and its cost is a tile's time on it. A split mesh gets slots beyond the solved interval. |
+| Demand | `supply_demand.py` | Drops requests that are unreachable, cost more than they gain or exceed the free storage. Values a mandatory request by its priority and its distance. |
+| Joint estimate | `relaxation.py`, `primal_dual.py` | Approximates the linear program of all classes with 75 to 200 first-order iterations. This decides how classes share links and batteries, and which links are bottlenecks. |
 | Flows | `flows.py` | One OR-Tools min-cost flow per class, on the capacity that later classes do not need. Flow stops where the gain no longer covers the cost. |
 | Routes | `decomposition.py` | Splits each flow into few paths. |
 
-A slot is a third of the median contact, and a solve covers a quarter of a slot, or one round or four
+A slot lasts 60 s, and a solve covers about 6 s, or one round or four
 tiles if those take longer. The other constants are in `planning/tuning.py`.
 Slots and iterations are budgeted by problem size, never by the clock, so the result does not
 depend on the core count or the host's load. A solve runs on one core, on the whole graph.
@@ -116,17 +163,16 @@ depend on the core count or the host's load. A solve runs on one core, on the wh
 ### Pack
 
 - A satellite's links are free from the arrival of its plan to the commit, around the model hops. If
-  it has no path to a station then, they are free until it has one again. Rounds are not lengthened.
+  it has no path to a station then, they are free until it has one again.
 - Partial tiles continue first, on their last route or else the shortest one.
-- Routes are then placed first-fit, each receiver's rarest class first. Where no whole tile fits, a
-  part of one begins, if it fills an eighth of the epoch.
+- Routes are then placed first-fit, the longest first. Where no whole tile fits, a part of one begins,
+  if the route crosses a bottleneck or a tile takes an eighth of the epoch.
 - A route is revalidated against the sender's tiles, the receiver's storage, every node's energy and
   the open contacts. One whose contact has ended or failed is dropped, and a later solve replaces it.
 - A new transfer's hops start within 230 s of that, unless the limit would leave nothing to move.
 - Relays never own tiles. If the next contact opens in a later epoch and the ground can still reach
   the relay, the tiles are handed off to it.
-- Lost tiles are uplinked from the ground archive one ahead of the moves, and then in the link time and energy that is left,
+- Lost tiles are uplinked from the ground archive, a few ahead of the moves and then in the link time and energy that is left,
   rarest class first and over relays where needed. This applies to every policy.
 
-Only satellites in the epoch's forests get new transfers. Rounds of about 1 s leave out up to half of
-600 satellites.
+Only satellites in the epoch's forests get new transfers.
