@@ -5,6 +5,7 @@ from functools import cache
 
 import msgspec
 import numpy as np
+import pytest
 from planning.schedule_validator import validate_schedule
 from planning.scheduling_worlds import (
     build_planner,
@@ -89,6 +90,19 @@ def test_stock_that_lacks_most_classes_trains_only_rare_rounds():
     starts_s = np.array([schedule.start_s for schedule in schedules if len(schedule.training)])
     assert 0 < (starts_s < 2900).sum() < 20
     assert any(schedule.sample_counts[2].any() for schedule in schedules)
+
+
+@pytest.mark.parametrize(("stock_finish_s", "expected_leader"), [(95, 0), (85, 1)])
+def test_stock_must_save_a_tenth_of_the_time(monkeypatch, stock_finish_s, expected_leader):
+    def search_path(timeline, model, leader):
+        if model.subnets is None:
+            return LeaderPath((0,), (0,), 100)
+        return LeaderPath((0,), (1,), stock_finish_s, stock_count=500)
+
+    monkeypatch.setattr("orbital_rebalancer.planning.leadership.search_leader_path", search_path)
+    scenario, world = build_table_world(4, connect_pairs([(4, 0), (0, 1)]), PLANNED)
+    planner = build_planner(scenario, world, np.full((4, 3), 10000))
+    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == expected_leader
 
 
 def test_shifts_replace_replay_on_few_tiles():
