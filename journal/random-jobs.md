@@ -69,6 +69,20 @@ the tiles, and its run then differed as another seed would.
 Two rules were deleted. Counting the passes over a cohort's tiles changed none of 81 jobs. Separate priorities for planned floors changed the forecasts of
 `water_only` and `mixed_incomes` by under 0.4%, and gained nothing on 27 jobs that move tiles.
 
+## Results
+These are in-process runs, without `check`. The alternatives are `ground`, `orbit`, `kfac`, `full` and `none`.
+
+| Jobs | Before | After |
+|---|---|---|
+| The 160 above, against the best alternative on the same training seed | 1.18x; ten over 2x; two missed | 1.03x; six over 2x; none missed. These alternatives ran on older code, which flatters it |
+| 80 new ones (seeds 7 and 8), against the alternative that was best on another training seed | | 1.01x over 77; three over 2x; none missed |
+| The same, against the best on the same seed | | 1.15x; four over 2x |
+| Runs inside the 90% interval | 126 of 148 | 211 of 233, with a median error of 11% |
+| `one_station` with 3,000 tiles a satellite, eight seeds: `planned` over `none` | | 0.92x. The five seeds without a move are identical |
+| `dove`, ten seeds: `planned` over `full` | | 1.05x |
+
+The traces of two of the 80 jobs (7-36 and 8-28) led to fixes before that last run. Their first run gave 1.00x, three over 2x and one timeout.
+Three in 77 is 1.6 in 40, so "at most one of 40" holds about every second time.
 
 ## What remains
 - The pilot's error decides the aggregator when the two are close. 7-0 and 7-17 have other class counts, and a forced lease is 2x and 6x sooner.
