@@ -81,5 +81,5 @@ from minute to minute. A range is three runs, and the rest are single runs from 
 
 An earlier run of `deep` took 8.2 and 13.5 s. The Python function `plan` took 7.6 to 10.2 s in four scenarios. The aim of two thirds of
 each limit is missed for most of `plan` and `report`. The first command on a data source also decodes the images, for about 4.5 s:
-with an empty cache, `validate` took 9.4 to 10.3 s for `rings`. The first plan at 10,476 satellites takes 1.09 to 1.45 s, and once
+with an empty cache, `validate` took 9.4 to 10.3 s for `rings`, and `plan` 16.1 s. The first plan at 10,476 satellites takes 1.09 to 1.45 s, and once
 took 1.9 s. Building the planner takes another 0.4 to 0.6 s, in the launcher.
