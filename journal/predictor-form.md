@@ -198,7 +198,9 @@ targets that were predicted well before a lower bound on their rounds.
   630 short rounds for a job that was still at 0.78 after 1,787. Flat curves now count as up to three times their length.
 - **Cut-off trials still gave the wrong round size.** For unmoved `shards`, the fit predicted 621 rounds of `fedavgm` at 181 samples and
   327 at 362, and chose 362. Real runs took 818 rounds and 3,819 s at 181 samples, and 502 rounds and 4,123 s at its choice. With 32 more
-  trials on `shards`, of 150 s of CPU each, it predicts about 830 and 500.
+  trials on `shards`, of 150 s of CPU each, it predicts about 830 and 500, and chooses about 230 samples. That took 4,323 s on the same
+  seed and 3,663 s on another, against a predicted 3,950 s. So the prediction improved, but a gain in time is not shown: the round
+  of the crossing varies by more. The trainer is as fast as in 0.2.0: with 50 × 190 samples on eight seeds, both average 0.773 in rounds 561 to 640.
 - `batch_norm`, `pretrained` and the slopes for local SGD's settings are carried over, not refitted.
 
 Ground training needed 80 tiles a class for 0.85, 160 for 0.88, and 260 for `conv_net` to 0.90. The three constants of
