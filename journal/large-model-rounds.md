@@ -46,6 +46,7 @@ All of this applies only if a host's satellites would otherwise hold over 3 GiB.
 | Add sums plane by plane with a ripple carry, without unpacking them | 37 ms | 20 ms |
 | Chunks of 2^18 instead of 2^16 values for sums and packing | 15 and 7 ms | 12 and 4 ms |
 | Rotate one noise vector for all chunks of a tensor instead of drawing each | 33 ms | 13 ms |
+| Minimum and maximum in one pass over memory | 2.9 ms | 2.5 ms |
 | `conv_net`'s gradient on 16 tiles, with its channel scales in the BatchNorm kernel | 3.5 ms | 2.0 ms |
 
 The machine was shared, and unchanged code was 1.2x faster in the second profile of the first and third rows.
@@ -56,6 +57,12 @@ small page. The launcher now fills those before it forks.
 
 The leader and its standbys step one after the other while the other cores idle. A step is only 0.75 s of arithmetic,
 but these phases took 7 s a round, and 4 s of that cleared fresh pages. These three satellites now keep their heap.
+That, and a range large enough for the server's state, raised the peak from 13.7 to 17.4 GiB. A round went from 44 to
+39 s, but the machine's speed varied by more than that. Large frames lost two copies at the same time, which had been 9%
+of the satellites' CPU time.
+
+Memory bandwidth now bounds a round. One update takes 160 ms alone, and 250 to 320 ms while all 8 cores of a virtual
+machine on a busy host compute one.
 
 ## Tried and not kept
 
@@ -64,5 +71,6 @@ but these phases took 7 s a round, and 4 s of that cleared fresh pages. These th
 | The last stage's convolutions as matrix products, which reorder no weights | 80 to 82 ms for 8 tiles; 97 ms with two stages |
 | `channels_last` weights | 76 to 99 ms for 8 tiles |
 | No zeroing of the gradient | 80 to 76 ms, before the copy that it then needs |
-| Minimum and maximum in one pass over memory | 2.9 to 2.5 ms |
+| The same matrix products while all 8 cores compute | 10% of the gradient, which does not justify replacing a user's layers |
+| A heap of huge pages for a coordinator that leads 60 satellites | 8.2 s a round, against 7.7 and 8.7 s without |
 | bfloat16 | Not built: hosts without it would compute other models |

@@ -47,6 +47,7 @@ used 5.8 GiB of disk, and kept all 8 cores busy for about 50 s a round, while it
 That run was not profiled. Each satellite holds an 11 MB broadcast and a 21 MB update, and copies of both in its socket
 queues, and the work per update is paid 600 times for about eight samples each. The next things to try are one mapped
 broadcast per host, frames without copies, and training in the order of the reduction, so that updates do not wait.
+[They were built later](large-model-rounds.md).
 
 Its estimates are 26 GiB of memory, which is 0.64 of that peak, and 9.7 GiB of disk for the whole run.
 For `conv_net` on 600 satellites, the estimates are 1.29 times the peak memory of 4.3 GiB and 1.17 times the disk.
