@@ -65,6 +65,16 @@ downlink. *In-process* runs use the whole protocol in one process, with 1,600 to
 `check`. All have the benchmark's start times. Times follow the ground passes, so a mean of 24 to 36 seeds still varies
 by about 4% between equivalent versions.
 
+### Result
+| Job | Runs | Seconds |
+|---|---|---|
+| `rings` | 18 real, with 2,000 tiles a satellite, on seeds 131 to 148, which no tuning used | 2,588 (95% interval 2,326 to 2,881; worst 3,467; forecast 2,619) |
+| `pairwise` | 24 in-process | 7,013 |
+| `sparse` | 24 in-process | 1,241 |
+| `rings` with `links.cross_plane_share = 0.1` | 12 in-process | 523, and 616 under `none` |
+
+The goal of 2,000 s in `rings` is only 5% above the bound below, which has unlimited links.
+
 ### Where the time went
 Arithmetic means of in-process runs:
 
