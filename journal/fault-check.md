@@ -410,3 +410,42 @@ Wrong guess: that rounds wait while a returning host reads its tiles. Commit f05
 satellites had answered. With 3.1 GB evicted from the page cache, the longest gaps after the return were 1.6, 2.2 and
 1.8 s with it, and 2.9, 1.8 and 1.7 s without, in alternating runs. The whole fleet was back 0.6 s later. Three pairs
 with a warm cache showed no gain either, so it was reverted.
+
+## The check of returned tiles, model workers and the new planner
+
+The documents had gained promises that the audit did not compare. Its author again wrote none of the product's code.
+
+| Promise | Compared with |
+|---|---|
+| The failure of a model worker or another auxiliary process changes no result. | The new case `auxiliaries` kills or stops them during a broadcast. The model, time and energy must equal those without faults. |
+| Changed bytes lose only that tile, and damage that nobody noticed gives `incomplete`. | The new case `unnoticed_damage` corrupts one received tile of every satellite in every epoch. Only those tiles may be lost. |
+| `resume` returns the tiles of `recoverable_tile_count`. | The audit must find that many intact copies. It then resumes the finished run, and audits it again. One run returned 226 of 226. |
+| `min_reserve_margin_wh` covers all forks and bundles. | It may not exceed the margin of any battery integral. |
+| Scheduled faults do not change the result of `resume` under a lease. | Random scheduled faults with 60 kills of the job gave the same result. With scheduled disk faults and 17 kills, the time, moves and losses were equal; the audit cannot judge P1 there. |
+| Stored runs stay usable. | Commit de1bb2a was killed while tiles moved in six jobs: led from the ground and from orbit, with `kfac`, `conv_net` and `planned` on a split mesh. The new code checked, resumed and reported each, and the audit passed. |
+
+### Findings
+
+The first 30 runs used seed 0 and passed every old case. The last finding below appeared only with other seeds.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Five failures of a model worker in 16 rounds ended the run with exit status 1. | Only a long uptime counted as progress, although the worker had served whole rounds. | 94f585a counted its updates. |
+| The same case then failed for the history sync. | That fix covered only the workers. | A new epoch resets the count of every service (9e6fb4f). |
+| Five failures of one satellite in 13 and in 17 epochs ended two runs. | Only training counted as progress, and a standby never trains. | Two completed plans count too, or five after a failure during training (9e6fb4f). |
+
+The new case had a mistake of its own. It damaged five tiles while the run was writing its final inventory, and `check`
+rightly said `violated`. The files' times showed this. The case now stops at the log's `Finish`.
+
+### Tests that changed
+
+| Change | Judgement |
+|---|---|
+| The simulator's planner handed over from a drained leader, after seed 3000156 failed | Weaker, since the product had no such rule. The product has it now, the simulator's copy is gone, and the seed passes. |
+| `check` accepts damage that the run's own final inventory found | Weaker by design: a store that wrote bad bytes itself now gives `incomplete` instead of `violated`. It never gives `passed`. Removed tiles and later damage remain violations, and the audit accepts only its own damage. |
+| The fault check no longer excuses `final-store-incomplete` | Stricter. |
+| Without an archive, the old disk is 120 s old, not 150 s | As strict. At 150 s, `stale_live_disk` now gets all its tiles back, which a separate run confirmed. No assertion changed. |
+| The quick simulator test adds low-energy seeds until one has a refusal | As strict, because every seed that it runs must pass. |
+| The test of a fixed policy's lease uses `none` instead of `full` | It covers less, but hides no regression: `full` takes 1,382 s on that scenario with `auto` and with `orbit`, and took 1,697 s. |
+| Planner tests of class recency, energy prices, lease risk, balanced participants and replica reservations were deleted | They went with their rules. |
+| About ten planner tests have other inputs or expected values | They follow deliberate changes of the rules, and none tests a fault. Two are looser: up to 15 tiles of a stock may return, and the test of tile reuse needs a target of 0.9. |
