@@ -27,6 +27,7 @@ during this work, and its rounds fell from 2.1 s to 1.6 s. Only figures in one r
 | Parts of tiles fill the gaps on bottlenecks | 1.67 (ground, 4 seeds) | 1.59 |
 | Later epochs are overbooked by 1.2, since updates vacate the bottlenecks | 1.56 (ground, 6 seeds) | 1.52 |
 | Overbooking 1.35, and parts down to 0.8% of an epoch instead of 2% | 1.63 (ground, 5 seeds) | 1.59 |
+| A link is booked to at most 1.1 of its time. The 15 s rounds of `orbit.toml` leave links almost idle, so a quarter of the routes could not fit, and the last receivers lost theirs at random. A cap of 1.0 costs `lab.toml` 2% | 1.67, 1.39, 1.70 (`orbit.toml`, seeds 0, 1, 5) | 1.53, 1.39, 1.44 |
 | A solve starts at the epoch that can adopt it. In orbit, every third epoch had no routes | 2.25 (orbit, 2 seeds) | 2.17 |
 | The premium follows the square of the priority, up to 200 instead of 30 | 1.30 (alone, worst of 6 seeds) | 1.26 |
 | A fixed demand is cut to its useful part only while energy is scarce. It used to run in two phases, each with a tail. Measured with the first of the changes above | 1.55 (`fedavgm`, seed 1) | 1.34 |
@@ -44,6 +45,8 @@ worst seed, but `full` on `mixed_incomes` then wastes energy on detours: 4,708 s
 | Penalizing updates in proportion to the dual price, or by the routes of lagging receivers | 1.73 to 1.84; 1.53 to 1.75 |
 | Remembering the bottlenecks of earlier solves | 1.74 to 1.70 over eight runs. Not worth the state. |
 | Assuming that absent satellites return in the next epoch | 2.15 to 2.02 in orbit, but it would also route through suspects |
+| A bottleneck share of 10%, a threefold penalty on updates, overbooking by 1.6, or parts down to 0.3% of an epoch | 1.65 to 1.71 on seed 0, against 1.66 |
+| The first round of `orbit.toml` waits for its solve | 175 s to 163 s without the cap on overbooking, and nothing with it |
 | No link time for replicas | Within the noise |
 
 ## Result

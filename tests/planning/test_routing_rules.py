@@ -36,6 +36,17 @@ def test_a_request_outbids_three_of_the_next_priority():
     assert requests.values_s[0] > 3 * requests.values_s[1]
 
 
+def test_an_idle_link_is_barely_overbooked_in_a_later_epoch():
+    router = Router(build_table_world(2, PAIR)[1], TILE_BYTES)
+    state = build_state([[5000], [0]], end_s=20.0)
+    demand = Demand.from_targets(state.held_counts, 2000)
+    current, later = (
+        router.build_problem(demand, state, np.array([end_s - 20, end_s]), end_s)[0].capacities[0]
+        for end_s in (20.0, 40.0)
+    )
+    assert current < later <= 1.12 * current
+
+
 def test_the_estimate_keeps_no_capacity_for_a_small_share_of_a_link():
     problem = build_problem([[500, 500], [0, 95]], 100)
     estimates, _ = relaxation.estimate_flows(*problem, np.arange(2))

@@ -17,6 +17,8 @@ from orbital_rebalancer.planning.tuning import TUNING
 
 OVERBOOKING_RATIO = 1.35
 """A later epoch may leave a link more time than this one, and should have routes to fill it."""
+MAX_BOOKED_SHARE = 1.1
+"""Of a link's time. Routes that cannot fit displace those of the last receivers at random."""
 
 
 class FlowNetwork(NamedTuple):
@@ -97,5 +99,6 @@ def _compute_usable_seconds(
     windows_s = state.window_end_s - state.window_start_s
     later_s = np.minimum(windows_s[links.source], windows_s[links.target]) - (open_s - free_s)
     seconds = split_over_slots(np.maximum(links.start_s, state.end_s), links.end_s)
-    seconds *= OVERBOOKING_RATIO * later_s.clip(0) / (state.end_s - state.start_s)
+    free_shares = later_s / (state.end_s - state.start_s)
+    seconds *= np.clip(OVERBOOKING_RATIO * free_shares, 0, MAX_BOOKED_SHARE)
     return np.asarray(seconds + split_over_slots(clipped.start_s, clipped.end_s) * free_s / open_s)
