@@ -32,6 +32,8 @@ SCARCE_TILE_COUNT, SCARCITY_EXPONENT = 10, 0.75
 """A class with n distinct tiles costs accuracy in proportion to (1 + n / count) ** -exponent."""
 LOSS_EXPONENT = 5
 """The difficulty grows with this power of the lost accuracy, relative to the gap."""
+MAX_REPETITION_COST = 0.12
+"""Far below the gap, repeated tiles still add difficulty, up to this share."""
 WORST_ERROR_RATIO = 2.0
 """The error rate of the worst class over the mean of all classes."""
 _TINY = 1e-9
@@ -101,7 +103,8 @@ def compute_rounds(summary: Summary, constants: Constants, overrun: float = 1.0)
     lost_accuracy += exp(constants["reuse"]) * summary.scarcity
     # A loss costs little until it nears the gap. The power replaces a pole, which has no slope.
     lost_share = overrun**0.5 * lost_accuracy / gap
-    log_difficulty = np.log(REFERENCE_GAP / gap * (1 + lost_share**LOSS_EXPONENT))
+    repetition_cost = np.minimum(lost_share**2, MAX_REPETITION_COST)
+    log_difficulty = np.log(REFERENCE_GAP / gap * (1 + repetition_cost + lost_share**LOSS_EXPONENT))
     critical_batch = exp(
         constants["batch"]
         + constants["batch_power"] * log_difficulty
