@@ -159,7 +159,7 @@ The first formula had 540 coefficients, was fitted to the biased codecs, and ign
 has 113 for eight algorithms:
 
     rounds = 3 + A · d^p · (s + (1 - s) · steps^-γ + B · d^q · e^(k · imbalance) / samples) · e^drift / (1 - absent)²
-    d = 0.08 / gap · (1 + (lost / gap)⁵)
+    d = 0.08 / gap · (1 + min((lost / gap)², 0.12) + (lost / gap)⁵)
 
 `gap` is the model's ceiling minus the target. `lost` is the accuracy that absent classes and few distinct tiles cost. `B · d^q`
 is the critical batch. `drift` is zero for one gradient a round. For local steps it grows with the pairs of classes that no
@@ -192,6 +192,15 @@ targets that were predicted well before a lower bound on their rounds.
   |---|---|---|---|
   | 0.55 | 217 | 168 | 151 |
   | 0.75 | 171 | **143** | 133 |
+- **The wall alone made moves too small.** Far below the wall, the fifth power is flat, so `water_only` moved two tiles a class to
+  each satellite, which then drew each about five times. I first blamed `move_tolerance`, but a third of it gave the same ten runs. The
+  capped square restores a mild slope. Its cap is the slowdown that was seen, and was not fitted. Neither were the other constants
+  refitted, since it changes the difficulty by at most 12%. These are real runs on seeds 100 to 104:
+
+  | Scenario | Without the square | With it |
+  |---|---|---|
+  | `water_only` | 1,286 s, 0.07% moved, 58 Wh of transfers | 1,097 s, 0.27%, 250 Wh |
+  | `mixed_incomes` | 3,591 s, 0.08%, 55 Wh | 3,533 s, 0.17%, 115 Wh |
 - **Classes that are absent in turn cost little:** about 1 / (1 - absent)². Fitted alone, that predicted 120 rounds for a ring that
   only ever has two classes. Lasting absence is therefore a separate rule, `limit_progress`.
 - **A trial that was cut off says more than "longer than this".** Every skewed `fedavgm` trial was cut off, so the fit predicted

@@ -149,6 +149,11 @@ def test_sampling_the_same_few_tiles_costs_rounds():
     assert few > 1.3 * many
 
 
+def test_repeated_tiles_cost_some_rounds_even_if_they_suffice_for_the_target():
+    few, many = (predict_shampoo_rounds(np.full((600, 10), count)) for count in (2, 2000))
+    assert 1.04 * many < few < 1.25 * many
+
+
 def test_unmeasured_jobs_get_the_wide_interval():
     assert build_image_predictor().error_model.log_half_width < 0.75
     assert build_image_predictor(class_count=7).error_model == GENERIC_ERROR_MODEL

@@ -268,7 +268,7 @@ def test_a_round_does_not_wait_for_the_return_of_a_class_that_has_just_trained()
 
 def test_the_first_move_needs_a_gain_above_the_error_of_the_cost_model():
     counts, gains = np.where(np.arange(60)[:, None] < 18, WATER_ONLY_COUNTS[1], 2000), []
-    for tile_bytes in np.arange(2e9, 7e9, 5e8).tolist():
+    for tile_bytes in np.arange(5e8, 7e9, 2.5e8).tolist():
         overrides = {"data.tile_bytes": tile_bytes, "data.storage_bytes": 1e16}
         decision = decide_first(*build_walker_case(SLOW_ARITHMETIC | overrides)[:2], counts)
         gains += [decision.unmoved_s / decision.outcome.time_s] if decision.reason else []
