@@ -419,14 +419,14 @@ The documents had gained promises that the audit did not compare. Its author aga
 |---|---|
 | The failure of a model worker or another auxiliary process changes no result. | The new case `auxiliaries` kills or stops them during a broadcast. The model, time and energy must equal those without faults. |
 | Changed bytes lose only that tile, and damage that nobody noticed gives `incomplete`. | The new case `unnoticed_damage` corrupts one received tile of every satellite in every epoch. Only those tiles may be lost. |
-| `resume` returns the tiles of `recoverable_tile_count`. | The audit must find that many intact copies. It then resumes the finished run, and audits it again. One run returned 226 of 226. |
+| `resume` returns the tiles of `recoverable_tile_count`. | The audit must find that many intact copies. It then resumes the finished run, and audits it again. Only one run, on 179b611, ended with such tiles. All 226 missing ones were then returned or restored. |
 | `min_reserve_margin_wh` covers all forks and bundles. | It may not exceed the margin of any battery integral. |
 | Scheduled faults do not change the result of `resume` under a lease. | Random scheduled faults with 60 kills of the job gave the same result. With scheduled disk faults and 17 kills, the time, moves and losses were equal; the audit cannot judge P1 there. |
 | Stored runs stay usable. | Commit de1bb2a was killed while tiles moved in six jobs: led from the ground and from orbit, with `kfac`, `conv_net` and `planned` on a split mesh. The new code checked, resumed and reported each, and the audit passed. |
 
 ### Findings
 
-The first 30 runs used seed 0 and passed every old case. The last finding below appeared only with other seeds.
+The first 33 runs of the old cases used seed 0 and found nothing. The last finding below appeared only with other seeds.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -449,3 +449,45 @@ rightly said `violated`. The files' times showed this. The case now stops at the
 | The test of a fixed policy's lease uses `none` instead of `full` | It covers less, but hides no regression: `full` takes 1,382 s on that scenario with `auto` and with `orbit`, and took 1,697 s. |
 | Planner tests of class recency, energy prices, lease risk, balanced participants and replica reservations were deleted | They went with their rules. |
 | About ten planner tests have other inputs or expected values | They follow deliberate changes of the rules, and none tests a fault. Two are looser: up to 15 tiles of a stock may return, and the test of tile reuse needs a target of 0.9. |
+
+### The repetition on fb7b817
+
+On one machine, 58 runs covered all 22 cases, with 383 real faults and 1,279 corrupted tiles. All reached their target.
+Neither `check` nor the audit found a violation, and nothing was unverified. Nineteen runs were `incomplete`, because
+tiles that the driver had destroyed were still missing. The six stored runs of de1bb2a and 300 new simulator seeds passed too.
+
+| Job | Runs | Without real faults | With faults that may change the result |
+|---|---|---|---|
+| `full`, all cases | 23 | 281.8 s | 250 to 725 s |
+| A partition forks the chain, while classes are swapped | 5 | 309.8 s | 395 to 523 s |
+| With a ground archive | 5 | 249.8 s | 214 to 476 s |
+| The same with large tiles, to 0.6 | 2 | 52.6 s | 52.7 s |
+| `split_mesh` with `planned`, seed 174, which moves tiles only after faults | 6 | 152.9 s | 297 s after kills; 1,305 to 14,453 s after lost disks |
+| The same with seed 178, which moves 2,793 tiles with three handovers | 3 | 767.5 s | 812 s |
+| `floor:100` with random scheduled faults | 4 | 680.5 s | 408 s |
+| `conv_net`, with three memory thresholds set to 0 so that it runs as a large model does | 5 | 97.1 s | 142 and 694 s |
+| Led from the ground | 5 | 977.0 s | 1,027 to 1,346 s |
+
+The longest wall-clock time between commits was 19 s under `overload`, and otherwise 5.3 s.
+
+On five 6-core machines, 600 satellites ran `fast` with `full` to 0.90, and a scheduled partition forked the chain for 70 s.
+The target was raised from 0.89 so that the job outlasts all faults. One run used `rings` with `planned` instead, and had 71
+handovers. In every run the observer's record equalled the final log, no tile was missing, and `check` found no violation.
+
+| Code | Job | Real faults | Mission time | Moves | Median round | Longest times between rounds |
+|---|---|---|---|---|---|---|
+| 22c45a9 | `fast` | None | 310 s | 477,853 | 1.95 s | 11.6, 6.1 and 5.4 s |
+| 22c45a9 | `fast` | Five power losses, three partial partitions | 397 s | 465,276 | 2.00 s | 27.2, 12.9 and 10.4 s |
+| 369658c | `rings` | A power loss on each host, one partial partition | 7,621 s | 24,017 | 0.33 s | 28.2, 14.5 and 8.5 s |
+| fb7b817 | `fast` | Five power losses, three partial partitions | 429 s | 442,836 | 2.16 s | 18.2, 12.4, 11.3 and 10.2 s |
+
+The last two columns are wall-clock times on virtual machines whose speed varies by up to a factor of 2.
+
+On fb7b817, four power losses hit the time service and three hit a leading satellite; two hit both. The job had 94 rounds and
+41 abandoned ones. In mission time, the median between rounds was 2.8 s, and the longest were 20.2 and 11.9 s. The audit found
+nothing on any host. The verdict is `incomplete` for one unverified `causality` check among 1,201,165 events, since a power
+loss takes the end of a history. In the two earlier runs with faults, the audit likewise missed 2 debits and 8 training events.
+
+Rounds still do not always resume within 10 s of a host's failure: all four gaps above 10 s followed a power loss. The log
+itself stood still for at most 11.2 s. On a split mesh, one failure can cost far more mission time. In the `rings` run, no round
+completed for 4,097 s around the power loss of the leader's host. That was not investigated.
