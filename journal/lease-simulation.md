@@ -149,5 +149,13 @@ After the changes in `resume-under-a-lease.md` and `last-copies.md`, 4,298 of 4,
 3,300,000 and 3,305,199 passed, on several commits. The other two, 3304615 and 3304699, are in the table of bugs. After
 their fixes, the 2,600 seeds 3,306,000 to 3,307,499 and 3,308,000 to 3,309,099 passed.
 
+**Seed 3409798 at 67d81eb was a false `uncharged-energy` of the checker.** Satellites 2 and 5 sent each other a parcel
+over the same interval. Satellite 2 failed to save its debit for the reception, so it refused the parcel, and satellite 5
+rerouted it. A receiver that refuses owes nothing. But the checker matched debits to receptions by interval alone, took
+the debit for sending as proof of a reception, and expected 120 W. It now also requires the debit's key to name the
+reception of that parcel. The old match also let a node use a parcel on the evidence of an unrelated debit, which is now a
+`causality` violation. Ignoring only the debits for sending would still confuse two simultaneous receptions.
+`tests/checker/test_orbit.py` has the tests. The protocol and the records are unchanged.
+
 **Not fixed:** with an allowance of 130 Wh instead of 190 Wh in the ground-led low-energy jobs, 1 of 150 seeds (561) did not
 restore 94 tiles within 30 epochs, while the policy's moves went on. That setting was only tried to get more refusals.

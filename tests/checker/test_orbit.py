@@ -328,6 +328,28 @@ def receive_parcels_without_debit(run):
 
 
 @expect_code("causality")
+def debit_receptions_as_transmissions(run):
+    run.edit_events(LoadDebited, lambda event: {"key": event.key.replace("receive", "send")})
+
+
+@expect_code("causality")
+def debit_receptions_of_other_bundles(run):
+    run.edit_events(LoadDebited, lambda event: {"key": event.key.replace("receive ", "receive 9")})
+
+
+@expect_code("uncharged-energy")
+def debit_receptions_at_half_power(run):
+    run.edit_events(
+        LoadDebited,
+        lambda event: (
+            {"loads": [(start_s, end_s, power_w / 2) for start_s, end_s, power_w in event.loads]}
+            if event.key.startswith("receive")
+            else {}
+        ),
+    )
+
+
+@expect_code("causality")
 def repeat_step_before_sum_arrives(run):
     _, step = run.find_event(StepRepeated)
     run.edit_event(step, start_s=run.find_commit(lambda item: item.epoch == step.epoch)[1].time_s)
@@ -439,6 +461,18 @@ def test_unedited_recording_passes(run):
     result = run.check()
     assert (result.violations, result.verdict) == ([], "passed")
     assert find_abandoned_commit(run)[1].time_s < LEADER_PARTITION.end_s
+
+
+def test_refused_parcel_needs_no_debit_while_its_target_transmits(run):
+    index, parcel = run.find_event(ParcelSent, lambda event: event.kind == "Replication")
+    reverse_link = {"source": parcel.target, "target": parcel.source, "contact": parcel.contact ^ 1}
+    refused_parcel = replace(parcel, bundle="refused", **reverse_link)
+    _, debit = run.find_event(LoadDebited, lambda event: f"send {parcel.bundle}." in event.key)
+    send_debit = replace(debit, satellite=parcel.target, key="send refused.0 at 0")
+    run.events[index:index] = [send_debit, refused_parcel]
+    assert "uncharged-energy" not in get_codes(run.check())
+    run.events.insert(index + 2, BundleReceived(parcel.source, "refused", 100.0))
+    assert "causality" in get_codes(run.check())
 
 
 def test_returned_tiles_need_a_receipt(run):

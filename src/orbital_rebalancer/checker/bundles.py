@@ -61,9 +61,9 @@ class BundleCheck:
         self.bundles: dict[str, Bundle] = {}
         self.parcels: list[ParcelSent] = []
         self.received_parcels: list[ParcelSent] = []
-        """A satellite receives a parcel only if it debits a load that starts with it."""
+        """A satellite receives a parcel only if a debit has that parcel's key and first segment."""
         self._first_loads = {
-            (debit.satellite, *load[:2])
+            (debit.satellite, debit.key.partition(" at ")[0], *load[:2])
             for debit in history.list_events(LoadDebited)
             for load in debit.loads[:1]
         }
@@ -134,7 +134,8 @@ class BundleCheck:
         if bundle.get_arrival_s(source, parcel.index) > start_s:
             message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
             self.report_absent("causality", message, bundle.departure_s, start_s)
-        is_received = target == ground or (target, *parcel.segments[0]) in self._first_loads
+        receive_load = target, f"receive {parcel.bundle}.{parcel.index}", *parcel.segments[0]
+        is_received = target == ground or receive_load in self._first_loads
         if is_received and not self._is_cut(parcel, arrival_s):
             self.received_parcels.append(parcel)
             arrival_s = min(arrival_s, bundle.get_arrival_s(target, parcel.index))

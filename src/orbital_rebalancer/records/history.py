@@ -106,6 +106,7 @@ class LoadDebited(SatelliteEvent, frozen=True):
     """The debit for a parcel or a standby's step is durable. Equal events are one debit."""
 
     key: str
+    """One of "send BUNDLE.INDEX at TIME_S", "receive BUNDLE.INDEX at TIME_S" and "step EPOCH"."""
     loads: list[tuple[float, float, float]]
     """(start_s, end_s, power_w)"""
 
