@@ -58,6 +58,7 @@ def test_orbit_seeds_pass_and_cover_every_fault_and_feature():
         pytest.param(3007585, id="grant arrives earlier than planned"),
         pytest.param(3008714, id="every satellite is a suspect"),
         pytest.param(3106491, id="stale leader wakes at its last debit"),
+        pytest.param(3402795, id="failover after an unacknowledged uplink"),
     ],
 )
 def test_seed_that_once_failed_passes(seed):

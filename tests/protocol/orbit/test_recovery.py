@@ -267,6 +267,18 @@ def test_lease_can_return_to_the_ground_after_every_round(job):
     assert get_violation_codes(cluster) == set()
 
 
+def test_clock_is_durable_before_an_uplink_while_a_status_is_unknown(job, monkeypatch):
+    @wrap_function(monkeypatch, TimeService, "_run_hop")
+    def fail_satellite_before_hop(original, self, node, parcel):
+        yield from self._note_failure(3)
+        yield from original(self, node, parcel)
+
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: any(isinstance(event, ParcelSent) for event in cluster.events))
+    (uplink,) = (event for event in cluster.events if isinstance(event, ParcelSent))
+    assert cluster.leader.journal.time_s >= uplink.segments[-1][1]
+
+
 def test_new_time_service_fires_no_fault_again():
     schedule = FaultSchedule([build_fault("wipe_disk", (0,), 5, 50)], range(1))
     schedule.begin_attempt(1, 0, 10, {})

@@ -33,7 +33,7 @@ from orbital_rebalancer.protocol.orbit.calls import Parcel, Status
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.protocol.orbit.link_occupancy import Transmission
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.records.log import Delivery, Plan
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -307,6 +307,8 @@ class TimeService:
             is_delivered = is_complete and target not in state.down_satellites
             link = hop.source, hop.target, hop.segments
             call = calls.Transmit(parcel.key, *link, is_complete, is_delivered)
+            if node == self._ground and self._failures.keys() - state.down_satellites:
+                yield from self._persist_clock()
             status = yield from self._call_node(node, call)
             self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
             if status is None:
@@ -329,6 +331,16 @@ class TimeService:
             parcel.key, target, hop.segments, is_sent, is_accepted, may_have_arrived
         )
         yield from self._call_node(node, acknowledge)
+
+    def _persist_clock(self) -> Effects[None]:
+        """Append an empty Delivery, so that no later term starts before the current time.
+
+        The ground's Transmit writes no durable state. A later term that can poll a satellite of
+        _failures could otherwise run earlier events, and reuse the transmission's link interval.
+        """
+        if self._journal.time_s < self._time_s:
+            delivery = Delivery(previous_hash=self._log.head_hash, time_s=self._time_s)
+            yield from self._log.append_record(delivery)
 
     def _await_arrival(self, node: int, target: int) -> Effects[Status | None]:
         """Return the answer of target to the parcel of the last call, or None after a failure."""
