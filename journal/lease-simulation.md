@@ -159,3 +159,11 @@ reception of that parcel. The old match also let a node use a parcel on the evid
 
 **Not fixed:** with an allowance of 130 Wh instead of 190 Wh in the ground-led low-energy jobs, 1 of 150 seeds (561) did not
 restore 94 tiles within 30 epochs, while the policy's moves went on. That setting was only tried to get more refusals.
+
+**Seed 3402795 sent one Grant in two overlapping transmissions.** Term 8 could not poll a satellite, transmitted the Grant
+until 52.74 s, and was deposed before it stored the acknowledgement. A satellite's transmission stores its clock with the
+debit, but the ground's stored nothing. Term 9 therefore started at 52.52 s, polled that satellite, received its parcel, and
+answered with a notice that preempted the Grant. Now the time service appends an empty Delivery before an uplink if a
+satellite's status is unknown outside the scheduled faults. The seeds 3,410,000 to 3,410,299 passed with this change.
+Appending before every uplink was rejected because it changes the logs of runs without faults. That leaves one case, which
+was derived from the code and not observed: a stale disk restores a parcel during such a failover, although every status was known.
