@@ -91,6 +91,20 @@ that, because six satellites never fill a report. `Commit.truncated_reports` now
 
 The seeds also found nine false alarms of the checker.
 
+### A valid handoff that the checker rejected
+
+In seed 3405431, the job was killed after the commit of epoch 4 was journaled and before the leader saved it. The
+rewound plan got no reports, so its second commit left both transfers open. After a handover, their target issued a
+receipt, and epoch 5 handed the tiles off. The plan is in that commit's hash chain and ships exactly those tiles, but
+the checker reported `unplanned-handoff`. It searched the tree of ownership, which has only one commit for each epoch.
+
+The checker now follows the hash chain back to the plan. It rejects the handoff if a Lease, another leader's commit or a
+Succession other than a handover lies in between, which it did not check for earlier plans before. The history of
+3000195 would now pass too; its directed test asserts the Succession itself.
+
+Writing a Succession after such a commit, as for 3000195, was rejected. It discards valid transfers, and after a second
+rewind the leader sees only the last journaled commit, so it cannot tell that an earlier one differed.
+
 ### Forks that meet
 
 At first only the ground resolved forks, when a checkpoint of one committed. That is prompt on fast downlinks. By

@@ -51,6 +51,21 @@ class ChainState:
             state = state.parent
         return states[::-1]
 
+    def has_open_transfers(self, plan_epoch: int) -> bool:
+        """Whether the chain has the plan of plan_epoch, and no later entry closes all transfers."""
+        state = self
+        while state.open_epoch != plan_epoch:
+            record = state.record
+            if (
+                state.parent is None
+                or isinstance(record, Lease)
+                or (isinstance(record, Succession) and record.cause != "handover")
+                or (isinstance(record, Commit) and record.leader != state.leader)
+            ):
+                return False
+            state = state.parent
+        return True
+
 
 @dataclass
 class Epoch:

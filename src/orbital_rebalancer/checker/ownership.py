@@ -188,12 +188,15 @@ class Ownership:
         """Return the tiles that moved. No tile moves twice in a commit."""
         epoch, report, moved = commit.epoch, self._findings.add_violation, TileSet()
         plan_epochs = (commit.get_handoff_ids() >> ROW_BITS).tolist()
+        # self.tree omits a rewound plan whose second commit has no reports.
+        base = self._log.epochs[epoch - 1].base
+        open_epochs = {epoch, *filter(base.has_open_transfers, set(plan_epochs) - {epoch})}
         for plan_epoch, (transfer, first, stop) in zip(
             plan_epochs, commit.handoffs.tolist(), strict=True
         ):
             ranges = [(first, stop)]
             offset = _find_stream_offset(self._get_shipments(plan_epoch)[transfer], first, stop)
-            if offset is None or not self.tree.is_ancestor(plan_epoch, epoch):
+            if offset is None or plan_epoch not in open_epochs:
                 message = f"epoch {epoch}: transfer {transfer} hands off {format_tiles(ranges)}"
                 report("unplanned-handoff", f"{message}, which it was not to carry")
                 continue
