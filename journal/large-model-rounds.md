@@ -74,3 +74,32 @@ machine on a busy host compute one.
 | The same matrix products while all 8 cores compute | 10% of the gradient, which does not justify replacing a user's layers |
 | A heap of huge pages for a coordinator that leads 60 satellites | 8.2 s a round, against 7.7 and 8.7 s without |
 | bfloat16 | Not built: hosts without it would compute other models |
+
+## Results
+
+All runs had 8 cores of an EPYC virtual machine whose host was shared, and passed `check`. torchvision's compiled
+operators, which the model does not use, were removed because they do not load with the CPU build of PyTorch.
+
+`benchmarks/resnet_fleet.toml`, seed 0:
+
+| Code | Wall-clock time | Rounds | Mission time | Test accuracy | Peak GiB | Disk GiB |
+|---|---|---|---|---|---|---|
+| fb7b817 | 790 s | 19 | 15.3 s | 0.967 | 18.1 PSS | 5.3 |
+| 9f796ed | 708 s | 16 | 13.0 s | 0.960 | 17.9 anonymous | 5.2 |
+| An earlier commit with the same rounds | 627 s | 16 | 13.0 s | 0.960 | 17.5 anonymous | 5.2 |
+
+The first run's PSS was sampled every 21 s, which also slowed it. Its rounds differ from the others' after a small
+change to the predictor. At 9f796ed, the estimates are 13.2 GiB of memory and 8.5 GiB of disk.
+
+The jobs of `benchmarks/wall_clock.toml`, led from the ground, with old and new alternating. Cells are the median
+seconds of a run's rounds after the first.
+
+| Job | 7402c9d | 9f796ed | Ratio of medians |
+|---|---|---|---|
+| `conv_net`, 600 × 16 samples | 2.13, 2.48, 2.30 | 1.29, 1.31, 1.27 | 1.8x |
+| ResNet-18, 60 × 26 samples | 20.1, 16.0, 16.8 | 7.1, 7.7, 7.9 | 2.2x |
+
+The second ratio misses its aim of 2.5x. The [earlier measurement](model-workers.md) gave 2.8x with 8.2 s a round,
+because the same old code then took 22 to 26 s. The old code mostly uses one core, so it probably suffers less when the
+host's memory bandwidth is scarce. A fleet of 60 is below the threshold for the heap of huge pages, and it was not
+profiled again.
