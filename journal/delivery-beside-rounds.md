@@ -60,6 +60,14 @@ At 54072f1. Seeds 10 to 12 were not used for tuning.
 | The default rounds, which the ground leads | 1.6 | **1.66**, 1.55, 1.55 | 1.31, 1.46, 1.37 |
 | The default algorithm, led from orbit | 1.6 | **2.12, 1.97, 1.84** | **1.98, 2.21, 1.86** |
 
+At fb7b817, with the cap on overbooking, seeds 200 to 209 give:
+
+| Beside | Geometric mean | Range | Seeds over the limit |
+|---|---|---|---|
+| Nothing | 1.18 | 1.13 to 1.29 | None |
+| The default rounds of `orbit.toml`, which a satellite leads | 1.52 | 1.40 to 1.79 | Two |
+| The default rounds of `lab.toml` | 1.57 | 1.45 to 1.66 | Four |
+
 The first epoch's transfers are within 2.2% of the joint optimum, from 4.7% (`benchmarks/routing_quality.py`, `fedavgm`).
 The cost is CPU time: at 5,184 satellites, the slowest epoch of `floor:100` takes 2.8 s instead of 1.5 s.
 
@@ -68,5 +76,8 @@ A satellite may send tiles only once its whole BROADCAST hop has arrived, which 
 orbit. Starting after the plan's own bits would give 1.56, 1.47 and 1.49 instead of 1.68, 1.57 and 1.59, and 1.92 instead
 of 2.17 in orbit. It was not built. The protocol dates a plan and its energy debit at the end of the first piece of the
 model, so tiles would spend energy before the debit, and the checker's causality rule would have to be relaxed.
+
+Reserving that interval from the previous epoch would need no new message. But the forests ignore reserved hops, so the next
+broadcast would cut those tiles.
 
 In orbit, all updates converge on one satellite, so they cross every cut, and a solve takes 4 s instead of 1 s.

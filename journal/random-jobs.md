@@ -1,7 +1,7 @@
 # The tail of the random jobs
 
 This continues [search.md](search.md), and replaces its margins and waiting rules. "3-6" is scenario 6 of the generator's seed 3.
-Seed 1 is kept for measurement, and was not run. A figure is one run unless it says otherwise. Runs vary by 20%, and by a whole
+Seed 1 was run only for [the measurement](#the-measurement). A figure is one run unless it says otherwise. Runs vary by 20%, and by a whole
 ground pass where contacts are rare.
 
 ## Problem
@@ -83,6 +83,20 @@ These are in-process runs, without `check`. The alternatives are `ground`, `orbi
 
 The traces of two of the 80 jobs (7-36 and 8-28) led to fixes before that last run. Their first run gave 1.00x, three over 2x and one timeout.
 Three in 77 is 1.6 in 40, so "at most one of 40" holds about every second time.
+
+## The measurement
+Seed 1 ran once at fb7b817, on real processes with `check` and a timeout of 700 s, which no run met. The alternatives were `none`,
+`floor:100`, `full`, `kfac`, `shampoo` and both aggregators. Each ran on two training seeds: the second selects the alternative, and the first compares it.
+The same 40 jobs had been [measured once before](search.md), and the sizes of their losses prompted this work. Their traces were not used.
+
+| Measure | Limit | Before | Now |
+|---|---|---|---|
+| Geometric mean over the best alternative | 1.1x | 1.14x | 1.016x |
+| Jobs over 2x | One | Three | None; the worst takes 1.25x |
+| Targets that only an alternative reaches | None | Three undecided | None |
+| Runs inside the 90% interval | 80% | 65 of 74 | 79 of 80, with a median error of 5% |
+
+All 640 runs passed `check`. The tail is shorter than that of seeds 7 and 8 above, which is partly luck.
 
 ## What remains
 - The pilot's error decides the aggregator when the two are close. 7-0 and 7-17 have other class counts, and a forced lease is 2x and 6x sooner.
