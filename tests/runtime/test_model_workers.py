@@ -77,7 +77,9 @@ def test_update_equals_the_local_one(failure):
 
 
 @pytest.mark.parametrize("failure", [None, kill_process])
-def test_recalls_equal_the_local_ones(failure):
+@pytest.mark.parametrize("send_buffer_bytes", [2**12, 2**21], ids=["threads", "serial"])
+def test_recalls_equal_the_local_ones(failure, send_buffer_bytes, monkeypatch):
+    monkeypatch.setattr(f"{ModelWorkers.__module__}.SEND_BUFFER_BYTES", send_buffer_bytes)
     trainer = build_trainer(SCENARIO, SPEC)
     parameters = trainer.initialize(0)
     expected = trainer.evaluate(parameters, TILES, LABELS)

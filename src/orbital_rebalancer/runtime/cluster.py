@@ -43,6 +43,8 @@ from orbital_rebalancer.storage.commit_log import LogUnavailableError
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""
 DESCRIPTOR_RESERVE = 512
+MIN_HUGE_HEAP_PARAMETER_COUNT = 2**22
+"""With a smaller model, partly used huge pages would be much of a satellite's memory."""
 LOG_CLIENT_TIMEOUT_S = 330.0
 """For a blocked log client. It exceeds the timeout of each of its requests."""
 
@@ -169,6 +171,7 @@ def run_host(
     if workers is not None and host.conserves_memory:
         counts = topology.satellite_count, job.trainer.parameter_count
         host = replace(host, training_queue=TrainingQueue(*counts, workers.transitions))
+    if host.training_queue or job.trainer.parameter_count >= MIN_HUGE_HEAP_PARAMETER_COUNT:
         reserve_huge_heap()
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()

@@ -11,12 +11,13 @@ import signal
 import socket
 import struct
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, FloatArray, IntArray
-from orbital_rebalancer.base.parallel import get_core_count
+from orbital_rebalancer.base.parallel import get_core_count, map_in_threads
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.datasets.dataset import LabelledTiles
 from orbital_rebalancer.records.codec import build_decoder, encode
@@ -154,15 +155,17 @@ class ModelWorkers:
         """Return the result of Trainer.evaluate on the validation tiles."""
         tiles, labels = self._validation.tiles, self._validation.labels
         size = EVALUATION_CHUNK_SIZE * -(-len(tiles) // (EVALUATION_CHUNK_SIZE * self.worker_count))
-        replies = {
-            start: self._start_request(_PredictionRequest(start, start + size), parameters.data)
-            for start in range(0, len(tiles), size)
-        }
+        starts = range(0, len(tiles), size)
+        replies = map_in_threads(
+            partial(self._start_request, tensor=parameters.data),
+            [_PredictionRequest(start, start + size) for start in starts],
+            parameters.nbytes // SEND_BUFFER_BYTES,
+        )
         predictions = [
             self._predict_classes(parameters, start, start + size)
             if (message := await_reply()) is None
             else np.frombuffer(message[1], np.int64)
-            for start, await_reply in replies.items()
+            for start, await_reply in zip(starts, replies, strict=True)
         ]
         return self._trainer.compute_recalls(np.concatenate(predictions), labels)
 

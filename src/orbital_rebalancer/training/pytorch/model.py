@@ -33,6 +33,8 @@ FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
 PROBE_TILE_COUNT = 3
 MIN_CHANNELS_LAST_TILE_COUNT = 16
 """In a smaller batch, reordering the weights takes longer than channels_last saves."""
+MAX_CHANNELS_LAST_WEIGHT_COUNT = 2**19
+"""The same holds for a larger convolution in any batch."""
 
 
 class TorchModel:
@@ -63,6 +65,7 @@ class TorchModel:
             layout, self._observed_layers = trace_layout(self._module, tensors, images)
             self.layout = replace(layout, is_pretrained=self._detect_pretraining())
             self._check_forward_passes(images)
+            _keep_large_convolutions_contiguous(self._module)
             self._accepts_channels_last = checks.accepts_channels_last(self._module, images)
         except UnsupportedModelError as error:
             raise InputError(f"training.model = {name!r}: {error}") from error
@@ -265,6 +268,18 @@ class _AdvancingGenerators(torch.overrides.TorchFunctionMode):
     ) -> Any:
         torch.rand(1, generator=(kwargs or {}).get("generator"), device="cpu")
         return function(*args, **(kwargs or {}))
+
+
+def _keep_large_convolutions_contiguous(module: torch.nn.Module) -> None:
+    for layer in module.modules():
+        if isinstance(layer, torch.nn.Conv2d):
+            weight_count = sum(parameter.numel() for parameter in layer.parameters())
+            if weight_count > MAX_CHANNELS_LAST_WEIGHT_COUNT:
+                layer.register_forward_pre_hook(_make_inputs_contiguous)
+
+
+def _make_inputs_contiguous(layer: torch.nn.Module, inputs: tuple[Any, ...]) -> tuple[Any, ...]:
+    return tuple(value.contiguous() if torch.is_tensor(value) else value for value in inputs)
 
 
 def _extract_logits(module: torch.nn.Module, inputs: object, output: Any) -> Any:
