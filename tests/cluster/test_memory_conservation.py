@@ -3,6 +3,8 @@
 import cli_runner
 import pytest
 
+from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
+
 OPTIONS = [
     *("--set", "training.model=conv_net", "--set", "training.algorithm=shampoo"),
     *("--set", "planner.pilot=false", "--set", "training.samples_per_round=8"),
@@ -20,6 +22,8 @@ model_workers.WORKER_MEMORY_BYTES = 0
 def test_run_with_faults_has_the_same_result(tmp_path, monkeypatch, aggregator):
     options = [*cli_runner.QUICK_OPTIONS, *OPTIONS, "--set", f"training.aggregator={aggregator}"]
     expected = cli_runner.run_json_command("run", *options, "--output", tmp_path / "plain")
+    for name, value in SINGLE_THREAD_ENVIRONMENT.items():
+        monkeypatch.setenv(name, value)  # CONSERVING_SOURCE imports NumPy before main sets them
     *command, source = cli_runner.COMMAND
     monkeypatch.setattr(cli_runner, "COMMAND", [*command, CONSERVING_SOURCE + source])
     summary = cli_runner.run_json_command("run", *options, "--output", tmp_path / "conserving")
