@@ -3,6 +3,7 @@
 import dataclasses
 import math
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -88,6 +89,32 @@ def test_bundle_avoids_a_relay_that_cannot_afford_the_downlink():
     assert list_paths(world, route_bundle(world, request)) == [[1, GROUND]]
     request = replace(request, spare_wh=np.array([1.0, 0.1, 1, 1, 1, 1]))
     assert list_paths(world, route_bundle(world, request)) == [[GROUND]]
+
+
+@pytest.mark.parametrize(("direct_start_s", "expected_path"), [(20, [GROUND]), (80, [1, GROUND])])
+def test_suspect_relays_only_if_the_alternative_is_much_later(direct_start_s, expected_path):
+    world = build_world((0, 1, 0, 100), (1, GROUND, 0, 100), (0, GROUND, direct_start_s, 100))
+    routing = route_bundle(world, RouteRequest(0, GROUND, 0.0, 100.0, suspects=(1,)))
+    assert list_paths(world, routing) == [expected_path]
+
+
+@pytest.mark.parametrize(("bits", "expected_fragment_count"), [(3e3, 1), (9e3, 3), (9e5, 256)])
+def test_fragments_last_30_s_up_to_a_maximum_count(bits, expected_fragment_count):
+    routing = route_bundle(build_world((0, GROUND, 0, 10_000)), RouteRequest(0, GROUND, 0.0, bits))
+    assert len(routing.routes) == expected_fragment_count
+
+
+def test_fragments_fit_contacts_shorter_than_30_s():
+    world = build_world((0, GROUND, 0, 10), (0, GROUND, 100, 110))
+    assert route_bundle(world, RouteRequest(0, GROUND, 0.0, 2000.0)).arrival_s == 110
+
+
+def test_search_reads_no_distant_contacts_if_an_early_route_exists():
+    world = build_world((0, GROUND, 0, 100), (0, GROUND, 9000, 9100))
+    get_overlapping = world.contacts.get_overlapping
+    with patch.object(world.contacts, "get_overlapping", wraps=get_overlapping) as spy:
+        assert route_bundle(world, RouteRequest(0, GROUND, 0.0, 100.0)).arrival_s == 1
+    assert max(call.args[1] for call in spy.call_args_list) < 9000
 
 
 def count_versions_at_the_reserve():
