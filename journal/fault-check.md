@@ -491,3 +491,17 @@ loss takes the end of a history. In the two earlier runs with faults, the audit 
 Rounds still do not always resume within 10 s of a host's failure: all four gaps above 10 s followed a power loss. The log
 itself stood still for at most 11.2 s. On a split mesh, one failure can cost far more mission time. In the `rings` run, no round
 completed for 4,097 s around the power loss of the leader's host. That was not investigated.
+
+### The repetitions after the last fixes
+
+21,000 new simulator seeds on fb7b817 had five failures with [three causes](lease-simulation.md): one in the time service and two
+in the checker. After their fixes, those five and 10,000 further seeds passed on ed2675a. The whole check then ran on that commit, and
+again on cf76f80, which speeds up large models. Each time, all 58 runs on one machine passed the audit. On cf76f80, 19 of them were
+`incomplete`, and the longest gap between commits was 22.5 s, in `hosts_orbit` on a machine that was also running other jobs.
+
+| Code, five machines | Mission time | Moves | Median round | Longest times between rounds | Unverified checks |
+|---|---|---|---|---|---|
+| ed2675a | 384 s | 473,681 | 2.24 s | 32.0, 21.1, 13.4 and 12.2 s | 22 of 1.2 million events |
+| cf76f80 | 500 s | 468,901 | 1.87 s | 18.4, 18.1, 17.1 and 10.9 s | 180 of 1.4 million |
+
+Neither had a violation or a missing tile, and the observer's record equalled the final log.

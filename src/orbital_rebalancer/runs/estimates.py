@@ -75,7 +75,7 @@ def forecast_workload(inputs: Inputs) -> Workload:
     is_large = inputs.world.satellite_count >= LARGE_FLEET_SATELLITE_COUNT
     options = {"max_epoch_count": LARGE_FLEET_EPOCH_COUNT} if is_large else {}
 
-    def compute_workload() -> Workload:  # in a worker, since the launcher must not load solvers
+    def compute_workload() -> Workload:  # in a worker, so that the launcher's heap stays small
         forecast = load_forecast(
             inputs.scenario,
             inputs.world,

@@ -43,7 +43,7 @@ def load_forecast(
     profile: JobProfile,
     **options: Any,
 ) -> ForecastSummary:
-    """Return the cached forecast, or compute it, which imports the solvers.
+    """Return the cached forecast, or compute it.
 
     options are those of forecast_run.
     Call it in a worker process, because the heap keeps its peak size afterwards.
