@@ -203,3 +203,77 @@ CPU time per epoch, on a busy host:
 | `rings` | 30 ms | 0.2 to 0.3 s | 2 to 3 s |
 | `mixed_incomes` | 30 ms | 0.2 to 0.3 s | 2 s |
 | `fast` with 10,476 satellites | 0.22 s | 1.2 s | 1.3 s |
+
+## Ablations of standbys, idle epochs and bundle routes
+Each heuristic of `scheduling/standbys.py`, `scheduling/waiting.py` and `bundle_routing.py` was removed by itself from
+commit 9965773, and a test fails without each. Only the [wait limit that follows the uplink](#rounds) already had a
+measurement of its own, which was not repeated.
+
+The runs are in-process, with real training, the benchmark's start times and seeds from 2. The job `mesh` is `orbit.toml`
+with two planes of 12 satellites, links of up to 5,000 km, 300 tiles a satellite in `shards`, 2 tiles a second, policy
+`none`, `shampoo`, a leader in orbit, a target of 0.7 and a horizon of 30,000 s. The other jobs change it as follows.
+
+| Job | Change |
+|---|---|
+| `low` | Batteries start at 49 Wh, with 30 Wh an orbit and no eclipse loss. |
+| `step` | As `low`, with 20 GFLOP/s for the server's step and 0.5 tiles a second. |
+| `costly` | As `low`, but from 54 Wh, with 20 Mbit/s crosslinks and 0.5 tiles a second. |
+| `gap` | As `low`, but one plane, from 48.1 Wh with 22 Wh an orbit, led from the ground over 20 Mbit/s. |
+| `fault` | There are 0.5 random crashes, pauses and link drops an epoch. |
+| `crash` | The leader crashes at 120 s for 3,000 s, at 0.5 tiles a second. |
+| `rare`; `small` | One plane at 0.5 tiles a second; one of nine satellites with `iid` labels at 0.2. |
+| `slow`; `crawl` | Downlinks of 1 Mbit/s at 0.2 tiles a second; of 300 kbit/s at 0.05. |
+| `short` | As `slow`, with contacts of at most 25 s and 1 s of setup. |
+
+A ratio is the geometric mean of the mission time without the rule over that with it, so a ratio above 1 is a gain. The
+figure after ± is the standard error of its logarithm. Counts are sums over the seeds. The jobs were chosen so that the
+rules apply, and say nothing about 600 satellites. With three seeds, a gain is only an indication.
+
+### Rules with a gain
+| Rule | Job (seeds) | Ratio | Other effects without the rule |
+|---|---|---|---|
+| A bundle avoids the links of earlier bundles | `mesh` (3) | 2.10 ± 0.27 | In `slow`, two seeds give 3.9, and the third exceeded the limit of 60 s of CPU time. |
+| A fragment avoids the links of earlier fragments | `slow` (3); `crawl` (3) | 1.51 ± 0.30; 1.30 ± 0.20 | There are 2.2; 3.6 times as many parcel hops. One seed of each is faster. |
+| A fragment lasts at most 30 s | `slow` (3); `crawl` (3) | 1.09 ± 0.04; 1.15 ± 0.08 | All six runs are slower. |
+| A fragment lasts at most half a median contact | `short` (3) | 1.29 ± 0.19 | All three are slower. |
+| The route search starts with a short window | `mesh` (3) | 1.00 | The runs take 50 s of CPU time instead of 20 s. |
+| A small cohort has no standbys | `small` (3) | 1.23 ± 0.10 | All three are slower. |
+| A role needs the energy for 15 rounds, not one | `step` (9) | 1.19 ± 0.06 | There are 122 successions instead of 41. |
+| The leader reserves the energy of its step | `step` (9) | 1.06 ± 0.03 | There are 82 successions instead of 41. |
+| A holder of over a quarter of a class is no standby | `rare` (9) | 1.06 ± 0.02 | |
+| Standbys are the nearest satellites | `mesh` (3); `fault` (9) | 0.96 ± 0.04; 1.11 ± 0.21 | The gain is in traffic only: `mesh` has 2,282 parcel hops instead of 931. |
+| Idle epochs grow with the idle time | `gap` (2) | 1.08 ± 0.07 | One seed takes 919 epochs instead of 218. A third seed exceeded the CPU limit at epoch 1,375, and needs 252 with the rule. |
+| Without an uplink, the ground waits for the next one | `gap` (8 of 9) | 1.13 ± 0.12 | One seed makes up the ratio. There are 1,719 epochs instead of 1,450. |
+
+The limit of 256 fragments trades mission time for CPU time. Jobs with 20 kbit/s downlinks exceeded the CPU limit with and
+without it, so one 100 MB bundle was routed alone on three seeds. With the limit, routing takes 0.8 to 1.5 s instead of 3.6
+to 6.9 s, but the bundle arrives after 44,600 to 46,600 s instead of 26,200 to 38,500 s.
+
+### Rules without a measured gain in mission time
+| Rule | Job (seeds) | Ratio | Other effects without the rule |
+|---|---|---|---|
+| There are standbys at all | `mesh` (3); `crash` (3); `fault` (18) | 0.89 ± 0.07; 1.02 ± 0.03; 0.85 ± 0.12 | `crash` has 12 lease records instead of 8. |
+| There are two, not one | `crash` (3); `fault` (9) | 1.02 ± 0.06; 1.01 ± 0.16 | |
+| Half of a small fleet is enough to have standbys | `fault` (3) | 1.05 ± 0.05 | This fleet then has no standbys, as in the first row. |
+| Standbys do not train | `mesh` (3); `fault` (9) | 0.89 ± 0.07; 1.00 ± 0.15 | |
+| A standby keeps its role within three hops | `mesh` (3); `fault` (9) | 0.96 ± 0.03; 0.93 ± 0.14 | |
+| An unconfirmed satellite is no standby | `fault` (9) | 0.94 ± 0.09 | |
+| Standbys and their relays are not drained | `low` (9) | 0.94 ± 0.13 | The [earlier gain](#energy) was measured together with the next rule. |
+| Five model hops are reserved for parcels | `low` (9) | 1.07 ± 0.06 | Four seeds are slower, and four faster. |
+| That margin is at most 0.2 Wh | `costly` (9) | 1.00 ± 0.05 | There are 574 epochs instead of 287, but 18 lease records instead of 46. |
+| A drained leader with standbys does not train | `step` (9); `low` (3) | 1.06 ± 0.07; 0.98 ± 0.10 | |
+| An idle epoch's backoff is at most 300 s | `gap` (3) | 1.00 | The runs are identical. A job with longer recharges reached its target neither with nor without the rule. |
+| A long backoff ends at the next uplink | `gap` with `max_contact_wait_s = 20` (3) | 0.99 ± 0.02 | The rule cannot apply with the default of 300 s. |
+| A leader in orbit does not wait for an uplink | `low` (9) | 1.05 ± 0.05 | One seed takes 1.51 times as long, and the others do not change. |
+| A bundle avoids drained relays | `low` (9) | 1.06 ± 0.05 | Seven seeds are slower, and two faster. |
+| A bundle avoids suspects | `fault` (9) | 1.03 ± 0.24 | |
+
+### Rules with a measured loss
+| Rule | Job (seeds) | Ratio | Other effects without the rule |
+|---|---|---|---|
+| A standby's links stay open for 10 s after the round | `fault` (17 of 18) | 0.73 ± 0.12 | Seed 19 ends at the horizon instead of reaching the target at 9,522 s. |
+| A suspect is neither a standby nor a relay to one | `fault` (17 of 18) | 0.75 ± 0.12 | Seed 19 ends at the horizon here too. |
+| With an open uplink, the ground retries after the backoff | `gap` (8 of 9) | 0.81 ± 0.08 | There are 227 epochs instead of 1,450. Seed 7 reaches the target at 4,400 s. With the rule, it has no version between 4,893 s and the horizon. |
+
+The two ratios of `fault` share their reference runs, which range from 570 to 9,522 s. The causes of these losses were not
+investigated. All rules of the last two tables are still in the code.
