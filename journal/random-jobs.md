@@ -23,12 +23,13 @@ of those on the same training seed, which favours them, the default took 1.18x. 
 | A round waited for every reachable class | 2-11: the last but one round took 245 s instead of 1.7 s | It waits only for a class that has missed 5% of the job | 0.98x over 142 jobs; 2-20: 1,377 to 474 s |
 | Rounds that lack classes undo progress | 0-12 fell from 0.87 to 0.67 | Such rounds wait on the ground too | 0.98x over 81 jobs: five gain over 25%, three lose as much |
 | A waiting leader made no further versions | 3-6 was above the target without three versions, returned its lease and waited 28,000 s for a pass | One round per quarter of the mission time | 34,770 to 3,403 s (*) |
-| A leader without accuracies trained on | 0-6: eleven times the predicted job | The bar for a round rises with the unevaluated progress | Not isolated. It stops at about twelve times the job |
-| Algorithms alternated | `split_mesh` under `none` switched three times, and halved its progress each time | One shared estimate, and fallback in one direction | Not isolated |
-| Rounds predicted at 1e10 collapsed the estimate | 8-28: "nothing remains" at an accuracy of 0.3 | The curve counts from 0.1% of the job on | Not isolated |
+| A leader without accuracies trained on | 0-6: eleven times the predicted job | The bar for a round rises with the unevaluated progress | It stops at about twelve times the job (*) |
+| Algorithms alternated | `split_mesh` under `none` switched three times, and halved its progress each time | One shared estimate, and fallback in one direction | See [search-rules.md](search-rules.md) |
+| Rounds predicted at 1e10 collapsed the estimate | 8-28: "nothing remains" at an accuracy of 0.3 | The curve counts from 0.1% of the job on | No gain; see [search-rules.md](search-rules.md) |
 | A stock travelled although the search saw no gain | `dove` moved 110% to 160% of its tiles | The stock must beat the best action without a move | 17% to 47% on eight of ten seeds, in the same time. No net change on 26 jobs |
 
 (*) From versions that also differ in other changes of this table. The trainer's [shifts for reused tiles](scarce-tiles.md) arrived meanwhile, too.
+[search-rules.md](search-rules.md) ablates each of these rules by itself. Several gain nothing there.
 
 ## Smaller rules, each by itself
 | Rule | Without it |
@@ -43,6 +44,7 @@ of those on the same training seed, which favours them, the default took 1.18x. 
 | An overdue lease returns | 1.00x over 69: 4-3 takes 3,305 s instead of 1,901 s, but 2-24 1,205 s instead of 1,546 s |
 
 The last one is insurance against causes that the model lacks, and has no mean gain. Its margin was raised after that measurement.
+[search-rules.md](search-rules.md) measures it with the present margin.
 
 `planned` had lost to `none` in `one_station` with "0.00%" moved. Two of the three published seeds are identical. The third moved 0.012% of
 the tiles, and its run then differed as another seed would.

@@ -43,7 +43,8 @@ travel with the leader, and the cost model's time is replaced by the path's.
 | A fixed demand's profitable part may take training energy | `full` moved nothing on low batteries | Predicted 442 s instead of 1,008 s |
 
 (*) These pairs are from commits that also differ in other rules and in the predictor's fit. The trace of each failure led to
-the rule, but the gain is not isolated. Replacing an algorithm during a run has a test, and no measured gain.
+the rule, but these gains are not isolated. [search-rules.md](search-rules.md) ablates each remaining rule by itself, including the replacement of an
+algorithm during a run.
 
 ## What failed
 - **Skipping rounds that are four times worse than the decision's.** I kept this from the old planner as the action "wait".
