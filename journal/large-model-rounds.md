@@ -84,11 +84,12 @@ operators, which the model does not use, were removed because they do not load w
 
 | Code | Wall-clock time | Rounds | Mission time | Test accuracy | Peak GiB | Disk GiB |
 |---|---|---|---|---|---|---|
+| cf76f80 | 628 s | 19 | 15.3 s | 0.965 | 18.0 PSS | 5.3 |
 | fb7b817 | 790 s | 19 | 15.3 s | 0.967 | 18.1 PSS | 5.3 |
 | 9f796ed | 708 s | 16 | 13.0 s | 0.960 | 17.9 anonymous | 5.2 |
 | An earlier commit with the same rounds | 627 s | 16 | 13.0 s | 0.960 | 17.5 anonymous | 5.2 |
 
-The first run's PSS was sampled every 21 s, which also slowed it. Its rounds differ from the others' after a small
+The PSS of the first two runs was sampled about every 20 s, which also slowed them. Their rounds differ from the others' after a small
 change to the predictor. At 9f796ed, the estimates are 13.2 GiB of memory and 8.5 GiB of disk.
 
 The jobs of `benchmarks/wall_clock.toml`, led from the ground, with old and new alternating. Cells are the median
@@ -101,5 +102,27 @@ seconds of a run's rounds after the first.
 
 The second ratio misses its aim of 2.5x. The [earlier measurement](model-workers.md) gave 2.8x with 8.2 s a round,
 because the same old code then took 22 to 26 s. The old code mostly uses one core, so it probably suffers less when the
-host's memory bandwidth is scarce. A fleet of 60 is below the threshold for the heap of huge pages, and it was not
-profiled again.
+host's memory bandwidth is scarce.
+
+## A fleet of 60
+
+A timeline of the coordinator then showed over 1 s a round in page faults and in sending the parameters to one worker
+after the other. Three changes followed, in cf76f80:
+
+- Every model with 2^22 parameters gets the heap of huge pages, in all processes.
+- Evaluation requests are sent in threads. With the first change, that took a round from 6.6 to 6.1 s on a loaded machine.
+- Convolutions with over 2^19 weights get contiguous inputs, because `channels_last` transposes their weights in every
+  pass. The gradient on 26 tiles went from 260 to 204 ms, and the evaluation of 64 tiles from 145 to 119 ms.
+
+| Series | 7402c9d | cf76f80 | Ratio of medians |
+|---|---|---|---|
+| First machine, 5 and 4 rounds | 17.8, 16.2, 15.1 | 7.3, 6.4, 5.7 | 2.53x |
+| Second machine, 5 and 4 rounds | 15.3, 14.7, 13.2 | 5.8, 5.7, 4.6 | 2.60x |
+| First machine, 8 and 6 rounds | 17.3, 16.0, 13.9 | 6.2, 6.7, 6.5 | 2.48x |
+
+That is 2.5x without a margin. The nine pairs range from 2.15x to 2.87x with a median of 2.60x, and the medians of all
+nine runs give 2.45x. The last series was added on the guess that later rounds are faster, and it did not raise the ratio.
+The runs of cf76f80 had its three changes, but lacked the changes to the checker and the time service just before it.
+
+Before the third change, a round had 3.0 s of training, 1.4 s of evaluation, 0.5 s for the step and 0.4 s for writing the
+state. Writing during the evaluation is the next thing to try.
