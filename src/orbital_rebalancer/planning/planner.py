@@ -296,8 +296,12 @@ class Planner:
             return True
         fleet_counts = snapshot.held_counts.sum(0, keepdims=True)
         rounds = predict_held_rounds(predictor, fleet_counts, draft.sample_totals.max(), "quota")
+        unevaluated_progress = state.progress.progress - state.progress.evaluated_progress
+        trainer_counts = (draft.sample_totals > 0) @ snapshot.held_counts
+        if unevaluated_progress <= 1 and (2 * trainer_counts > fleet_counts).all():
+            return False  # No later round can reach many more tiles.
         # A model that awaits its evaluation may have reached the target, and has more to lose.
-        rounds /= max(state.progress.progress - state.progress.evaluated_progress, 1)
+        rounds /= max(unevaluated_progress, 1)
         return bool(fleet_counts.all()) and after.predicted_rounds > TUNING.max_round_ratio * rounds
 
     def _draft_around_faults(
