@@ -66,6 +66,8 @@ the tiles, and its run then differed as another seed would.
 - **Scaling every prediction by a drafted first round.** At the edge of a pass, that round is off by up to 400x.
 - **Returning a lease when the model, not the pace, says it is late.** Beyond the end of the leader's path the model is pessimistic. 5-14 took 2,730 s instead of 80 s.
 - **Returning a lease to rounds that outlast a pass.** It slowed `none` in `pairwise`, which would have overstated the gain from moving.
+- **Postponing every round that is predicted to be poor.** With a target near the model's ceiling, even rounds of the whole fleet were rated
+  as poor: 60 satellites ran 7 rounds in 40 epochs. A round whose trainers hold most tiles of every class now never waits, and they run 40.
 - **Treating every lasting absence as fatal after an overrun:** 1.02x over 72 jobs.
 
 Two rules were deleted. Counting the passes over a cohort's tiles changed none of 81 jobs. Separate priorities for planned floors changed the forecasts of

@@ -281,3 +281,12 @@ def test_a_leader_stops_training_long_after_the_predicted_end_until_it_gets_accu
     case = build_table_world(1, connect_pairs([(1, 0)], end_s=2e4), AUTO | overrides)
     _, snapshots = run_epochs(*case, np.full((1, 10), 20_000), 200)
     assert 9 < decode_state(snapshots[-1]).progress.progress < 12
+
+
+def test_a_demanding_target_postpones_no_round_that_reaches_all_tiles():
+    overrides = {"training.target_accuracy": 0.99, "training.samples_per_round": 16}
+    scenario, world, _ = build_walker_case(GROUND | {"training.algorithm": "shampoo"} | overrides)
+    counts = np.full((60, 10), 2)
+    counts[:, 0], counts[0] = 450, 5000
+    _, snapshots = run_epochs(scenario, world, counts, 8)
+    assert snapshots[-1].round_count == 8
