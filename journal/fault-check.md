@@ -503,5 +503,8 @@ again on cf76f80, which speeds up large models. Each time, all 58 runs on one ma
 |---|---|---|---|---|---|
 | ed2675a | 384 s | 473,681 | 2.24 s | 32.0, 21.1, 13.4 and 12.2 s | 22 of 1.2 million events |
 | cf76f80 | 500 s | 468,901 | 1.87 s | 18.4, 18.1, 17.1 and 10.9 s | 180 of 1.4 million |
+| b2df611 | 330 s | 471,268 | 2.40 s | 21.1, 20.0, 19.0 and 15.9 s | 127 of 1.1 million |
 
-Neither had a violation or a missing tile, and the observer's record equalled the final log.
+None had a violation or a missing tile, and the observer's record equalled the final log. The last row follows a fix to the
+planner. Only its first power loss hit a leading satellite, which led one side of the fork. On that commit, the check on one machine
+and 2,000 new simulator seeds passed too.
