@@ -1,5 +1,7 @@
 """Creates version-N.tar.xz: a project with a finished and a killed run in format version N.
 
+From version 3 on, the project has a second pair of runs, which a satellite leads.
+
 Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE
 """
 
@@ -53,19 +55,30 @@ def clear_owner(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
+def create_runs(project, source_directory, prefix, aggregator_options, kill_epoch):
+    command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml"]
+    command += [*aggregator_options, "--output"]
+    options = {"cwd": project, "env": os.environ | {"PYTHONPATH": source_directory}}
+    subprocess.run([*command, f"runs/{prefix}finished", "--check"], check=True, **options)
+    killed = f"runs/{prefix}killed"
+    with subprocess.Popen([*command, killed], start_new_session=True, **options) as process:
+        path = project / killed / "progress.json"
+        while not path.exists() or json.loads(path.read_text())["epoch"] < kill_epoch:
+            assert process.poll() is None
+        os.killpg(process.pid, signal.SIGKILL)
+
+
 def create_project(project, format_version, source_directory):
-    """Version 2 uses the default algorithm, which chooses its own batch size."""
+    """Later versions use the default algorithm, which chooses its own batch size."""
     local_settings = "batch_size = 16\n" if format_version == 1 else ""
     (project / "scenario.toml").write_text(SCENARIO.format(local_settings=local_settings))
     (project / "faults.csv").write_text(FAULTS)
-    command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml", "--output"]
-    options = {"cwd": project, "env": os.environ | {"PYTHONPATH": source_directory}}
-    subprocess.run([*command, "runs/finished", "--check"], check=True, **options)
-    with subprocess.Popen([*command, "runs/killed"], start_new_session=True, **options) as process:
-        progress_path = project / "runs/killed/progress.json"
-        while not progress_path.exists() or json.loads(progress_path.read_text())["epoch"] < 2:
-            assert process.poll() is None
-        os.killpg(process.pid, signal.SIGKILL)
+    if format_version < 3:
+        create_runs(project, source_directory, "", [], 2)
+    else:
+        create_runs(project, source_directory, "", ["--set", "training.aggregator=ground"], 2)
+        options = ["--set", "training.aggregator=orbit", "--set", "training.energy_budget_wh=5000"]
+        create_runs(project, source_directory, "orbit-", options, 2)
     for path in (*project.glob("runs/*/scenario.toml"), *project.glob("runs/*/run.json")):
         text = path.read_text().replace(str(project), "/original/project")
         path.unlink()

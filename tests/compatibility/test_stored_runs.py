@@ -1,4 +1,4 @@
-"""Runs of formats 1 and 2 open, check, report and resume. create_fixtures.py recorded them."""
+"""Runs of formats 1 to 3 open, check, report and resume. create_fixtures.py recorded them."""
 
 import csv
 import json
@@ -19,7 +19,7 @@ from orbital_rebalancer.scenario.stored import read_stored_scenario
 only_version_1 = pytest.mark.parametrize("format_version", [1])
 
 
-@pytest.fixture(params=[1, 2])
+@pytest.fixture(params=[1, 2, 3])
 def format_version(request):
     return request.param
 
@@ -130,3 +130,14 @@ def test_finished_run_gets_its_lost_tiles_back(runs):
     assert summary["restored_tile_count"] > 0
     for key in ("mission_time_s", "energy_wh", "test_accuracy"):
         assert summary[key] == released[key]
+
+
+@pytest.mark.parametrize("format_version", [3])
+def test_runs_that_a_satellite_led_check_and_resume(runs):
+    released = json.loads((runs / "orbit-finished/summary.json").read_text())
+    for name in ("orbit-finished", "orbit-killed"):
+        assert run_json_command("check", runs / name)["violations"] == []
+        assert run_json_command("resume", runs / name, "--check")["reached_target"]
+        run_command("report", runs / name)
+    summary = json.loads((runs / "orbit-finished/summary.json").read_text())
+    assert summary == released
