@@ -55,9 +55,10 @@ def _check_base_models(log: LogReplay, trainings: RecordArray, findings: Finding
         [epoch.spec.broadcast_hash if epoch.spec else 0 for epoch in log.epochs], np.uint64
     )
     versions = np.array([epoch.base.round_count for epoch in log.epochs], np.int64)
-    # A plan of an earlier format that a later release executed did not name that broadcast.
+    # A plan of format 1 or 2 that a later release executed did not name that broadcast.
     has_hash = [
-        epoch.plans[0].format_version
+        epoch.plans[0].format_version >= 3
+        or epoch.plans[0].format_version
         == (epoch.commit.format_version if epoch.commit else FORMAT_VERSION)
         for epoch in log.epochs
     ]

@@ -289,7 +289,7 @@ def decode_log_record(payload: bytes) -> LogRecord:
 
 def upgrade_plan(plan: Plan, training: TrainingSettings) -> Plan:
     """Drop the state of an earlier planner, and add the recipe that format version 1 implied."""
-    if plan.format_version == FORMAT_VERSION:
+    if plan.format_version >= 3:
         return plan
     recipe = plan.schedule.recipe if plan.format_version > 1 else build_version_1_recipe(training)
     schedule = msgspec.structs.replace(plan.schedule, recipe=recipe, planner_state=b"")
