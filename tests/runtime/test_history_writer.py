@@ -30,11 +30,12 @@ def test_event_that_precedes_a_saved_parcel_or_replica_survives_a_kill(tmp_path,
     writer.close()
 
 
-def test_gauges_are_synced_with_the_history(tmp_path, monkeypatch):
+def test_history_files_and_their_names_are_synced(tmp_path, monkeypatch):
     synced_paths = []
     monkeypatch.setattr(history_writer, "sync_path", synced_paths.append)
     monkeypatch.setattr(history_writer, "time", Mock(sleep=Mock(side_effect=InterruptedError)))
     (directory := tmp_path / "history").mkdir()
+    (path := directory / "host-0.jsonl").touch()
     with pytest.raises(InterruptedError):
-        history_writer.sync_history_forever(directory, tmp_path / "gauges")
-    assert set(synced_paths) == {tmp_path, tmp_path / "gauges", directory}
+        history_writer.sync_history_forever(directory)
+    assert set(synced_paths) == {tmp_path, path, directory}

@@ -4,6 +4,7 @@ import os
 import struct
 from pathlib import Path
 
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.store import Gauge
 
 GAUGE_FILE_NAME = "gauges"
@@ -14,7 +15,8 @@ _SLOT = struct.Struct("<?6d15x")
 class GaugeFile:
     def __init__(self, directory: Path, satellite: int) -> None:
         self._descriptor = os.open(directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
-        self._offset = satellite * _SLOT.size
+        self._directory, self._offset = directory, satellite * _SLOT.size
+        self._synced_gauge: Gauge | None = None
 
     def read_gauge(self) -> Gauge | None:
         """Return None if the host has lost the slot."""
@@ -23,4 +25,11 @@ class GaugeFile:
         return Gauge(*values) if is_written else None
 
     def write_gauge(self, gauge: Gauge) -> None:
+        """Return once gauge is durable, so that no power loss undoes a debit after its action."""
+        if gauge == self._synced_gauge == self.read_gauge():
+            return
         os.pwrite(self._descriptor, _SLOT.pack(True, *gauge), self._offset)
+        os.fdatasync(self._descriptor)
+        if self._synced_gauge is None:
+            sync_path(self._directory)
+        self._synced_gauge = gauge

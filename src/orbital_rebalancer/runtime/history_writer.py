@@ -40,13 +40,12 @@ def truncate_at_holes(directory: Path) -> None:
             os.truncate(path, position)
 
 
-def sync_history_forever(directory: Path, gauge_path: Path) -> None:
-    """Bound what a power loss cuts from the history and the gauges, in a process of its own."""
-    gauge_path.touch()
-    sync_path(gauge_path.parent)
+def sync_history_forever(directory: Path) -> None:
+    """Bound what a power loss cuts from the history, in a process of its own."""
+    sync_path(directory.parent)
     synced_times_ns: dict[Path, int] = {}
     while True:
-        for path in (gauge_path, *directory.glob("*.jsonl"), directory):
+        for path in (*directory.glob("*.jsonl"), directory):
             if (time_ns := path.stat().st_mtime_ns) != synced_times_ns.get(path):
                 synced_times_ns[path] = time_ns
                 sync_path(path)

@@ -31,7 +31,6 @@ from orbital_rebalancer.runtime.control import (
     StopRun,
     Subscribe,
 )
-from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME
 from orbital_rebalancer.runtime.heartbeats import (
     STOPPED_TIMEOUT_SHARE,
     HeartbeatMonitor,
@@ -167,8 +166,7 @@ class Launcher:
             assert isinstance(outcome, StopRun), "a service does not return"
             self._request_stop(outcome)
 
-        gauge_path = host.directory.root / GAUGE_FILE_NAME
-        function = partial(sync_history_forever, host.directory.history, gauge_path)
+        function = partial(sync_history_forever, host.directory.history)
         start_service("the history sync", function, (timeout_s, DISK_TIMEOUT_FACTOR * timeout_s))
         if (workers := host.workers) is not None:
             timeouts_s = timeout_s, self._settings.stall_timeout_s

@@ -1,0 +1,53 @@
+"""A power loss keeps only what was synced, and a satellite acts once write_gauge has returned."""
+
+import errno
+import os
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from orbital_rebalancer.records.store import Gauge
+from orbital_rebalancer.runtime.gauge_file import GAUGE_FILE_NAME, GaugeFile
+
+
+@pytest.fixture
+def read_durable_gauge(tmp_path, tmp_path_factory, monkeypatch):
+    """Return a function that reads a satellite's gauge as a power loss would leave it."""
+    durable_directory, durable_names = tmp_path_factory.mktemp("durable"), set()
+
+    def sync_descriptor(descriptor):
+        path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))
+        if path == tmp_path:
+            durable_names.update(os.listdir(path))
+        else:
+            (durable_directory / path.name).write_bytes(path.read_bytes())
+
+    def read_gauge(satellite):
+        has_name = GAUGE_FILE_NAME in durable_names
+        return GaugeFile(durable_directory, satellite).read_gauge() if has_name else None
+
+    monkeypatch.setattr(os, "fsync", sync_descriptor)
+    monkeypatch.setattr(os, "fdatasync", sync_descriptor)
+    return read_gauge
+
+
+def test_each_debit_survives_a_power_loss(tmp_path, read_durable_gauge):
+    gauge_file = GaugeFile(tmp_path, 3)
+    for gauge in Gauge(0.0, 60.0), Gauge(10.0, 59.0), Gauge(10.0, 58.5):
+        gauge_file.write_gauge(gauge)
+        assert read_durable_gauge(3) == gauge
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_debit_is_synced_again_after_an_incomplete_write(
+    tmp_path, read_durable_gauge, monkeypatch, is_restarted
+):
+    gauge_file, gauge = GaugeFile(tmp_path, 0), Gauge(10.0, 59.0)
+    gauge_file.write_gauge(Gauge(0.0, 60.0))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+        with pytest.raises(OSError, match="I/O error"):
+            gauge_file.write_gauge(gauge)
+    (GaugeFile(tmp_path, 0) if is_restarted else gauge_file).write_gauge(gauge)
+    assert read_durable_gauge(0) == gauge
