@@ -91,11 +91,15 @@ def check_run(run_directory: Path | str, observed_path: Path | None = None) -> C
             f"{directory.commit_log} is absent: a run on etcd copies its log there when it ends. "
             "Resume the run first."
         )
+
+    def report_damage(index: int) -> None:
+        findings.add_violation("log-malformed", f"log entry {index} does not match its checksum")
+
     if observed_path is not None:
-        with run_files.open_log(directory) as (entries, _):
+        with run_files.open_log(directory, lambda index: None) as (entries, _):
             check_observed_entries(observed_path, entries, findings)
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
-        with run_files.open_log(directory) as (entries, terms):
+        with run_files.open_log(directory, report_damage) as (entries, terms):
             read_file = partial(run_files.read_tensor_file, directory)
             log = replay_log(entries, terms, scenario.training, read_file, findings)
         if log is None:

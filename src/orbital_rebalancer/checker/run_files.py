@@ -3,7 +3,7 @@
 import hashlib
 import re
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -16,6 +16,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.checker.commit_log import Entry, Term
 from orbital_rebalancer.records.arrays import CONTACT
+from orbital_rebalancer.records.chain import matches_checksum
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
@@ -87,18 +88,39 @@ def hash_model(directory: RunDirectory) -> str:
 
 
 @contextmanager
-def open_log(directory: RunDirectory) -> Iterator[tuple[Iterator[Entry], list[Term]]]:
-    """Yield a stream of the SQLite log's entries, and its terms."""
+def open_log(
+    directory: RunDirectory, on_damage: Callable[[int], None] | None = None
+) -> Iterator[tuple[Iterator[Entry], list[Term]]]:
+    """Yield a stream of the SQLite log's entries, and its terms.
+
+    on_damage gets the index of each entry that fails its checksum. The default raises InputError.
+    """
     path = directory.commit_log.absolute()
+
+    def read_entries(query: str) -> Iterator[Entry]:
+        for index, term, payload, checksum in connection.execute(query):
+            if not matches_checksum(index, term, payload, checksum):
+                if on_damage is None:
+                    raise InputError(f"{path}: entry {index} does not match its checksum.")
+                on_damage(index)
+            yield index, term, payload
+
     # immutable creates no -wal and -shm files, but would ignore the WAL of a killed run.
     mode = "mode=ro" if Path(f"{path}-wal").exists() else "mode=ro&immutable=1"
     with (
         translate_errors(path),
         closing(sqlite3.connect(f"{path.as_uri()}?{mode}", uri=True)) as connection,
     ):
+        tables = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
+        if "terms" not in tables:  # the run stopped while it created the log
+            yield iter(()), []
+            return
         terms = connection.execute("SELECT term, leader_id, first_index FROM terms").fetchall()
-        query = "SELECT entry_index, term, payload FROM entries ORDER BY entry_index"
-        yield connection.execute(query), terms
+        source = "NULL FROM entries"
+        if "checksums" in tables:
+            source = "checksum FROM entries LEFT JOIN checksums USING (entry_index)"
+        query = f"SELECT entry_index, term, payload, {source} ORDER BY entry_index"
+        yield read_entries(query), terms
 
 
 def list_history_files(directory: RunDirectory) -> dict[Path, int]:

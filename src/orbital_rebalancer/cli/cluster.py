@@ -16,7 +16,6 @@ from orbital_rebalancer.cli.options import (
     VariantOption,
     resolve_scenario,
 )
-from orbital_rebalancer.cli.output import print_json, print_message
 from orbital_rebalancer.cli.run import CheckOption, finish_run, print_settings
 
 
@@ -61,9 +60,4 @@ def launch_cluster(
         print_settings(inputs)
         with display_progress(scenario.training.target_accuracy) as on_progress:
             summary = launch_host(inputs, output, options, read_secret(secret_file), on_progress)
-    if index == 0:
-        finish_run(output, summary, check, as_json)
-    elif as_json:
-        print_json(summary)
-    else:
-        print_message("The run has finished. Host 0 has the results.")
+    finish_run(output, summary, check, as_json)

@@ -128,6 +128,12 @@ def print_settings(inputs: "Inputs") -> None:
 
 def finish_run(directory: Path, summary: dict[str, Any], check: bool, as_json: bool) -> None:
     """Print the summary, and exit with the status that belongs to it."""
+    if summary.get("host_index"):
+        if as_json:
+            print_json(summary)
+        else:
+            print_message("The run has finished. Host 0 has the results.")
+        return
     result = summary | {"directory": directory}
     report = None
     if check:

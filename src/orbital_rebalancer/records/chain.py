@@ -4,6 +4,8 @@ import hashlib
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import xxhash
+
 from orbital_rebalancer.records.log import (
     Commit,
     Delivery,
@@ -23,6 +25,18 @@ class ChainEntry(NamedTuple):
 
 def decode_entry(payload: bytes) -> ChainEntry:
     return ChainEntry(decode_log_record(payload), hashlib.sha256(payload).digest())
+
+
+def compute_entry_checksum(index: int, term: int, payload: bytes) -> bytes:
+    """Covers what no previous_hash does: the terms, the deliveries and each fork's last entry."""
+    return xxhash.xxh3_128_digest(b"%d %d " % (index, term) + xxhash.xxh3_128_digest(payload))
+
+
+def matches_checksum(index: int, term: object, payload: object, checksum: bytes | None) -> bool:
+    """Verify a row of a SQLite log. Before format version 4, an entry had no checksum."""
+    if not (isinstance(term, int) and isinstance(payload, bytes)):
+        return False
+    return checksum in (None, compute_entry_checksum(index, term, payload))
 
 
 def get_author(record: LogRecord) -> int | None:

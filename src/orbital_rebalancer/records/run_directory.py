@@ -93,6 +93,11 @@ class RunDirectory:
         return self.root / "tensors"
 
     @property
+    def injector(self) -> Path:
+        """The state of the scheduled faults. A finished run keeps it, as it may be reopened."""
+        return self.root / "injector"
+
+    @property
     def satellites(self) -> Path:
         return self.root / "satellites"
 

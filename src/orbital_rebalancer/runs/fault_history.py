@@ -5,6 +5,7 @@ import mmap
 import re
 from collections.abc import Iterator
 from itertools import chain
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -15,6 +16,7 @@ from orbital_rebalancer.checker.inventory import read_inventories
 from orbital_rebalancer.records.arrays import HOP, LOAD, HopKind
 from orbital_rebalancer.records.history import (
     EVENT_DECODER,
+    Appended,
     Debited,
     DiskDamaged,
     FaultInjected,
@@ -42,6 +44,20 @@ def _find_events(
         for line in lines:
             with contextlib.suppress(msgspec.DecodeError):  # a partial line
                 yield EVENT_DECODER.decode(line)
+
+
+def find_last_appends(directory: RunDirectory) -> dict[Path, Appended]:
+    """Return the last complete Appended event of each history file that has one."""
+    events = {}
+    for path in sorted(directory.history.glob("host-*.jsonl")):
+        if (stop := path.stat().st_size) == 0:
+            continue
+        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+            while path not in events and (stop := data.rfind(b'{"event":"Appended"', 0, stop)) >= 0:
+                data.seek(stop)
+                with contextlib.suppress(msgspec.DecodeError):  # a partial line
+                    events[path] = msgspec.json.decode(data.readline(), type=Appended)
+    return events
 
 
 def read_injected_faults(directory: RunDirectory) -> list[FaultInjected]:

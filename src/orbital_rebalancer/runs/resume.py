@@ -8,6 +8,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.check import build_check_report
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
@@ -39,6 +40,7 @@ def resume_run(
     if directory.summary.exists():
         summary = read_json(directory.summary)
         if finish or not _has_remaining_work(directory, summary, values):
+            verify_finished_run(directory, read_identity(directory).job_id)
             return summary
     scenario = apply_overrides(scenario, values)
     try:

@@ -15,7 +15,7 @@ import msgspec
 
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
-from orbital_rebalancer.base.files import publish_file, sync_path
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import write_inventory
 from orbital_rebalancer.execution.job import Job
@@ -24,7 +24,12 @@ from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_product_code, hash_value
+from orbital_rebalancer.runs.fingerprint import (
+    Fingerprinter,
+    describe_settings,
+    hash_product_code,
+    hash_value,
+)
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.identity import (
     STOPPING_KEYS,
@@ -32,9 +37,9 @@ from orbital_rebalancer.runs.identity import (
     RunIdentity,
     compute_job_id,
     read_identity,
-    write_identity,
 )
 from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import (
     IDENTITY_FILE,
@@ -45,12 +50,12 @@ from orbital_rebalancer.runs.outputs import (
 )
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.cluster import bind_host, run_host, wait_for_result
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
-from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.paths import encode_path
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
@@ -118,9 +123,10 @@ def launch_host(
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):
             require_unchanged_job(directory, identity, job)
-        if mode != "reopen" and directory.summary.exists():
-            return read_json(directory.summary)
         job = dataclasses.replace(job, job_id=read_identity(directory).job_id)
+        if mode != "reopen" and directory.summary.exists():
+            verify_finished_run(directory, job.job_id)
+            return read_json(directory.summary)
     else:
         require_empty_directory(directory.root)
     with contextlib.ExitStack() as stack:
@@ -129,24 +135,32 @@ def launch_host(
         stack.enter_context(_lock_directory(directory))
         satellites = topology.get_satellites(options.host_index)
         log = StoppedLog(job.scenario, deployment, directory, satellites)
+        log.verify_log(job.job_id)
         if has_started:
-            migrate_run(directory)
-        if mode == "reopen" and directory.summary.exists():
-            log.reopen_job()
-        write_identity(directory, msgspec.structs.replace(identity, job_id=job.job_id))
-        publish_file(directory.scenario, [format_scenario(inputs.scenario).encode()])
+            _prepare_continuation(job, log, mode)
         provisioning_wall_s = 0.0
-        if mode != "finish":
-            provisioning_wall_s = _run_cluster(
-                inputs, job, log, topology, on_progress, mode == "reopen"
-            )
-        elif options.host_index == 0:
-            log.finish_job("stopped", "finished early on request")
+        with store_settings(log, msgspec.structs.replace(identity, job_id=job.job_id)) as on_accept:
+            if mode != "finish":
+                provisioning_wall_s = _run_cluster(
+                    inputs, job, log, topology, on_accept, on_progress, mode == "reopen"
+                )
+            elif options.host_index == 0:
+                log.finish_job("stopped", "finished early on request")
         if options.host_index > 0:
             summary = {"host_index": options.host_index, "reason": "host 0 has the results"}
-            write_json(directory.summary, summary)
+            _publish_summary(directory, summary)
             return summary
         return _write_summary(job, log, provisioning_wall_s)
+
+
+def _prepare_continuation(job: Job, log: StoppedLog, mode: LaunchMode) -> None:
+    """Reopen the log before new stopping settings are stored, so that no stop loses them."""
+    directory, settings = log.directory, describe_settings(job.scenario)
+    accepted = read_accepted_settings(directory)
+    has_new_limits = any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+    migrate_run(directory)
+    if (mode == "reopen" and directory.summary.exists()) or (mode != "finish" and has_new_limits):
+        log.reopen_job()
 
 
 def _run_cluster(
@@ -154,6 +168,7 @@ def _run_cluster(
     job: Job,
     log: StoppedLog,
     topology: ClusterTopology,
+    on_accept: Callable[[], None],
     on_progress: ProgressCallback,
     is_resumed: bool,
 ) -> float:
@@ -168,6 +183,7 @@ def _run_cluster(
 
     def report_progress(progress: Progress) -> None:
         start_stage.close()
+        on_accept()
         write_json(directory.progress, progress, is_durable=False)
         if on_progress is not None:
             on_progress(progress)
@@ -232,10 +248,16 @@ def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dic
             sync_path(path)
     summary["provisioning_wall_s"] = provisioning_wall_s
     summary["wall_time_s"] = _measure_process_age_s()
-    write_json(directory.summary, summary)
+    _publish_summary(directory, summary)
     if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
         log.delete_from_etcd()
     return summary
+
+
+def _publish_summary(directory: RunDirectory, summary: dict[str, Any]) -> None:
+    """Return once the run is durably finished."""
+    write_json(directory.summary, summary)
+    sync_path(directory.root)
 
 
 @contextlib.contextmanager

@@ -3,7 +3,7 @@
 import contextlib
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,11 +20,13 @@ from orbital_rebalancer.records.log import (
     Finish,
     FinishStatus,
     LogRecord,
-    decode_log_record,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.log_guard import collect_evidence, read_stored_payloads, verify_log
 from orbital_rebalancer.runs.log_summary import read_summary
 from orbital_rebalancer.runtime.cluster import call_in_child
+from orbital_rebalancer.runtime.election import has_job_finished
+from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.tensor_replication import collect_handover
 from orbital_rebalancer.runtime.topology import Deployment
@@ -46,6 +48,37 @@ class StoppedLog:
     directory: RunDirectory
     satellites: range
     """Those of this host."""
+
+    @enter_stage("Verifying the commit log")
+    def verify_log(self, job_id: str) -> None:
+        """Raise an error unless the log is job_id's, intact, and as new as the directory."""
+        evidence = collect_evidence(self.directory)
+        self.inspect_payloads(lambda payloads: verify_log(payloads, job_id, evidence))
+
+    def inspect_payloads(self, inspect: Callable[[Iterator[bytes]], None]) -> None:
+        """Call inspect with the log from which the job would continue, and change nothing.
+
+        A host other than 0 has no such log until host 0 has restored it to etcd.
+        """
+
+        def inspect_etcd(log: CommitLog) -> None:
+            if not log.get_length():
+                if self.deployment.host_index == 0:
+                    inspect(read_stored_payloads(self.directory))
+                return
+            try:
+                inspect(entry.payload for entry in log.read_entries())
+            except LogCorruptError:
+                if not log.is_archived():  # otherwise the job has finished meanwhile
+                    raise
+
+        if self.scenario.cluster.etcd_endpoints:
+            self._use_log(inspect_etcd)
+        else:
+            inspect(read_stored_payloads(self.directory))
+
+    def is_empty(self) -> bool:
+        return not self._use_log(lambda log: log.get_length() > 0)
 
     def copy_from_etcd(self) -> None:
         def copy_run(log: CommitLog) -> None:
@@ -101,10 +134,9 @@ class StoppedLog:
                 self._update_copy(log)
             directory.summary.unlink(missing_ok=True)
             sync_path(directory.root)
-            if log.get_length():
-                for path in directory.history.glob("host-*.inventory.json"):
-                    path.unlink()
-            if self.deployment.host_index == 0:
+            for host_index in range(len(self.deployment.hosts) or 1):
+                remove_inventory(directory, host_index)
+            if self.deployment.host_index == 0 and log.get_length():
                 self._append_entry(log, Continuation(previous_hash=b""))
 
         self._use_log(reopen_log)
@@ -121,32 +153,40 @@ class StoppedLog:
                 f"run: {error}."
             ) from error
 
-    def _use_log(self, action: Callable[[Any], None], timeout_s: float | None = None) -> None:
+    def _use_log(self, action: Callable[[Any], object], timeout_s: float | None = None) -> bool:
+        """Return the truth value of action's result."""
+
         def apply_action() -> bytes:
             log = self.deployment.open_log(self.scenario, self.directory.commit_log, timeout_s)
             with contextlib.closing(log):
-                action(log)
-            return b"done"
+                return b"true" if action(log) else b"false"
 
-        call_in_child(apply_action, self.scenario.cluster.failure_timeout_s)
+        return call_in_child(apply_action, self.scenario.cluster.failure_timeout_s) == b"true"
 
     def _append_entry(self, log: CommitLog, record: LogRecord) -> None:
         """Lead a term of one entry, unless the job is already finished or open as record asks."""
-        (last,) = log.read_entries(log.get_length() - 1)
-        if isinstance(decode_log_record(last.payload), Finish) == isinstance(record, Finish):
+        if has_job_finished(log) == isinstance(record, Finish):
+            if isinstance(record, Finish):
+                with self._open_history():  # the last launcher may have died before HostStopped
+                    pass
             return
         term = log.acquire_term(log.get_leadership().term, f"0-{secrets.token_hex(8)}")
         if term is None:
             raise InputError(f"{self.directory.root}: another host still leads this run.")
-        resolver = ChainResolver()
+        resolver, index = ChainResolver(), log.get_length()
         for entry in log.read_entries():
             resolver.add_entry(decode_entry(entry.payload))
-        record = replace(record, previous_hash=resolver.head_hash)
+        with self._open_history() as history:
+            history.write(Elected(term, index))
+            log.append(term, index, encode(replace(record, previous_hash=resolver.head_hash)))
+            history.write(Appended(term, index))
+
+    @contextlib.contextmanager
+    def _open_history(self) -> Iterator[HistoryWriter]:
+        """Write the history file of a start of host 0 that runs no satellite."""
         path = self.directory.history / f"host-0-{time.time_ns()}.jsonl"
         with contextlib.closing(HistoryWriter(path)) as history:
             first, stop = self.satellites.start, self.satellites.stop
             history.write(HostStarted(FORMAT_VERSION, 0, first, stop, None))
-            history.write(Elected(term, last.index + 1))
-            log.append(term, last.index + 1, encode(record))
-            history.write(Appended(term, last.index + 1))
+            yield history
             history.write(HostStopped())

@@ -10,11 +10,11 @@ from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_w
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.runs.fingerprint import JobDescription, describe_settings
+from orbital_rebalancer.runs.fingerprint import JobDescription
 from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
 from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.user_code import find_user_code
-from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 
 
@@ -38,7 +38,7 @@ def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: J
 def _list_changes(
     directory: RunDirectory, stored: JobDescription, current: JobDescription, job: Job
 ) -> Iterator[str]:
-    settings = describe_settings(read_stored_scenario(directory.scenario)) | stored.settings
+    settings = read_accepted_settings(directory)
     for key, value in current.settings.items():
         is_allowed = is_resumable_key(key)
         if key == "training.horizon_s":
@@ -99,8 +99,7 @@ def _has_same_world(directory: RunDirectory, job: Job) -> bool:
     """Logged plans refer to contacts by row, so a new release must compute the same rows."""
     stored, current, contacts = read_world(directory), job.build_world_record(), job.world.contacts
     names = set(WorldRecord.__struct_fields__) - {"format_version", "sunlight"}
-    horizon_s = read_identity(directory).description.settings.get("training.horizon_s")
-    horizon_s = horizon_s or read_stored_scenario(directory.scenario).training.horizon_s
+    horizon_s = read_accepted_settings(directory)["training.horizon_s"]
     end_s = min(horizon_s, stored.sunlight["end_s"].max(initial=0))
     if not _are_close(_cut_sunlight(stored, end_s), _cut_sunlight(current, end_s)):
         return False

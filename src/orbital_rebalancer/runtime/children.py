@@ -21,12 +21,17 @@ from typing import NoReturn
 
 import psutil
 
-from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
+from orbital_rebalancer.base.errors import (
+    DivergenceError,
+    InfeasibleError,
+    InputError,
+    ViolationError,
+)
 from orbital_rebalancer.base.parallel import get_core_count, set_parent_death_signal
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, StopRun
 from orbital_rebalancer.runtime.process_health import ProcessState
-from orbital_rebalancer.storage.commit_log import LogUnavailableError
+from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
 
 Main = Callable[[socket.socket], None]
 
@@ -128,6 +133,8 @@ def describe_failure(error: BaseException) -> StopRun:
     """Return how error ends the run."""
     if isinstance(error, InputError) or getattr(error, "errno", None) in DISK_ERROR_NUMBERS:
         return StopRun("bad_input", str(error))
+    if isinstance(error, ViolationError | LogCorruptError):
+        return StopRun("violated", str(error))
     if isinstance(error, DivergenceError):
         return StopRun("diverged", str(error))
     if isinstance(error, InfeasibleError | LogUnavailableError):

@@ -26,6 +26,8 @@ from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.control import Progress, StopRun
 from orbital_rebalancer.runtime.election import has_job_finished
+from orbital_rebalancer.runtime.gauge_file import initialize_gauges
+from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
@@ -58,6 +60,7 @@ def raise_for_stop(stop: StopRun | None) -> None:
             "bad_input": InputError,
             "stalled": InfeasibleError,
             "diverged": DivergenceError,
+            "violated": ViolationError,
             "failed": RuntimeError,
         }
         raise errors[stop.status](stop.reason)
@@ -127,7 +130,7 @@ def _has_executed_plans(host: Host) -> bool:
 
 @enter_stage("Provisioning the satellites' tiles")
 def _prepare_stores(host: Host, is_fresh: bool) -> None:
-    """Provision the stores if is_fresh. Once the job has started, tiles are never regenerated."""
+    """Provision the stores and gauges if is_fresh. Neither is regenerated after that."""
     satellites, checksum_sums = host.satellites, None
     if is_fresh:
         directories = map(host.directory.get_satellite_directory, satellites)
@@ -135,6 +138,9 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
         paths = [directory / get_segment_name(0) for directory in directories]
         result = provision_segments(host.job.archive, satellites, paths)
         checksum_sums = result.checksum_sums.sum(axis=0).tolist()
+        gauges = {satellite: host.job.build_initial_gauge(satellite) for satellite in satellites}
+        initialize_gauges(host.directory.root, gauges)
+    remove_inventory(host.directory, host.topology.host_index)
     history = HistoryWriter(host.history_path)
     index = host.topology.host_index
     history.record(
@@ -198,5 +204,4 @@ def run_host(
         raise_for_stop(asyncio.run(run_launcher()))
     finally:
         shutil.rmtree(host.shared_array_directory, ignore_errors=True)
-    shutil.rmtree(host.fault_directory, ignore_errors=True)  # a stopped run needs it to resume
     return provisioning_wall_s

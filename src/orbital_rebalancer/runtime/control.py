@@ -123,7 +123,7 @@ class LogFailure(msgspec.Struct, frozen=True, tag=True):
 class StopRun(msgspec.Struct, frozen=True, tag=True):
     """The run is over. Only "finished" means that the log has its last entry."""
 
-    status: Literal["finished", "stalled", "diverged", "bad_input", "failed"]
+    status: Literal["finished", "stalled", "diverged", "bad_input", "violated", "failed"]
     reason: str = ""
 
 

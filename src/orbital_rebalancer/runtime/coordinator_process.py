@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 
+from orbital_rebalancer.base.errors import ViolationError
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.protocol import effects
@@ -149,7 +150,7 @@ class CoordinatorProcess:
             raise
         except ConflictError as error:
             if self._log.get_leadership().term == term:
-                raise ConflictError(
+                raise ViolationError(
                     f"the commit log lost data, which violates model durability (P2): {error}"
                 ) from None
             return False

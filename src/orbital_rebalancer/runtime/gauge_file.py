@@ -2,14 +2,24 @@
 
 import os
 import struct
+from collections.abc import Mapping
 from pathlib import Path
 
-from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.records.store import Gauge
 
 GAUGE_FILE_NAME = "gauges"
 _SLOT = struct.Struct("<?6d15x")
 """Whether the slot was written, and a Gauge. No slot crosses a disk sector."""
+
+
+def initialize_gauges(directory: Path, gauges: Mapping[int, Gauge]) -> None:
+    """Durably write the gauges by satellite. It must precede the first entry of the commit log."""
+    with replace_file(directory / GAUGE_FILE_NAME) as path, path.open("wb") as file:
+        for satellite, gauge in gauges.items():
+            file.seek(satellite * _SLOT.size)
+            file.write(_SLOT.pack(True, *gauge))
+    sync_path(directory)
 
 
 class GaugeFile:

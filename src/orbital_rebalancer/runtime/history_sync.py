@@ -9,7 +9,9 @@ from pathlib import Path
 
 import msgspec
 
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.control import FetchHistory, HistoryChunks, StopRun
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.transport.connection import Connection
@@ -22,6 +24,17 @@ _DECODER = msgspec.msgpack.Decoder(HistoryChunks)
 
 def _is_host_file(name: str, host_index: int) -> bool:
     return re.fullmatch(rf"host-{host_index}(-\d+\.jsonl|\.inventory\.json)", name) is not None
+
+
+def _get_inventory_name(host_index: int) -> str:
+    return f"host-{host_index}.inventory.json"
+
+
+def remove_inventory(directory: RunDirectory, host_index: int) -> None:
+    """An inventory describes the stores only until their host starts its satellites again."""
+    with contextlib.suppress(FileNotFoundError):
+        (directory.history / _get_inventory_name(host_index)).unlink()
+        sync_path(directory.history)
 
 
 def get_file_sizes(directory: Path, host_index: int) -> dict[str, int]:
@@ -72,13 +85,19 @@ class HistoryFetcher:
             lambda _, frame: replies.put_nowait(_DECODER.decode(frame)),
             lambda _: replies.put_nowait(None),
         )
+        is_first_request = True  # The peer may have restarted, and so replaced its inventory.
         try:
             while True:
                 sizes = get_file_sizes(directory, self._host_index)
+                if is_first_request:
+                    sizes.pop(_get_inventory_name(self._host_index), None)
                 connection.send_frame(encode(FetchHistory(sizes, self.stop)))
                 reply = await asyncio.wait_for(replies.get(), route.security.link_timeout_s)
                 if reply is None:
                     raise ConnectionError
+                if is_first_request:
+                    is_first_request = False
+                    remove_inventory(self._host.directory, self._host_index)
                 for name, offset, data in reply.chunks:
                     if _is_host_file(name, self._host_index) and offset == sizes.get(name, 0):
                         with (directory / name).open("ab") as file:

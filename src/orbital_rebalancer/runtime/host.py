@@ -81,8 +81,7 @@ class Host:
 
     @property
     def fault_directory(self) -> Path:
-        """Working files of the fault injector. It is removed when the launcher ends."""
-        return self.directory.root / "injector"
+        return self.directory.injector
 
     @property
     def shared_array_directory(self) -> Path:

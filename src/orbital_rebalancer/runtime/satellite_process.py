@@ -75,8 +75,6 @@ class SatelliteProcess:
         gauge = GaugeFile(host.directory.root, satellite)
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(job.build_leader_config, 0)
-        if is_fresh:
-            gauge.write_gauge(job.build_initial_gauge(satellite))
         if host.workers is not None:
             compute = partial(host.workers.compute_update, self._compute_update_locally)
             config = replace(config, compute_update=compute)

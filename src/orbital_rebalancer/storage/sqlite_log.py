@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.chain import compute_entry_checksum, matches_checksum
 from orbital_rebalancer.storage.commit_log import (
     CommitLog,
     FencedError,
@@ -35,6 +36,7 @@ CREATE TABLE IF NOT EXISTS entries (
     entry_index INTEGER PRIMARY KEY, term INTEGER NOT NULL, payload BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS terms (
     term INTEGER PRIMARY KEY, leader_id TEXT NOT NULL, first_index INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS checksums (entry_index INTEGER PRIMARY KEY, checksum BLOB NOT NULL);
 """
 _RETRY_INTERVAL_S = 0.005
 _LOCK_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
@@ -130,13 +132,22 @@ class SqliteLog:
         self._run_with_retries(self._connection.close)
 
     def _read_entry(self, index: int) -> LogEntry:
-        rows = self._query_rows("SELECT term, payload FROM entries WHERE entry_index = ?", index)
+        rows = self._query_rows(
+            "SELECT term, payload, checksum FROM entries LEFT JOIN checksums USING (entry_index) "
+            "WHERE entry_index = ?",
+            index,
+        )
         if not rows:
             raise LogCorruptError(f"{self._path}: entry {index} is missing")
-        return LogEntry(index, *rows[0])
+        term, payload, checksum = rows[0]
+        if not matches_checksum(index, term, payload, checksum):
+            raise LogCorruptError(f"{self._path}: entry {index} does not match its checksum")
+        return LogEntry(index, term, payload)
 
     def _insert_entry(self, entry: LogEntry) -> None:
         self._connection.execute("INSERT INTO entries VALUES (?, ?, ?)", entry)
+        row = entry.index, compute_entry_checksum(*entry)
+        self._connection.execute("INSERT OR REPLACE INTO checksums VALUES (?, ?)", row)
 
     def _insert_term(self, record: TermRecord) -> None:
         self._connection.execute("INSERT INTO terms VALUES (?, ?, ?)", record)
