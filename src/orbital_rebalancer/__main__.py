@@ -1,3 +1,8 @@
-from orbital_rebalancer.cli.main import main
+import sys
 
+from orbital_rebalancer.cli.main import main
+from orbital_rebalancer.scenario.imports import is_implicit_directory
+
+# With python -m, the working directory would precede a scenario's import_directories.
+sys.path[:] = [path for path in sys.path if not is_implicit_directory(path)]
 main()

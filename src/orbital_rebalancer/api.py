@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeAlias
 
+import msgspec
+
 from orbital_rebalancer.api_results import (
     CheckResult,
     CompareResult,
@@ -17,13 +19,13 @@ from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
+from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.status import read_progress, require_run_directory
 from orbital_rebalancer.runs.unused_keys import require_used_keys
 from orbital_rebalancer.scenario import loader
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import Overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.training.algorithms.interface import (
     Algorithm,
     ClientAlgorithm,
@@ -67,14 +69,14 @@ def load_scenario(
     """
     scenario = loader.load_scenario(path, overrides, variants)
     require_used_keys(parse_overrides(overrides), [scenario])
-    return scenario
+    return loader.remove_variant_keys(scenario, parse_overrides(overrides))
 
 
 def apply_overrides(scenario: Scenario, overrides: Overrides) -> Scenario:
     """Return a validated copy. Raise InputError if a key of overrides cannot affect the run."""
     changed = loader.apply_overrides(scenario, overrides)
     require_used_keys(parse_overrides(overrides), [changed])
-    return changed
+    return loader.remove_variant_keys(changed, parse_overrides(overrides))
 
 
 def plan(
@@ -128,8 +130,11 @@ def resume(
     overrides may change when the run stops, and where its inputs are. If finish, the run ends at
     its last commit.
     """
-    scenario = read_stored_scenario(require_run_directory(Path(run_directory)).scenario)
-    options = {"overrides": parse_overrides(overrides), "finish": finish}
+    scenario = read_relocated_scenario(require_run_directory(Path(run_directory)))
+    values = parse_overrides(overrides)
+    directories = values.get("import_directories", scenario.import_directories)
+    scenario = msgspec.structs.replace(scenario, import_directories=directories)
+    options = {"overrides": values, "finish": finish}
     return _execute_run("resume", scenario, Path(run_directory), on_progress, **options)
 
 

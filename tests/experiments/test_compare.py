@@ -106,3 +106,11 @@ def test_algorithms_are_compared_with_their_energy_and_accuracy(tmp_path):
     scenarios = map(load_scenario, tmp_path.glob("runs/*/scenario.toml"))
     settings = {(scenario.planner.policy, scenario.training.algorithm) for scenario in scenarios}
     assert settings == {("none", "fedavg"), ("none", "fedavgm")}
+
+
+@pytest.mark.parametrize(("reference_targets", "expected"), [((0.6, 0.75), 1), ((0.6,), None)])
+def test_ratio_pairs_only_times_to_the_same_accuracy(reference_targets, expected):
+    results = [build_result("a", 0, 100 * target, target=target) for target in reference_targets]
+    results.append(build_result("b", 0, 75, target=0.75))
+    row = compute_ratios(results, ["a", "b"], None)[1]
+    assert (row["accuracy"], row["ratio"]) == (0.75, expected)

@@ -12,6 +12,10 @@ class UserCodeError(InputError):
     """The user's code raised or exited. In a grid, this fails only the runs that call it."""
 
 
+class ResourceError(InputError):
+    """The machine refused, as with a full disk. This says nothing about the scenario."""
+
+
 class InfeasibleError(RuntimeError):
     """The job cannot make progress (exit status 3). The message gives the reason."""
 
@@ -23,7 +27,7 @@ def translate_file_errors() -> Iterator[None]:
         yield
     except OSError as error:
         subject = "" if error.filename is None else f"{error.filename}: "
-        raise InputError(f"{subject}{error.strerror or error}.") from error
+        raise ResourceError(f"{subject}{error.strerror or error}.") from error
 
 
 class DivergenceError(InfeasibleError):

@@ -103,10 +103,12 @@ def compare_policies(
         raise InputError(f"--accuracies {accuracies!r}: expected numbers.") from error
 
     from orbital_rebalancer.experiments.compare import run_comparison
-    from orbital_rebalancer.scenario.loader import load_scenario
+    from orbital_rebalancer.scenario.loader import load_scenario, remove_variant_keys
 
     overrides = collect_overrides(assignments, None, seed)
-    scenario = load_scenario(scenario_path, overrides, variants or ())
+    scenario = remove_variant_keys(
+        load_scenario(scenario_path, overrides, variants or ()), overrides
+    )
     default_count = DEFAULT_SEED_COUNT if seed is None else 1
     comparison = run_comparison(
         scenario,
@@ -147,10 +149,12 @@ def sweep_keys(
         raise InputError("sweep needs --vary KEY=V1,V2 or --seeds.")
 
     from orbital_rebalancer.experiments.sweep import parse_axes, run_sweep
-    from orbital_rebalancer.scenario.loader import load_scenario
+    from orbital_rebalancer.scenario.loader import load_scenario, remove_variant_keys
 
     overrides = collect_overrides(assignments, policy, seed)
-    scenario = load_scenario(scenario_path, overrides, variants or ())
+    scenario = remove_variant_keys(
+        load_scenario(scenario_path, overrides, variants or ()), overrides
+    )
     axes = parse_axes(vary or ())
     options = _build_options(output, jobs, shard, keep_runs, overrides)
     sweep = run_sweep(scenario, axes, seeds, not fixed_start, options)

@@ -30,13 +30,13 @@ def predict_classes(
     from orbital_rebalancer.training.export import Prediction, predict_images
 
     if output is not None:
-        require_replaceable(output)
+        require_replaceable(output, "predict")
     with redirect_stdout(sys.stderr), enter_stage("Classifying"):  # A user's model may print.
         predictions = predict_images(
             model / MODEL_FILE if model.is_dir() else model, images, factory
         )
     if output is not None:
-        with write_output(output) as temporary_path:
+        with write_output(output, "predict") as temporary_path:
             write_table(temporary_path, Prediction._fields, predictions)
         print_message(f"Wrote {len(predictions):,} predictions to {output}")
     if as_json:

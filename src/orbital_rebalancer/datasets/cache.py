@@ -13,7 +13,7 @@ from pathlib import Path
 
 import platformdirs
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, ResourceError
 from orbital_rebalancer.base.file_lock import lock_file
 
 DIRECTORY_VARIABLE = "ORBITAL_REBALANCER_CACHE"
@@ -60,7 +60,7 @@ def lock_entry(key: str) -> Iterator[Path]:
             errno.ENOSPC, errno.EDQUOT, errno.EACCES, errno.EROFS, errno.ENOTDIR,
         ):  # fmt: skip
             raise
-        raise InputError(
+        raise ResourceError(
             f"cannot write {error.filename or entry}: {error.strerror}. "
             f"{DIRECTORY_VARIABLE} sets the cache directory"
         ) from error
@@ -92,7 +92,7 @@ def check_free_space(directory: Path, byte_count: int, evictable_bytes: int = 0)
     available_bytes = shutil.disk_usage(directory).free + evictable_bytes
     required_bytes = byte_count + FREE_SPACE_MARGIN_BYTES
     if available_bytes < required_bytes:
-        raise InputError(
+        raise ResourceError(
             f"too little disk space in {directory}: the tiles need {required_bytes / 1e9:.2f} GB "
             f"and {available_bytes / 1e9:.2f} GB is available"
         )

@@ -1,24 +1,29 @@
 """Execution of one cell of a grid: run, check and record the result."""
 
+import os
 import shutil
 from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.experiments.archive import archive_results
 from orbital_rebalancer.experiments.read_files import (
     are_files_unchanged,
     hash_environment,
     is_environment_unchanged,
+    list_roots,
     record_read_files,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter
+from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.runs.status import get_cell_lock_path
 from orbital_rebalancer.scenario.schema import Scenario
 
 KEPT_SUFFIXES = (".csv", ".json", ".toml", ".safetensors")
+EDITABLE_FILES = ("rounds.csv", "transfers.csv", "model.safetensors")
 
 
 class DisturbedRunError(RuntimeError):
@@ -30,15 +35,30 @@ def read_cell_record(directory: Path) -> dict[str, Any] | None:
     return read_json(directory / RESULT_FILE) if (directory / RESULT_FILE).exists() else None
 
 
-def is_cell_current(directory: Path, keep_run: bool) -> bool:
-    """Whether directory has a valid result, and if keep_run the whole run behind it."""
-    if (record := read_cell_record(directory)) is None:
+def is_cell_outdated(scenario: Scenario, directory: Path) -> bool:
+    """Whether directory has a run that read a file or variable which has changed since."""
+    record = read_cell_record(directory) or {}
+    return not (
+        is_environment_unchanged(record.get("environment", {}))
+        and are_files_unchanged(record.get("read_files", {}), record.get("roots", ()), scenario)
+    )
+
+
+def is_cell_current(scenario: Scenario, directory: Path, keep_run: bool) -> bool:
+    """Whether directory has a valid result of a run, and if keep_run the whole run behind it.
+
+    An infeasible cell has no run, and is validated again by every command.
+    """
+    if "check" not in (read_cell_record(directory) or {}):
         return False
-    if keep_run and "check" in record and not RunDirectory(directory).commit_log.exists():
+    if keep_run and not RunDirectory(directory).commit_log.exists():
         return False
-    if not is_environment_unchanged(record.get("environment", {})):
-        return False
-    return are_files_unchanged(record.get("read_files", {}))
+    return not is_cell_outdated(scenario, directory)
+
+
+def forget_infeasible_cell(directory: Path) -> None:
+    if (read_cell_record(directory) or {}).get("status") == "infeasible":
+        (directory / RESULT_FILE).unlink(missing_ok=True)
 
 
 def write_infeasible_cell(directory: Path, reason: str) -> None:
@@ -52,11 +72,13 @@ def write_infeasible_cell(directory: Path, reason: str) -> None:
 
 
 def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
-    """Run the cell unless it is current. An earlier result stays until the new one exists."""
+    """Run the cell unless it is current. A pruned result stays until the whole run exists."""
     # The run's processes inherit the lock, so it also outlasts those of a killed attempt.
     with lock_file(get_cell_lock_path(directory)):
-        if is_cell_current(directory, keep_run):
+        if is_cell_current(scenario, directory, keep_run):
             return
+        if is_cell_outdated(scenario, directory):
+            archive_results(directory.parents[1], (), [directory])
         is_repeat = (directory / RESULT_FILE).exists()
         attempt_directory = directory.with_name(f".{directory.name}") if is_repeat else directory
         if attempt_directory.exists():
@@ -68,9 +90,15 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
         if not keep_run and record["check"]["verdict"] == "passed":
             _prune_run(attempt_directory)
         if is_repeat:
-            for path in list(attempt_directory.iterdir()):
-                shutil.rmtree(directory / path.name, ignore_errors=True)
-                path.replace(directory / path.name)
+            # The log marks a kept run, so it moves last.
+            log_path = RunDirectory(attempt_directory).commit_log
+            for path in sorted(attempt_directory.iterdir(), key=log_path.__eq__):
+                shutil.rmtree(target := directory / path.name, ignore_errors=True)
+                if path.name in EDITABLE_FILES:
+                    with write_result(target) as temporary_path:
+                        path.replace(temporary_path)
+                else:
+                    path.replace(target)
             attempt_directory.rmdir()
         write_json(directory / RESULT_FILE, record)
 
@@ -81,7 +109,7 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
     from orbital_rebalancer.runs.inputs import load_inputs
     from orbital_rebalancer.runs.run import run_scenario
 
-    environment = hash_environment(scenario)
+    variables, roots = dict(os.environ), list_roots(scenario)  # The run may change them.
     try:
         with record_read_files(scenario, directory) as read_files:
             summary = run_scenario(load_inputs(scenario), directory)
@@ -99,7 +127,8 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
         "summary": summary,
         "check": check,
         "read_files": read_files,
-        "environment": environment,
+        "roots": roots,
+        "environment": hash_environment(scenario, read_files, variables),
     }
 
 

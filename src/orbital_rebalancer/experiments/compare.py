@@ -5,6 +5,7 @@ from statistics import fmean
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.experiments.archive import archive_results
 from orbital_rebalancer.experiments.grid import (
     RESULTS_FILE,
     Cell,
@@ -36,6 +37,7 @@ from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 DEFAULT_POLICIES = ("planned", "none", "full")
 COMPARISON_FILE = "comparison.json"
 RATIOS_FILE = "ratios.csv"
+TABLE_NAMES = (RESULTS_FILE, RATIOS_FILE, COMPARISON_FILE)
 MEAN_COLUMNS = ("round_count", "test_accuracy", "moved_tile_count", "energy_wh")
 RATIO_BOUNDS = {
     (False, False): "exact",
@@ -81,9 +83,7 @@ def run_comparison(
                 )
                 for seed in seed_values
             ]
-    directory, results = run_grid(
-        "comparison", cells, options or GridOptions(), [RESULTS_FILE, RATIOS_FILE, COMPARISON_FILE]
-    )
+    directory, results = run_grid("comparison", cells, options or GridOptions(), TABLE_NAMES)
     rows = [build_result_row(result) for result in results]
     ratios = [
         row
@@ -104,6 +104,7 @@ def run_comparison(
         "ratios": ratios,
         "runs": rows,
     }
+    archive_results(directory, TABLE_NAMES)
     write_rows(directory / RESULTS_FILE, rows)
     write_rows(directory / RATIOS_FILE, ratios)
     with write_output(directory / COMPARISON_FILE) as temporary_path:
@@ -116,19 +117,16 @@ def compute_ratios(
 ) -> list[Row]:
     """Return one row per name for the time to accuracy, or to each name's own target if None."""
     rows = []
-    reference: dict[int, Measurement] = {}
     for name in names:
         own_target = _get_lowest_target(results, name)
-        runs = [
-            result
-            for result in results
-            if result.status in COUNTED_STATUSES
-            and result.cell.labels["policy"] == name
-            and result.cell.labels["target_accuracy"] == max(own_target, accuracy or 0)
-        ]
-        times = {run.cell.scenario.seed: _measure_time(run, accuracy or own_target) for run in runs}
+        runs, reference_runs = (
+            _select_runs(results, selected, accuracy or own_target) for selected in (name, names[0])
+        )
+        times, reference = (
+            {run.cell.scenario.seed: _measure_time(run, accuracy or own_target) for run in selected}
+            for selected in (runs, reference_runs)
+        )
         is_reference = name == names[0]
-        reference = times if is_reference else reference
         pairs = [(times[seed], reference[seed]) for seed in times if seed in reference]
         timed_pairs = [(time, other) for time, other in pairs if time.time_s and other.time_s]
         mean_time = compute_geometric_mean([time.time_s for time in times.values() if time.time_s])
@@ -157,6 +155,18 @@ def compute_ratios(
             row[f"mean_{column}"] = fmean(values) if values and is_run_target else None
         rows.append(row)
     return rows
+
+
+def _select_runs(results: Sequence[CellResult], name: str, accuracy: float) -> list[CellResult]:
+    """Return the runs that give name's time to accuracy. There are none above its targets."""
+    target = max(_get_lowest_target(results, name), accuracy)
+    return [
+        result
+        for result in results
+        if result.status in COUNTED_STATUSES
+        and result.cell.labels["policy"] == name
+        and result.cell.labels["target_accuracy"] == target
+    ]
 
 
 def _list_settings(

@@ -4,13 +4,12 @@ A cell's directory is named by a hash of everything that defines its run, so a r
 or sharded grid finds the finished cells, and never reuses one whose inputs have changed.
 """
 
-import itertools
 import os
+import re
 import shutil
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -20,13 +19,16 @@ from xxhash import xxh3_64_hexdigest
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.experiments.archive import archive_results
 from orbital_rebalancer.experiments.cells import (
     DisturbedRunError,
+    forget_infeasible_cell,
     is_cell_current,
+    is_cell_outdated,
     read_cell_record,
     write_infeasible_cell,
 )
-from orbital_rebalancer.experiments.preflight import validate_cells
+from orbital_rebalancer.experiments.preflight import find_infeasibility, validate_cells
 from orbital_rebalancer.experiments.worker import (
     POLL_INTERVAL_S,
     TaskName,
@@ -35,7 +37,6 @@ from orbital_rebalancer.experiments.worker import (
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter
-from orbital_rebalancer.runs.output_files import has_user_content
 from orbital_rebalancer.runs.outputs import (
     DEFAULT_OUTPUT_ROOT,
     ERROR_FILE,
@@ -109,13 +110,20 @@ def run_grid(
     _require_own_directory(directory, kind)
     results = [
         read_cell_result(cell, path)
-        if is_cell_current(path := directory / "runs" / run_id, options.keep_runs)
+        if is_cell_current(cell.scenario, path := directory / "runs" / run_id, options.keep_runs)
         else CellResult(cell, path, "pending", {})
         for cell, run_id in zip(cells, run_ids, strict=True)
     ]
     job_count = _validate_pending(results, directory, options)
     directory.mkdir(parents=True, exist_ok=True)
-    _archive_tables(directory, run_ids, table_names)
+    outdated_runs = [
+        result.directory
+        for result in results
+        if result.status in ("pending", "infeasible")
+        and is_cell_outdated(result.cell.scenario, result.directory)
+    ]
+    loses_rows = not _read_run_ids(directory).issubset(run_ids)
+    archive_results(directory, table_names, list(dict.fromkeys(outdated_runs)), loses_rows)
     manifest = [
         {"run_id": result.directory.name, "labels": result.cell.labels} for result in results
     ]
@@ -125,8 +133,9 @@ def run_grid(
     )
     for index, result in enumerate(results):
         if result.status == "infeasible":
-            write_infeasible_cell(result.directory, result.summary["reason"])
-            results[index] = read_cell_result(result.cell, result.directory)
+            results[index] = _record_infeasible(result, result.summary["reason"])
+        elif result.status == "pending":
+            forget_infeasible_cell(result.directory)
     _execute_pending(results, job_count, options)
     return directory, results
 
@@ -178,27 +187,28 @@ def _get_default_directory(kind: str, run_ids: Sequence[str]) -> Path:
 
 def _require_own_directory(directory: Path, kind: str) -> None:
     if not (directory / MANIFEST_FILE).exists():
-        require_empty_directory(directory)
+        if not _has_only_runs(directory):
+            require_empty_directory(directory)
     elif (other_kind := read_json(directory / MANIFEST_FILE).get("kind")) != kind:
         raise InputError(f"output directory {directory} holds a {other_kind}, not a {kind}.")
     require_writable_directory(directory)
 
 
-def _archive_tables(directory: Path, run_ids: Sequence[str], table_names: Sequence[str]) -> None:
-    """Move the tables to previous-N/ if the new ones would lose a run's row or a user's edit."""
-    paths = [directory / name for name in table_names]
-    if not any(path.exists() for path in paths):
-        return
-    previous_ids = {cell["run_id"] for cell in read_json(directory / MANIFEST_FILE)["cells"]}
-    if previous_ids.issubset(run_ids) and not any(map(has_user_content, paths)):
-        return
-    archives = (directory / f"previous-{number}" for number in itertools.count(1))
-    archive = next(path for path in archives if not path.exists())
-    archive.mkdir(exist_ok=True)
-    shutil.copy(directory / MANIFEST_FILE, archive)
-    for path in paths:
-        with suppress(FileNotFoundError):
-            path.rename(archive / path.name)
+def _has_only_runs(directory: Path) -> bool:
+    """Whether directory holds nothing but the runs/ directories of shards."""
+    return list(directory.glob("*")) == [directory / "runs"] and all(
+        re.fullmatch(r"\.locks|\.?[0-9a-f]{16}", path.name) for path in directory.glob("runs/*")
+    )
+
+
+def _read_run_ids(directory: Path) -> set[str]:
+    path = directory / MANIFEST_FILE
+    return {cell["run_id"] for cell in read_json(path)["cells"]} if path.exists() else set()
+
+
+def _record_infeasible(result: CellResult, reason: str) -> CellResult:
+    write_infeasible_cell(result.directory, reason)
+    return read_cell_result(result.cell, result.directory)
 
 
 def _select_pending(results: Sequence[CellResult], options: GridOptions) -> deque[int]:
@@ -218,7 +228,9 @@ def _validate_pending(results: list[CellResult], directory: Path, options: GridO
     if all(result.status != "pending" for result in results):
         return 1
     cells = [(result.cell.labels, result.cell.scenario) for result in results]
-    reasons, fitting_count = validate_cells(cells, directory)
+    reasons, fitting_count = validate_cells(
+        cells, [result.status == "pending" for result in results], directory
+    )
     for index, (result, reason) in enumerate(zip(results, reasons, strict=True)):
         if reason is not None:
             results[index] = replace(result, status="infeasible", summary={"reason": reason})
@@ -232,7 +244,10 @@ def _collect_result(worker: Worker, result: CellResult, may_repeat: bool) -> Cel
         reason = str(error).strip().splitlines()[-1]
         if may_repeat and (isinstance(error, DisturbedRunError) or worker.was_killed()):
             return replace(result, summary={"reason": f"to be repeated: {reason}"})
-        if result.directory.is_dir() and not (result.directory / RESULT_FILE).exists():
+        is_new = not (result.directory / RESULT_FILE).exists()
+        if is_new and (cause := find_infeasibility(result.cell.scenario, result.directory, error)):
+            return _record_infeasible(result, cause)
+        if result.directory.is_dir() and is_new:
             shutil.rmtree(RunDirectory(result.directory).satellites, ignore_errors=True)
             (result.directory / ERROR_FILE).write_bytes(os.fsencode(str(error)))
         return CellResult(result.cell, result.directory, "failed", {"reason": reason})

@@ -1,5 +1,6 @@
 """Validates a grid's settings before any run, and chooses how many run at once."""
 
+import itertools
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -11,6 +12,7 @@ from orbital_rebalancer.scenario.schema import Scenario
 
 USABLE_RESOURCE_SHARE = 0.8
 Labels = dict[str, Any]
+Report = dict[str, Any]
 
 
 def format_labels(labels: Labels) -> str:
@@ -25,32 +27,72 @@ def _format_text_labels(labels: Labels) -> str:
     return format_labels({name: value for name, value in labels.items() if isinstance(value, str)})
 
 
+def _validate_scenarios(scenarios: Sequence[Scenario], directory: Path) -> list[Report]:
+    """Scenarios with different import_directories may not share an interpreter."""
+    reports: dict[int, Report] = {}
+    for directories in {scenario.import_directories for scenario in scenarios}:
+        group = {
+            index: scenario
+            for index, scenario in enumerate(scenarios)
+            if scenario.import_directories == directories
+        }
+        results = execute_task("validate", list(group.values()), directory)
+        reports.update(zip(group, results, strict=True))
+    return [reports[index] for index in range(len(scenarios))]
+
+
+def find_infeasibility(scenario: Scenario, directory: Path, error: Exception) -> str | None:
+    """Return the reason if a run ended with error because its own seed is infeasible."""
+    if not isinstance(error, InputError):
+        return None
+    reason = _validate_scenarios([scenario], directory)[0].get("reason")
+    return str(error) if reason == str(error) else None
+
+
 def validate_cells(
-    cells: Sequence[tuple[Labels, Scenario]], directory: Path
+    cells: Sequence[tuple[Labels, Scenario]], are_pending: Sequence[bool], directory: Path
 ) -> tuple[list[str | None], int]:
-    """Validate one seed of each setting. Return why each cell is infeasible, or None, and how
-    many of the largest run fit on this machine.
+    """Validate one pending seed of each setting, or all if that one is invalid. Return why each
+    cell is infeasible, or None, and how many of the largest run fit on this machine.
 
     A cell with an InputError is infeasible if other numbers alone make it valid. Otherwise it
     names a bad file, module or policy, and this raises InputError, as it does if no cell is valid.
     """
-    settings = {_format_setting(labels): scenario for labels, scenario in reversed(cells)}
-    results = execute_task("validate", list(settings.values()), directory)
-    reports_by_setting = dict(zip(settings, results, strict=True))
-    reports = [(labels, reports_by_setting[_format_setting(labels)]) for labels, _ in cells]
-    valid_texts = {_format_text_labels(labels) for labels, report in reports if report["valid"]}
-    for labels, report in reports:
+    settings: dict[str, list[int]] = {}
+    for index in itertools.compress(range(len(cells)), are_pending):
+        settings.setdefault(_format_setting(cells[index][0]), []).append(index)
+
+    def validate_indices(indices: Sequence[int]) -> dict[int, Report]:
+        scenarios = [cells[index][1] for index in indices]
+        return dict(zip(indices, _validate_scenarios(scenarios, directory), strict=True))
+
+    reports = validate_indices([first for first, *_ in settings.values()])
+    reports |= validate_indices(
+        [
+            index
+            for first, *rest in settings.values()
+            if "reason" in reports[first]
+            for index in rest
+        ]
+    )
+    valid_texts = {
+        _format_text_labels(labels)
+        for index, (labels, _) in enumerate(cells)
+        if not are_pending[index] or reports.get(index, {}).get("valid")
+    }
+    for index, report in sorted(reports.items()):
+        labels = cells[index][0]
         is_refused = not valid_texts or (
             report.get("is_input_error") and _format_text_labels(labels) not in valid_texts
         )
-        if reason := report.get("reason") if is_refused else report.get("shortfall"):
+        if reason := report.get("shortfall") or (is_refused and report.get("reason")):
             raise InputError(f"{format_labels(labels)}: {reason}")
     available = measure_available_resources(directory)
     fitting_counts = [
         getattr(available, name) / report[f"estimated_{name}"]
         for name in ("memory_bytes", "disk_bytes")
-        for report in results
+        for report in reports.values()
         if report["valid"]
     ]
-    reasons = [report.get("reason") for _, report in reports]
+    reasons = [reports.get(index, {}).get("reason") for index in range(len(cells))]
     return reasons, int(USABLE_RESOURCE_SHARE * min(fitting_counts, default=1))

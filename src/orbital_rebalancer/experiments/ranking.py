@@ -9,8 +9,6 @@ from orbital_rebalancer.experiments.statistics import CONFIDENCE, compute_geomet
 COUNTED_STATUSES = ("reached", "missed", "infeasible")
 CONTENDER_AXES = ("planner.policy", "training.algorithm", "training.aggregator")
 """Keys that choose between methods. The other keys describe the mission."""
-TIE_RATIO = 1.005
-"""Times whose ratio is below this are equal at the precision that is printed."""
 
 
 class Measurement(NamedTuple):
@@ -105,22 +103,21 @@ def _rank_times(times_s: Mapping[str, list[float]]) -> Ranking:
     tied = [
         name
         for name, ratio in ratios.items()
-        if (ratio.value or 1) < TIE_RATIO or (ratio.low is not None and ratio.low <= 1)
+        if times_s[name] == times_s[best] or (ratio.low is not None and ratio.low <= 1)
     ]
     rival = (tied or others)[0]
     ratio = ratios[rival]
-    text = f"{rival} took {ratio.value:.2f} times as long as {best}"
+    digit_count = 5 if 1 < (ratio.value or 1) < 1.005 else 2  # A difference must not print as 1.00.
+    text = f"{rival} took {ratio.value:.{digit_count}f} times as long as {best}"
     if ratio.low is None:
         text += ". One seed gives no confidence interval, and others may change the order."
         headline = f"{best} wins on this seed."
     else:
-        text += f" ({CONFIDENCE:.0%} interval: {ratio.low:.2f} to {ratio.high:.2f})."
+        interval = f"{ratio.low:.{digit_count}f} to {ratio.high:.{digit_count}f}"
+        text += f" ({CONFIDENCE:.0%} interval: {interval})."
         headline = f"{best} wins."
     if tied:
-        is_equal = all(
-            max(seed_times_s) < TIE_RATIO * min(seed_times_s)
-            for seed_times_s in zip(*(times_s[name] for name in (best, *tied)), strict=True)
-        )
+        is_equal = all(times_s[name] == times_s[best] for name in tied)
         headline = f"{'A tie' if is_equal else 'Undecided'} between {_join_names([best, *tied])}."
         text += "" if is_equal else " More seeds may decide it."
     return Ranking([best, *tied], headline, text)

@@ -5,26 +5,48 @@ A fingerprint cannot know them in advance, so a cached result is valid only whil
 
 import contextlib
 import importlib.util
+import itertools
 import os
 import re
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping
+import threading
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.datasets.cache import get_cache_directory
+from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY, hash_file, hash_value
 from orbital_rebalancer.runs.user_code import find_user_code, is_installed
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 
 SYSTEM_DIRECTORIES = ("/dev", "/etc", "/proc", "/sys", os.path.dirname(os.__file__))
+IGNORED_VARIABLES = {"_", "PYTHONPATH", *SINGLE_THREAD_ENVIRONMENT}
+"""The shell or the grid sets these for each process."""
+ABSENT, CHANGED, WRITTEN = "absent", "changed", "written"
+"""In place of a hash: no readable file; several contents in one run; the run's own output."""
+
+
+def _hash_content(path: str) -> str:
+    with contextlib.suppress(OSError):
+        if os.path.isfile(path):
+            return hash_file(Path(path))
+    return ABSENT
+
+
+def _get_file_version(path: str) -> tuple[int, ...]:
+    try:
+        status = os.stat(path)
+    except (OSError, ValueError):
+        return ()
+    return status.st_ino, status.st_size, status.st_ctime_ns
 
 
 @contextlib.contextmanager
 def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[str, str]]:
-    """Yield a dictionary that receives each file's hash by path when the context ends.
+    """Yield a dictionary that receives, when the context ends, each file's hash as it was opened.
 
     It covers Python's open() in this process and its forks, and omits what the fingerprint has.
     """
@@ -34,44 +56,90 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
         return
     covered = (*get_input_paths(scenario).values(), *module_paths.values(), PACKAGE_DIRECTORY)
     excluded = (*covered, *SYSTEM_DIRECTORIES, run_directory, get_cache_directory())
-    prefixes, seen_paths = tuple(f"{path}/" for path in excluded), set()
+    seen_versions, state = set(), threading.local()
     with tempfile.NamedTemporaryFile() as log:
+        prefixes = tuple(f"{path}/" for path in (*excluded, log.name))
+
+        def record_path(path: str, flags: int) -> None:
+            if f"{path}/".startswith(prefixes) or os.path.isdir(path) or is_installed(Path(path)):
+                return
+            version = _get_file_version(path)
+            is_written = bool(flags & os.O_TRUNC or (flags & os.O_CREAT and not version))
+            is_read = flags & os.O_ACCMODE != os.O_WRONLY
+            if (is_written or is_read) and (path, version, is_written) not in seen_versions:
+                seen_versions.add((path, version, is_written))
+                content_hash = WRITTEN if is_written else _hash_content(path)
+                with open(log.name, "ab") as file:  # A satellite closes inherited descriptors.
+                    file.write(os.fsencode(f"{content_hash} {path}\0"))
 
         def record_open(event: str, arguments: tuple[Any, ...]) -> None:
             if event != "open" or log.closed or isinstance(arguments[0], int):
                 return
-            path = os.path.abspath(os.fsdecode(arguments[0]))
-            with contextlib.suppress(ValueError):
-                path = importlib.util.source_from_cache(path)
-            is_read = arguments[2] & os.O_ACCMODE == os.O_RDONLY
-            if is_read and not f"{path}/".startswith(prefixes) and path not in seen_paths:
-                seen_paths.add(path)
-                with open(log.name, "ab") as file:  # A satellite closes inherited descriptors.
-                    file.write(os.fsencode(path) + b"\0")
+            if not getattr(state, "is_recording", False):  # record_path opens files itself.
+                path, flags = os.path.abspath(os.fsdecode(arguments[0])), arguments[2]
+                with contextlib.suppress(ValueError):
+                    path, flags = importlib.util.source_from_cache(path), os.O_RDONLY
+                state.is_recording = True
+                try:
+                    record_path(path, flags)
+                finally:
+                    state.is_recording = False
 
         sys.addaudithook(record_open)
         yield hashes
-        paths = [Path(os.fsdecode(name)) for name in set(log.read().split(b"\0"))]
-    hashes |= {
-        str(path): hash_file(path) for path in paths if path.is_file() and not is_installed(path)
-    }
+        entries = os.fsdecode(log.read()).split("\0")[:-1]
+    versions: dict[str, list[str]] = {}
+    for content_hash, _, path in (entry.partition(" ") for entry in entries):
+        versions.setdefault(path, []).append(content_hash)
+    for path, content_hashes in versions.items():
+        if read_hashes := set(itertools.takewhile(WRITTEN.__ne__, content_hashes)):
+            hashes[path] = read_hashes.pop() if len(read_hashes) == 1 else CHANGED
 
 
-def are_files_unchanged(hashes: Mapping[str, str]) -> bool:
-    return all(
-        os.path.isfile(path) and hash_file(Path(path)) == content_hash
-        for path, content_hash in hashes.items()
-    )
+def list_roots(scenario: Scenario) -> list[str]:
+    """Return the directories from which the user's code derives its paths."""
+    module_paths = find_user_code(scenario).module_paths
+    return [os.getcwd(), *(str(module_paths[name].parent) for name in sorted(module_paths))]
 
 
-def hash_environment(scenario: Scenario) -> dict[str, str]:
-    """Hash each variable that a string literal names in a user's module that reads os.environ."""
-    sources = map(Path.read_bytes, find_user_code(scenario).module_paths.values())
+def are_files_unchanged(
+    hashes: Mapping[str, str], recorded_roots: Sequence[str], scenario: Scenario
+) -> bool:
+    """Whether each file is unchanged wherever the code may now look for it.
+
+    The code may have derived a path from any root, and the roots differ in a copy of the project.
+    """
+    roots = set(zip(recorded_roots, list_roots(scenario), strict=False)) if hashes else set()
+    for path, content_hash in hashes.items():
+        moved_paths = {
+            (root, new_root): os.path.normpath(Path(new_root, os.path.relpath(path, root)))
+            for root, new_root in roots
+        }
+        current_hashes = {name: _hash_content(name) for name in {path, *moved_paths.values()}}
+        # A file below a root is expected below the new one, and any other file anywhere.
+        expected_paths = [
+            moved_path
+            for (root, _), moved_path in moved_paths.items()
+            if Path(path).is_relative_to(root)
+        ] or list(current_hashes)
+        if not {content_hash, ABSENT}.issuperset(current_hashes.values()):
+            return False
+        if content_hash not in map(current_hashes.get, expected_paths):
+            return False
+    return True
+
+
+def hash_environment(
+    scenario: Scenario, read_paths: Iterable[str], variables: Mapping[str, str]
+) -> dict[str, str]:
+    """Hash the value in variables of each name that is a string literal in the user's modules."""
+    paths = [*find_user_code(scenario).module_paths.values(), *map(Path, read_paths)]
     return {
-        name: hash_value(os.environ.get(name))
-        for source in sources
-        if re.search(rb"\b(environ|getenv)\b", source)
-        for name in map(bytes.decode, re.findall(rb"""["'](\w+)["']""", source))
+        name: hash_value(variables.get(name))
+        for path in paths
+        if path.suffix == ".py" and path.is_file()
+        for name in map(bytes.decode, re.findall(rb"""["'](\w+)(?=["'])""", path.read_bytes()))
+        if name not in IGNORED_VARIABLES
     }
 
 

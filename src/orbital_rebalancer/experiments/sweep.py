@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.experiments.archive import archive_results
 from orbital_rebalancer.experiments.grid import (
     RESULTS_FILE,
     Cell,
@@ -73,6 +74,7 @@ def run_sweep(
             cells.append(Cell(labels | {"seed": seeded.seed}, seeded))
     directory, results = run_grid("sweep", cells, options or GridOptions(), [RESULTS_FILE])
     rows = [build_result_row(result) for result in results]
+    archive_results(directory, [RESULTS_FILE])
     write_rows(directory / RESULTS_FILE, rows)
     conclusions = {
         point: f"{ranking.headline} {ranking.explanation}"

@@ -10,6 +10,7 @@ from typing import Any
 from orbital_rebalancer.base.errors import (
     InfeasibleError,
     InputError,
+    ResourceError,
     UserCodeError,
     translate_file_errors,
 )
@@ -50,6 +51,8 @@ def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
         return validate_inputs(load_inputs(scenario), directory)
     except UserCodeError:
         return {"valid": False}
+    except ResourceError as error:
+        return {"valid": False, "shortfall": str(error)}
     except (InputError, InfeasibleError) as error:
         return {
             "valid": False,

@@ -21,6 +21,7 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.experiments.cells import DisturbedRunError
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 from orbital_rebalancer.runs.outputs import parse_json
+from orbital_rebalancer.scenario.imports import list_search_directories
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
@@ -62,14 +63,18 @@ class WorkerError(RuntimeError):
 
 
 class Worker:
-    """A started task. The process ends with the context, or with the thread that started it."""
+    """A started task, on scenarios with equal import_directories.
+
+    The process ends with the context, or with the thread that started it.
+    """
 
     def __init__(
         self, name: TaskName, scenarios: Sequence[Scenario], path: Path, **options: Any
     ) -> None:
         for scenario in scenarios:
             _require_importable(scenario)
-        import_path = os.pathsep.join(map(os.path.abspath, sys.path))
+        directories = scenarios[0].import_directories if scenarios else ()
+        import_path = os.pathsep.join(list_search_directories(directories))
         task = Task(name, scenarios, str(path.absolute()), options)
         self._outcome_file = tempfile.TemporaryFile()  # noqa: SIM115
         self._log_file = tempfile.TemporaryFile()  # noqa: SIM115

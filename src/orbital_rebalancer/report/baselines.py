@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
@@ -13,7 +14,8 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
-from orbital_rebalancer.scenario.loader import apply_overrides
+from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.keys import get_values
 
 BASELINE_POLICIES = ("none", "full")
 
@@ -54,12 +56,15 @@ def _are_close(first: RecordArray, second: RecordArray) -> bool:
 def predict_baseline(directory: RunDirectory, world: World, policy: str) -> TimeToTarget:
     """Forecast policy from the run's initial state. Raise InputError or InfeasibleError."""
     scenario, genesis = read_relocated_scenario(directory), read_genesis(directory)
-    if scenario.planner.predictor != "builtin":
-        raise InputError("planner.predictor is an import path, and a report imports no user code.")
+    for key in ("planner.predictor", "training.algorithm"):
+        if is_import_path(get_values(scenario)[key]):
+            raise InputError(f"{key} is an import path, and a report imports no user code.")
     if scenario.planner.policy == "free":
         raise InputError("a run of the policy free does not record the skewed label counts.")
+    # apply_overrides would add the run's import_directories to sys.path.
+    planner = msgspec.structs.replace(scenario.planner, policy=policy)
     forecast = load_forecast(
-        apply_overrides(scenario, {"planner.policy": policy}),
+        msgspec.structs.replace(scenario, planner=planner),
         world,
         genesis.initial_counts,
         genesis.class_names,

@@ -62,7 +62,9 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
                 columns = ["mission_time_s", "validation_accuracy"]
                 rounds = read_table(result.directory / "rounds.csv", columns)
                 times_s, accuracies = (rounds.get_numbers(column) for column in columns)
-        labels = {name: row[name] for name in labels}
+        labels = {
+            name: str(row[name]) if isinstance(row[name], dict) else row[name] for name in labels
+        }
         runs.append(GridRun(labels, row, times_s, accuracies, scenario, predicted_s))
     return runs
 

@@ -21,7 +21,6 @@ from orbital_rebalancer.report.scenario_text import list_job_properties
 MAX_DESCRIBED_SETTING_COUNT = 6
 STATUS_CAVEATS = {
     "violated": "Runs that failed the check are left out.",
-    "incomplete": "Runs that lack tiles or evidence are left out.",
     "missed": "The time of a run that missed its target is only a lower bound.",
     "infeasible": "Some runs could not start. The table of runs has the reasons.",
     "pending": "Some runs are unfinished. Repeat the grid's command to continue it.",
@@ -34,10 +33,16 @@ def build_badge(runs: Sequence[GridRun]) -> Badge:
     if failed_count := counts.get("violated"):
         return Badge("failed", f"Check failed on {failed_count:,} of {len(runs):,} runs")
     problems = [f"{count:,} {status}" for status, count in counts.items() if status != "reached"]
-    passed_count = counts.get("reached", 0) + counts.get("missed", 0)
+    verdicts = [run.row["verdict"] for run in runs]
+    if incomplete_count := verdicts.count("incomplete"):
+        problems.append(f"{incomplete_count:,} incomplete")
+    # Release 0.1.0 recorded no verdict: a run without a violation had passed.
+    passed_count = counts.get("reached", 0) + counts.get("missed", 0) - incomplete_count
     text = f"Check passed on {passed_count:,} of {len(runs):,} runs"
     state: State = "warning" if problems else "passed"
-    return Badge(state, " · ".join([*problems, text if passed_count else "Not checked"]))
+    return Badge(
+        state, " · ".join([*problems, text if passed_count or incomplete_count else "Not checked"])
+    )
 
 
 def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
@@ -93,6 +98,8 @@ def _describe_setting(name: str, runs: Sequence[GridRun]) -> Finding:
 def list_caveats(runs: Sequence[GridRun]) -> list[str]:
     statuses = {run.row["status"] for run in runs}
     caveats = [text for status, text in STATUS_CAVEATS.items() if status in statuses]
+    if count := sum(run.row["verdict"] == "incomplete" for run in runs):
+        caveats.append(f"Tiles or evidence are missing in {format_count(count, 'plotted run')}.")
     if count := sum(bool(run.row.get("unscheduled_fault_count")) for run in runs):
         caveats.append(f"Unscheduled faults of the machines touched {format_count(count, 'run')}.")
     if any(run.scenario and run.scenario.data.source == "synthetic" for run in runs):

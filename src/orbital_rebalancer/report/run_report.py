@@ -22,6 +22,7 @@ from orbital_rebalancer.report import (
 from orbital_rebalancer.report.analyses import Analyses
 from orbital_rebalancer.report.baselines import TimeToTarget
 from orbital_rebalancer.report.content import (
+    Badge,
     FigureFormat,
     Report,
     ReportTable,
@@ -105,7 +106,10 @@ def build_run_report(
     directory: RunDirectory, analyses: Analyses, figure_format: FigureFormat
 ) -> Report:
     """Read a run and return its report."""
-    run = read_run(directory)
+    try:
+        run = read_run(directory)
+    except InputError as error:
+        return _build_unreadable_report(directory, analyses, error)
     layout, positions_deg, map_notice = _build_layout(analyses.world, run)
     usage, effects = compute_link_usage(run), list_fault_effects(run)
     tables, map_data = _build_tables(run, usage, effects), build_map_data(run, layout)
@@ -162,6 +166,25 @@ def build_run_report(
         ],
         caveats=[*run_findings.list_caveats(run, check, effects), *notices],
         sections=sections,
+        scenario_text=directory.scenario.read_text(encoding="utf-8"),
+    )
+
+
+def _build_unreadable_report(
+    directory: RunDirectory, analyses: Analyses, error: InputError
+) -> Report:
+    """Return only the check's verdict. Raise error if the checker cannot read the run either."""
+    check, check_section = _collect_check(analyses.check)
+    if check is None:
+        raise error
+    return Report(
+        title=f"Run {directory.root.resolve().name}",
+        subtitle="The run's records are damaged.",
+        badge=Badge("failed", f"Records unreadable · Check {check['verdict']}"),
+        metrics=[],
+        findings=[],
+        caveats=[f"The results are omitted: {error}"],
+        sections=[check_section],
         scenario_text=directory.scenario.read_text(encoding="utf-8"),
     )
 

@@ -35,28 +35,43 @@ def write_report(
     also go into the directory STEM-files beside it.
     """
     output = output or directory
-    output = output / "report.html" if output.is_dir() else output
+    if output.is_dir():
+        output = _require_contained(output, "report.html")
     run_directory = None if (directory / MANIFEST_FILE).is_file() else _require_run(directory)
     if output.suffix.lower() not in (".html", ".htm"):
         raise InputError(f"--output {output}: expected a directory or a name that ends in .html.")
     if _is_unmodified_report(output):
         require_writable_directory(output.parent)
     else:
-        require_replaceable(output)
+        require_replaceable(output, "report")
     report, files = _build_report(directory, run_directory, figure_format or "svg"), {}
     if figure_format is not None:
-        export_directory = output.with_name(f"{output.stem}-files")
+        exports: dict[str, bytes] = {}
         for section in report.sections:
             for name, figure in section.figures.items():
-                files[export_directory / f"{name}.{figure_format}"] = figure[figure_format]
-            files |= {export_directory / f"{table.name}.csv": table.csv for table in section.tables}
+                exports[f"{name}.{figure_format}"] = figure[figure_format]
+            exports |= {f"{table.name}.csv": table.csv for table in section.tables}
+        export_directory = _require_contained(output.parent, f"{output.stem}-files")
+        files = {_require_contained(export_directory, name): exports[name] for name in exports}
     for path in files:
-        require_replaceable(path)
+        require_replaceable(path, "report")
     files[output] = _append_checksum(render_page(report).encode(errors="replace"))
     for path, content in files.items():
-        with write_output(path) as temporary_path:
+        with write_output(path, "report") as temporary_path:
             temporary_path.write_bytes(content)
     return output
+
+
+def _require_contained(directory: Path, name: str) -> Path:
+    """Return directory / name, which the user has not named, unless it leads elsewhere."""
+    path = directory / name
+    is_special = path.exists() and not (path.is_file() or path.is_dir())
+    if path.name != name or path.is_symlink() or is_special:
+        raise InputError(
+            f"{path} is a symbolic link, a special file or outside {directory}, so `report` does "
+            "not write it. Delete it, or choose another --output."
+        )
+    return path
 
 
 def _append_checksum(page: bytes) -> bytes:

@@ -90,7 +90,8 @@ class Fingerprinter:
             if path not in self._input_hashes:
                 self._input_hashes[path] = _hash_input(key, Path(path))
             input_hashes[key] = self._input_hashes[path]
-        if (roots := tuple(list_root_modules(scenario))) not in self._code_descriptions:
+        roots = (*list_root_modules(scenario), *scenario.import_directories)
+        if roots not in self._code_descriptions:
             self._code_descriptions[roots] = _describe_user_code(scenario)
         code_description = self._code_descriptions[roots]
         return JobDescription(describe_settings(scenario), input_hashes, *code_description)

@@ -1,7 +1,8 @@
 """Writes the files that a user names, without ever replacing the user's own content.
 
-The cache holds a hash of each output. Only a file with such content is replaced, so one that the
-user wrote or edited is safe, whatever its name and columns.
+The cache holds a hash of each output, with the command that wrote it. A command replaces only a
+file with such content of its own. A file that the user wrote or edited is therefore safe, whatever
+its name and columns, and so is a run's result. command is "" for the results of runs and grids.
 """
 
 import contextlib
@@ -19,28 +20,29 @@ from orbital_rebalancer.runs.fingerprint import hash_file
 from orbital_rebalancer.runs.outputs import prepare_output_file, require_writable_directory
 
 
-def _get_marker_path(path: Path) -> Path:
-    return get_cache_directory() / "outputs" / hash_file(path)
+def _get_marker_path(path: Path, command: str) -> Path:
+    return get_cache_directory() / "outputs" / f"{command}{hash_file(path)}"
 
 
-def has_user_content(path: Path) -> bool:
-    """Whether path is a non-empty file other than an unmodified output."""
-    return path.is_file() and path.stat().st_size > 0 and not _get_marker_path(path).exists()
+def has_user_content(path: Path, command: str = "") -> bool:
+    """Whether path is a non-empty file other than an unmodified output of command."""
+    has_content = path.is_file() and path.stat().st_size > 0
+    return has_content and not _get_marker_path(path, command).exists()
 
 
 def _is_stream(path: Path) -> bool:
     return path.is_fifo() or path.is_char_device()
 
 
-def require_replaceable(path: Path, input_paths: Iterable[Path | str] = ()) -> None:
+def require_replaceable(path: Path, command: str, input_paths: Iterable[Path | str] = ()) -> None:
     """Raise InputError unless writing path is possible, and loses nothing of the user's."""
     if path.exists() and any(
         os.path.exists(input_path) and path.samefile(input_path) for input_path in input_paths
     ):
         raise InputError(f"{path} is an input of this command. Choose another output file.")
-    if path.is_dir() or os.path.islink(os.path.realpath(path)) or has_user_content(path):
+    if path.is_dir() or os.path.islink(os.path.realpath(path)) or has_user_content(path, command):
         raise InputError(
-            f"{path} exists and is not an unmodified output of this program, so it is not "
+            f"{path} exists and is not an unmodified output of `{command}`, so it is not "
             "overwritten. Delete it, or choose another output."
         )
     if not _is_stream(path):
@@ -48,7 +50,7 @@ def require_replaceable(path: Path, input_paths: Iterable[Path | str] = ()) -> N
 
 
 @contextlib.contextmanager
-def write_output(path: Path) -> Iterator[Path]:
+def write_output(path: Path, command: str = "") -> Iterator[Path]:
     """Yield the temporary path to write. A symbolic link at path keeps pointing to the output."""
     if _is_stream(path):
         with tempfile.NamedTemporaryFile() as file, path.open("wb") as stream:
@@ -58,7 +60,7 @@ def write_output(path: Path) -> Iterator[Path]:
     path = Path(os.path.realpath(path))
     with prepare_output_file(path), replace_file(path) as temporary_path:
         yield temporary_path
-        _mark_output(temporary_path)
+        _mark_output(temporary_path, command)
 
 
 @contextlib.contextmanager
@@ -74,8 +76,8 @@ def write_result(path: Path) -> Iterator[Path]:
             path.rename(next(itertools.filterfalse(os.path.lexists, paths)))
 
 
-def _mark_output(path: Path) -> None:
+def _mark_output(path: Path, command: str = "") -> None:
     with contextlib.suppress(OSError):  # Without a marker, the output is only never replaced.
-        marker_path = _get_marker_path(path)
+        marker_path = _get_marker_path(path, command)
         marker_path.parent.mkdir(parents=True, exist_ok=True)
         marker_path.touch()

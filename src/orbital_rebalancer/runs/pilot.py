@@ -14,7 +14,13 @@ from orbital_rebalancer.datasets.cache import lock_entry
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.scope import list_job_differences
 from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_value
-from orbital_rebalancer.scenario.schema import ClusterSettings, FaultSettings, PlannerSettings
+from orbital_rebalancer.runs.user_code import list_root_modules
+from orbital_rebalancer.scenario.schema import (
+    ClusterSettings,
+    FaultSettings,
+    PlannerSettings,
+    Scenario,
+)
 
 if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
@@ -36,8 +42,7 @@ class Pilot(msgspec.Struct, frozen=True):
         """Return a sentence for the user."""
         return (
             f"A pilot calibrated the predictor for this job: {self.trial_count} link-free trials, "
-            f"{self.sample_count:,} samples, {self.wall_s:.1f} s. It is cached, and costs no "
-            "mission time."
+            f"{self.sample_count:,} samples, {self.wall_s:.1f} s. It costs no mission time."
         )
 
 
@@ -57,24 +62,28 @@ def load_pilot(inputs: "Inputs") -> Pilot:
         faults=FaultSettings(),
         cluster=ClusterSettings(),
     )
-    fingerprinter = Fingerprinter()
-    description = fingerprinter.describe_job(scenario, inputs.dataset)
-    key = hash_value(["pilot", description, fingerprinter.product_hash])
-    with (
-        enter_stage("Training a pilot for the predictor"),
-        lock_entry(xxh3_128_hexdigest(key.encode())) as entry,
-    ):
-        path = entry / "pilot.json"
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(path.read_bytes(), type=Pilot)
-        started_s, trainer = time.perf_counter(), inputs.trainer
+    with enter_stage("Training a pilot for the predictor"):
+        if list_root_modules(scenario):  # The user's model or algorithm may read anything.
+            return _train_pilot(scenario, inputs)
+        fingerprinter = Fingerprinter()
+        description = fingerprinter.describe_job(scenario, inputs.dataset)
+        key = hash_value(["pilot", description, fingerprinter.product_hash])
+        with lock_entry(xxh3_128_hexdigest(key.encode())) as entry:
+            path = entry / "pilot.json"
+            with suppress(FileNotFoundError, msgspec.DecodeError):
+                return msgspec.json.decode(path.read_bytes(), type=Pilot)
+            pilot = _train_pilot(scenario, inputs)
+            publish_file(path, [msgspec.json.encode(pilot)])
+            return pilot
 
-        def train_in_worker() -> tuple[Calibration | None, int, int]:
-            # The caller forks the satellites, so it must not run a backward pass.
-            from orbital_rebalancer.planning.pilot import train_pilot
 
-            return train_pilot(scenario, inputs.world, inputs.label_counts, inputs.dataset, trainer)
+def _train_pilot(scenario: Scenario, inputs: "Inputs") -> Pilot:
+    started_s, trainer = time.perf_counter(), inputs.trainer
 
-        pilot = Pilot(*call_in_worker(train_in_worker), wall_s=time.perf_counter() - started_s)
-        publish_file(path, [msgspec.json.encode(pilot)])
-        return pilot
+    def train_in_worker() -> tuple[Calibration | None, int, int]:
+        # The caller forks the satellites, so it must not run a backward pass.
+        from orbital_rebalancer.planning.pilot import train_pilot
+
+        return train_pilot(scenario, inputs.world, inputs.label_counts, inputs.dataset, trainer)
+
+    return Pilot(*call_in_worker(train_in_worker), wall_s=time.perf_counter() - started_s)

@@ -30,7 +30,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     """Forecast the scenario's policy, moving nothing and moving everything. Starts no cluster."""
     if moves_path is not None:
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
-        require_replaceable(moves_path, get_input_paths(inputs.scenario).values())
+        require_replaceable(moves_path, "plan", get_input_paths(inputs.scenario).values())
     retain_heap()
     gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
     planner = Planner(
@@ -41,7 +41,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     policy = inputs.scenario.planner.policy
     chosen = explanation.forecasts["none" if obstacle else policy]
     if moves_path is not None:
-        with write_output(moves_path) as temporary_path:
+        with write_output(moves_path, "plan") as temporary_path:
             write_move_table(
                 temporary_path, chosen.moves, inputs.satellite_names, inputs.class_names
             )

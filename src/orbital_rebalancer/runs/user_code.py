@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
-from orbital_rebalancer.scenario.imports import is_import_path
+from orbital_rebalancer.scenario.imports import is_import_path, list_search_directories
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
@@ -58,6 +58,7 @@ def find_user_code(scenario: Scenario) -> UserCode:
     """Follow the import statements, also those inside functions. Absent modules are skipped."""
     pending, visited, code = list_root_modules(scenario), set(), UserCode({}, set())
     own_packages = {name.partition(".")[0] for name in pending}
+    directories = list_search_directories(scenario.import_directories)
     while pending:
         name = pending.pop()
         package = name.partition(".")[0]
@@ -65,7 +66,8 @@ def find_user_code(scenario: Scenario) -> UserCode:
             continue
         visited.add(name)
         pending.append(name.rpartition(".")[0])
-        if (spec := _find_module(name)) is None or not spec.has_location or spec.origin is None:
+        spec = _find_module(name, directories)
+        if spec is None or not spec.has_location or spec.origin is None:
             continue
         if is_installed(path := Path(spec.origin)) and package not in own_packages:
             code.library_names.add(package)
@@ -76,11 +78,15 @@ def find_user_code(scenario: Scenario) -> UserCode:
     return code
 
 
-def _find_module(name: str) -> ModuleSpec | None:
-    """Unlike importlib.util.find_spec, this imports no parent package."""
+def _find_module(name: str, directories: list[str]) -> ModuleSpec | None:
+    """Unlike importlib.util.find_spec, this imports no parent package and ignores sys.modules."""
     package, *parts = name.split(".")
     with suppress(ImportError, ValueError):
-        spec = importlib.util.find_spec(package)
+        specs = (
+            finder.find_spec(package, directories if finder is PathFinder else None)
+            for finder in sys.meta_path
+        )
+        spec = next(filter(None, specs), None)
         if spec is None or not parts:
             return spec
         roots = spec.submodule_search_locations or ()

@@ -2,10 +2,13 @@
 
 import contextlib
 import importlib
+import itertools
+import os
 import pkgutil
 import sys
 import traceback
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError, UserCodeError
@@ -18,9 +21,30 @@ def is_import_path(value: str) -> bool:
     return ":" in value and not value.startswith(BUILTIN_POLICY_PREFIXES)
 
 
+class _AddedDirectory(str):
+    """An entry of sys.path that belongs to one scenario, and not to the caller."""
+
+
 def extend_import_path(directories: Iterable[str]) -> None:
     """Append directories to sys.path, where they cannot shadow an installed package."""
-    sys.path.extend(directory for directory in directories if directory not in sys.path)
+    sys.path.extend(_AddedDirectory(path) for path in directories if path not in sys.path)
+
+
+def is_implicit_directory(path: str) -> bool:
+    """Whether path is in sys.path only as the working directory or that of the main script."""
+    script_path = getattr(sys.modules["__main__"], "__file__", "script")
+    directories = {Path.cwd(), Path(script_path).resolve().parent} - {Path(__file__).parents[2]}
+    return not sys.flags.safe_path and Path(path).resolve() in directories
+
+
+def list_search_directories(directories: Iterable[str]) -> list[str]:
+    """Return the import path of a scenario with these import_directories.
+
+    It omits the directories of other scenarios, and has the caller's implicit ones last.
+    """
+    paths = [os.path.abspath(path) for path in sys.path if not isinstance(path, _AddedDirectory)]
+    explicit_paths = itertools.filterfalse(is_implicit_directory, paths)
+    return list(dict.fromkeys([*explicit_paths, *directories, *paths]))
 
 
 def import_object(import_path: str, key: str) -> Any:

@@ -3,7 +3,7 @@
 import os
 import re
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -61,6 +61,15 @@ def apply_overrides(scenario: Scenario, overrides: Overrides, *, validate: bool 
     """
     values = get_values(scenario) | parse_overrides(overrides)
     return _build_scenario(values, scenario.variants, validate)
+
+
+def remove_variant_keys(scenario: Scenario, overridden_keys: Container[str]) -> Scenario:
+    """Return a copy in which overridden_keys prevail over a variant that a grid applies later."""
+    variants = {
+        name: {key: value for key, value in values.items() if key not in overridden_keys}
+        for name, values in scenario.variants.items()
+    }
+    return msgspec.structs.replace(scenario, variants=variants)
 
 
 def get_variant(variants: Mapping[str, dict[str, Any]], name: str) -> dict[str, Any]:

@@ -1,0 +1,100 @@
+"""Reading someone else's run executes none of its code, and writes nothing outside it."""
+
+import json
+import shutil
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from cli_runner import QUICK_OPTIONS, run_command
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.report.writer import write_report
+
+READER = """
+import sys
+import orbital_rebalancer as orbital
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.baselines import predict_baseline, rebuild_world
+
+directory = RunDirectory(orbital.open_run(sys.argv[1]).directory)
+path = list(sys.path)
+predict_baseline(directory, rebuild_world(directory), "none")
+assert sys.path == path, sys.path
+"""
+
+
+@pytest.fixture
+def received_run(fault_run, tmp_path):
+    ignored = shutil.ignore_patterns("report*")
+    return shutil.copytree(fault_run, tmp_path / "received", ignore=ignored)
+
+
+def test_report_does_not_import_the_algorithm(tmp_path):
+    source = (Path(__file__).parents[2] / "examples/custom_algorithm.py").read_text()
+    marker_path = tmp_path / "imported"
+    (tmp_path / "marked.py").write_text(f"{source}\nopen({str(marker_path)!r}, 'w').close()\n")
+    options = ["--set=training.algorithm=marked:fedyogi", "--set=training.horizon_s=5"]
+    run_command("run", *QUICK_OPTIONS, *options, "--output=run", cwd=tmp_path, exit_status=3)
+    marker_path.unlink()
+    run_command("report", tmp_path / "run")
+    assert not marker_path.exists()
+    assert "training.algorithm is an import path" in (tmp_path / "run/report.html").read_text()
+
+
+def test_baseline_does_not_add_the_runs_directories_to_the_import_path(received_run):
+    path = received_run / "scenario.toml"
+    text = path.read_text().replace('model = "patch_cnn"', 'model = "received:build_model"')
+    assert "received:build_model" in text
+    path.unlink()
+    path.write_text(text)
+    subprocess.run([sys.executable, "-c", READER, received_run], check=True, cwd=received_run)
+
+
+@pytest.mark.parametrize(
+    ("name", "target"),
+    [
+        ("report.html", "own/model.safetensors"),
+        ("report.html", "own/absent.html"),
+        ("report-files", "own"),
+        ("report-files/rounds.csv", "own/rounds.csv"),
+    ],
+)
+def test_report_follows_no_link_in_the_run(received_run, name, target):
+    own_run = shutil.copytree(received_run, received_run.with_name("own"))
+    files = {path: path.read_bytes() for path in own_run.glob("*.*")}
+    (received_run / name).parent.mkdir(exist_ok=True)
+    (received_run / name).symlink_to(received_run.parent / target)
+    with pytest.raises(InputError, match="symbolic link"):
+        write_report(received_run, figure_format="svg")
+    assert {path: path.read_bytes() for path in own_run.glob("*.*")} == files
+
+
+def test_label_of_a_grid_cannot_name_a_file_outside_it(comparison, tmp_path):
+    ignored = shutil.ignore_patterns("report*")
+    directory = shutil.copytree(comparison, tmp_path / "grid", ignore=ignored)
+    manifest = json.loads((directory / "experiment.json").read_text()) | {"kind": "sweep"}
+    for index, cell in enumerate(manifest["cells"]):
+        cell["labels"] = {"/../../../outside": index, "seed": 0}
+    (directory / "experiment.json").write_text(json.dumps(manifest))
+    with pytest.raises(InputError, match="outside"):
+        write_report(directory, figure_format="svg")
+    assert list(tmp_path.iterdir()) == [directory]
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "rounds.csv"])
+def test_plan_does_not_overwrite_the_result_of_a_run(received_run, name):
+    content = (received_run / name).read_bytes()
+    run_command("plan", *QUICK_OPTIONS, "--output", received_run / name, exit_status=2)
+    assert (received_run / name).read_bytes() == content
+
+
+def test_run_with_a_malformed_log_gets_a_page_with_the_violation(received_run):
+    with closing(sqlite3.connect(received_run / "commit-log.sqlite")) as connection, connection:
+        connection.execute("UPDATE entries SET payload = zeroblob(16) WHERE rowid = 5")
+    html = write_report(received_run).read_text()
+    assert "Records unreadable · Check violated" in html
+    assert "The results are omitted" in html
