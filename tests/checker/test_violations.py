@@ -32,7 +32,7 @@ from orbital_rebalancer.records.tiles import compute_checksums, get_stored_check
 COMPLETE_JOURNAL_BYTES = 2**40
 EDITS = []
 expect_code = partial(register_edit, EDITS)
-CODES_TESTED_SEPARATELY = {"summary-mismatch", "restored-without-archive"}
+CODES_TESTED_SEPARATELY = {"summary-mismatch", "restored-without-archive", "deleted-last-copy"}
 
 
 def find_handoff(run):
@@ -585,7 +585,8 @@ def test_losses_need_a_disk_fault_or_evidence_of_one(faulty_run):
 
 def test_restoration_needs_an_archive(faulty_run):
     faulty_run.edit_record(faulty_run.records[0], has_archive=False)
-    assert get_codes(faulty_run.check()) == {"restored-without-archive"}
+    # Without an archive, a handoff alone does not release the former owner's copy either.
+    assert get_codes(faulty_run.check()) == {"restored-without-archive", "delete-before-release"}
 
 
 def test_disk_fault_explains_only_the_next_recovery(run):

@@ -42,10 +42,11 @@ def test_host_0_that_returns_empty_after_the_end_reports_its_tiles(start_host):
         launcher.release()
     for launcher in launchers[1:]:
         launcher.wait()
-    shutil.rmtree(launchers[0].directory)
+    shutil.rmtree(directory := launchers[0].directory)
     summary = start_host(0, settings).wait(exit_status=4)
     assert (summary["verdict"], summary["violations"]) == ("incomplete", [])
     assert list(summary["missing_tile_counts"]) == ["sat0", "sat1", "sat2"]
+    assert count_reported_tiles(directory) == check_run(directory).counts["missing_tile_count"]
 
 
 @pytest.mark.parametrize("damage", ["deleted", "overwritten"])

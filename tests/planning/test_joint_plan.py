@@ -130,7 +130,7 @@ def test_restorations_after_the_target_count_against_the_energy_budget():
         spent_wh=19.9,
     )
     with pytest.raises(EnergyBudgetError):
-        RestorationPlanner(scenario, world).schedule_epoch(snapshot)
+        RestorationPlanner(scenario, world, 0.0).schedule_epoch(snapshot)
 
 
 def test_a_server_step_beyond_the_horizon_is_named():

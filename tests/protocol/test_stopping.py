@@ -35,6 +35,7 @@ def find_stop(
         commit = SimpleNamespace(
             epoch=number, model=model, silent=silent, reported=~silent, lost=()
         )
+        commit.find_complete_reports = commit.reported.copy
         state.epoch, state.version_s, commit.get_round = number, number, partial(copy, model)
         rule.add_commit(plan, commit, state)
         if stop := rule.find_stop(lambda: 0.0):

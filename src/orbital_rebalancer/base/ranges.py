@@ -42,6 +42,11 @@ def subtract_ranges(ranges: Ranges, removed: Ranges) -> Ranges:
     return remainder
 
 
+def intersect_ranges(ranges: Ranges, others: Ranges) -> Ranges:
+    """Return the parts of ranges inside others."""
+    return subtract_ranges(ranges, subtract_ranges(ranges, others))
+
+
 def count_tiles(ranges: Iterable[tuple[int, int]]) -> int:
     """Return the number of ids in ranges."""
     return sum(stop - first for first, stop in ranges)

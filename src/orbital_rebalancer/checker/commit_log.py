@@ -178,7 +178,8 @@ class LogReplay:
                 columns.append((handoffs["transfer"][epochs == epoch], transfer_count))
             if outcome := record.get_round():
                 columns.append((outcome.contributions["satellite"], satellite_count))
-            columns.append((np.array([row[0] for row in record.returns]), satellite_count))
+            holders = [row[0] for row in (*record.returns, *record.unlisted_copies)]
+            columns.append((np.array(holders), satellite_count))
         return all(((column >= 0) & (column < stop)).all() for column, stop in columns)
 
     def add_entry(self, record: LogRecord, parent: ChainState, digest: bytes, term: int) -> None:

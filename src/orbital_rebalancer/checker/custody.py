@@ -10,6 +10,7 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import LAST_EPOCH, History
 from orbital_rebalancer.checker.leases import LeaseCheck
 from orbital_rebalancer.checker.ownership import Ownership
+from orbital_rebalancer.checker.releases import find_unreleased_copies
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
 from orbital_rebalancer.records.history import (
     Debited,
@@ -22,6 +23,9 @@ from orbital_rebalancer.records.history import (
     Stored,
     Trained,
 )
+
+FIRST_RELEASE_FORMAT_VERSION = 4
+"""Earlier commits do not record the copies that a plan did not list."""
 
 
 class CustodyContext(NamedTuple):
@@ -53,6 +57,8 @@ class Custody:
         self._receipts: dict[int, TileSet] = defaultdict(TileSet)
         self._epoch = 1
         """The latest epoch known to have begun."""
+        self._debited_epoch = 0
+        """Of the plan that the satellite executes, which may be older."""
         self._missing = TileSet()
         """Required tiles whose absence is explained or already reported."""
         self._ever_missing = TileSet()
@@ -73,7 +79,7 @@ class Custody:
                 if host_epoch > self._epoch:
                     self._epoch = host_epoch
                 if type(event) is Debited:
-                    self._epoch = max(self._epoch, event.epoch)
+                    self._epoch, self._debited_epoch = max(self._epoch, event.epoch), event.epoch
                     debits.append(event)
                 elif type(event) is LoadDebited:
                     debits.append(event)
@@ -184,6 +190,8 @@ class Custody:
     def _apply_deletion(self, event: Deleted) -> None:
         epoch, ranges = self._epoch, event.ranges
         self._held.remove(ranges)
+        if not self._log.genesis.has_archive:
+            self._check_last_copies(ranges)
         durability = self._log.find_durability(event.base_epoch)
         if durability is None or not self._can_know_commit(event.base_epoch, durability):
             phrase = f"assumed the commit of epoch {event.base_epoch} and deleted"
@@ -202,6 +210,18 @@ class Custody:
         if epoch > self._log.ground_epoch_count:
             self._ever_missing.add(ranges)
             self._check_release(ranges, event.base_epoch)
+
+    def _check_last_copies(self, ranges: Ranges) -> None:
+        """Without an archive, a plan deletes only released copies of tiles that are not missing."""
+        epoch, ownership = self._debited_epoch, self._ownership
+        if not 0 < epoch <= len(self._log.epochs):
+            return  # reported as unlogged-plan
+        missing = ownership.find_missing(ranges, ownership.tree.parents[epoch])
+        self._require_empty(missing, "deleted-last-copy", epoch, "deleted its copy of the missing")
+        if self._log.epochs[epoch - 1].plans[0].format_version >= FIRST_RELEASE_FORMAT_VERSION:
+            unreleased = find_unreleased_copies(ownership, self._satellite, ranges, epoch)
+            phrase = "did not wait for the owner to verify its copy, and deleted"
+            self._require_empty(unreleased, "delete-before-release", epoch, phrase)
 
     def _can_know_commit(self, commit_epoch: int, durability: Durability) -> bool:
         """A leader in orbit learns of a commit only from a bundle that the ground sent after it."""

@@ -22,9 +22,10 @@ class Change:
     targets: list[int] = field(default_factory=list)
     """Per range of sent."""
     received: Ranges = field(default_factory=list)
-    """Like sent, it includes restorations, and missing tiles that return to a former owner."""
+    """Like sent, it includes restorations, and missing tiles that return from a copy."""
     returned: Ranges = field(default_factory=list)
-    """The missing tiles among sent that went to a former owner."""
+    """The missing tiles among sent that returned from a copy, which may be the satellite's own."""
+    unlisted_copies: Ranges = field(default_factory=list)
 
 
 class Handoff(NamedTuple):
@@ -105,12 +106,16 @@ class Ownership:
         """By the epochs of the plan and of the commit. A plan ships a tile at most once."""
         self._findings = findings
         self._loss_reporters: set[int] = set()
+        self._lost = TileSet()
+        """The tiles that any commit reports lost."""
         for epoch in log.epochs:
             if epoch.commit is not None:
                 changes: dict[int, Change] = defaultdict(Change)
                 self._apply_losses(epoch.commit, changes)
                 moved = self._apply_handoffs(epoch.commit, changes)
                 self._apply_returns(epoch.commit, changes, moved)
+                for satellite, first, stop in epoch.commit.unlisted_copies:
+                    changes[satellite].unlisted_copies.append((first, stop))
                 for satellite, change in changes.items():
                     self.tiles[satellite].changes.append((epoch.number, change))
         final_epoch = log.head.base_epoch
@@ -142,6 +147,15 @@ class Ownership:
                     ranges += self.find_unreleased(passed_on, target, number, epochs)
         return ranges
 
+    def find_missing(self, ranges: Ranges, epoch: int) -> Ranges:
+        """Return the tiles among ranges that are missing after the commit of epoch."""
+        missing: Ranges = []
+        for satellite in sorted(self._loss_reporters) if self._lost.find_present(ranges) else ():
+            tiles = self.tiles[satellite]
+            owned = tiles.seek_commit(epoch).find_present(ranges)
+            missing += tiles.missing.find_present(owned)
+        return sorted(missing)
+
     def _seek_base(self, satellite: int, commit: Commit) -> TileSet:
         return self.tiles[satellite].seek_commit(self.tree.parents[commit.epoch])
 
@@ -155,6 +169,7 @@ class Ownership:
                 )
             changes[satellite].lost += ranges
             self._loss_reporters.add(satellite)
+            self._lost.add(ranges)
 
     def _apply_returns(self, commit: Commit, changes: dict[int, Change], moved: TileSet) -> None:
         """Only a missing tile may return. Custody requires a receipt for its copy."""

@@ -159,6 +159,13 @@ class Replay:
                 custody.check_final_store(intact, inventories.get(satellite))
             else:
                 findings.unverified["final-store-incomplete"] += 1
-                owned = self._ownership.owned[satellite].list_ranges()
-                findings.counts["missing_tile_count"] += count_tiles(owned)
+                self._count_uninventoried_tiles(satellite, findings)
         return findings, merge_summaries(summaries)
+
+    def _count_uninventoried_tiles(self, satellite: int, findings: Findings) -> None:
+        """Without an inventory, a satellite's last report counts, unless it is silent since."""
+        owned, commit = self._ownership.owned[satellite].list_ranges(), self._log.head.commit
+        is_silent = commit is not None and commit.silent[satellite]
+        missing = owned if is_silent else self._ownership.missing[satellite].find_present(owned)
+        findings.counts["missing_tile_count"] += count_tiles(missing)
+        findings.counts["unverified_tile_count"] += count_tiles(owned) - count_tiles(missing)

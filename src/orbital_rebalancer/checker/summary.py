@@ -17,10 +17,10 @@ from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.schema import Scenario
 
 
-def _count_moves(log: LogReplay, commits: list[Commit]) -> tuple[int, int]:
+def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int]:
     """Return the tiles handed from satellite to satellite, and their hops."""
     tile_count = tile_hop_count = 0
-    for commit in commits:
+    for commit in (state.record for state in states if isinstance(state.record, Commit)):
         epochs = commit.get_handoff_ids() >> ROW_BITS
         for epoch in np.unique(epochs).tolist():
             schedule, rows = log.plans[epoch, 0].plan.schedule, commit.handoffs[epochs == epoch]
@@ -101,7 +101,11 @@ def check_summary(
     commits = [state.record for state in states if isinstance(state.record, Commit)]
     round_epochs = {state.round_epoch for state in states}
     rounds = [epoch.round for epoch in log.epochs if epoch.round and epoch.number in round_epochs]
-    moved_tile_count, tile_hop_count = _count_moves(log, commits)
+    # Before format version 4, a summary omitted the handoffs after its result.
+    moved_states = (
+        states if summary.get("format_version") in (1, 2, 3) else log.head.list_ancestors()
+    )
+    moved_tile_count, tile_hop_count = _count_moves(log, moved_states)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
     energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s)
     expected = energies_wh | {

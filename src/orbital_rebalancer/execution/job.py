@@ -115,8 +115,8 @@ class Job:
             is_link_open=is_link_open,
         )
 
-    def build_restoration_planner(self) -> EpochPlanner:
-        return RestorationPlanner(self.scenario, self.world)
+    def build_restoration_planner(self, target_s: float | None) -> EpochPlanner:
+        return RestorationPlanner(self.scenario, self.world, target_s)
 
     def export_model(self, parameters: Float32Array) -> bytes:
         """Return the model file of parameters."""

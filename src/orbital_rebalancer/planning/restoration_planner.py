@@ -1,4 +1,4 @@
-"""Plans the epochs after the target, which only poll the satellites and restore lost tiles."""
+"""Plans the epochs that only poll the satellites and restore lost tiles."""
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +10,11 @@ from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
-from orbital_rebalancer.planning.scheduling.waiting import require_feasibility
+from orbital_rebalancer.planning.scheduling.waiting import (
+    BACKOFF_SHARE,
+    MAX_WAIT_S,
+    require_ground_contacts,
+)
 from orbital_rebalancer.planning.spending import require_budget
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
@@ -26,15 +30,16 @@ MAX_EPOCH_S = 150.0
 class RestorationPlanner:
     """Gives the restorations all link time and nearly all energy."""
 
-    def __init__(self, scenario: Scenario, world: World) -> None:
-        self._scenario, self._world = scenario, world
+    def __init__(self, scenario: Scenario, world: World, target_s: float | None) -> None:
+        """target_s is when the job reached its target, or None if it lacks tiles to train on."""
+        self._scenario, self._world, self._target_s = scenario, world, target_s
         self._budget = EnergyBudget(world, scenario.training)
         self._router = Router(world, scenario.data.tile_bytes)
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         """Plan the next epoch. Raise InfeasibleError if contacts or budget are exhausted."""
         world, count = self._world, self._world.satellite_count
-        require_feasibility(world, snapshot)
+        require_ground_contacts(world, snapshot)
         hop_counts = RESERVED_HOP_COUNT * np.count_nonzero(snapshot.missing_counts, axis=1)
         duration_s = self._choose_duration(snapshot)
         draft = draft_control_epoch(world, self._budget, snapshot, duration_s, hop_counts)
@@ -45,6 +50,8 @@ class RestorationPlanner:
         state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
         schedule = draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state))
         require_budget(self._scenario.training.energy_budget_wh, world, snapshot, schedule)
+        if self._target_s is None:
+            return replace(schedule, planner_state=snapshot.planner_state)
         return replace(schedule, is_restoration=True)
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> None:
@@ -55,4 +62,7 @@ class RestorationPlanner:
         rate_bps = scenario.ground.uplink_rate_bps or scenario.ground.rate_bps
         tile_s = 8 * scenario.data.tile_bytes / rate_bps
         duration_s = min(MIN_EPOCH_S + tile_s * int(snapshot.missing_counts.sum()), MAX_EPOCH_S)
+        if self._target_s is not None:  # a satellite may stay silent until the horizon
+            backoff_s = min(BACKOFF_SHARE * (snapshot.time_s - self._target_s), MAX_WAIT_S)
+            duration_s = max(duration_s, backoff_s)
         return min(duration_s, scenario.training.horizon_s - snapshot.time_s)

@@ -12,6 +12,8 @@ from orbital_rebalancer.protocol.retention import (
     list_former_owners,
     list_kept_ranges,
     release_copies,
+    select_unreleased,
+    update_releases,
 )
 from orbital_rebalancer.protocol.transfer_ledger import TransferLedger
 from orbital_rebalancer.records.arrays import OWNED_RANGE, TRAINING
@@ -92,17 +94,16 @@ class CommittedState:
         ownership = self.ownership.assign_ranges(commit.lost, commit.lost["satellite"], True)
         sizes = commit.handoffs["stop"] - commit.handoffs["first"]
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
-        is_verified = commit.reported.copy()
-        is_verified[list(commit.truncated_reports)] = False
-        retained = release_copies(self.retained, ownership, is_verified, plan.get_delivered_epoch())
+        is_verified = commit.find_complete_reports()
+        retained = update_releases(self.retained, ownership, commit.reported, commit.silent)
+        retained = release_copies(retained, ownership, is_verified, plan.get_delivered_epoch())
         if commit.leader is not None or not self.has_archive:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
             added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))
             # An old disk or another fork may have given an owner its lost tile back.
-            returned = list_former_owners(
-                ownership, [row[1:] for row in commit.returns], commit.epoch
-            )
-            retained = np.concatenate((retained, added, returned))
+            returned = list_former_owners(ownership, commit.returns, commit.epoch)
+            unlisted = [(*row[1:], row[0], commit.epoch) for row in commit.unlisted_copies]
+            retained = np.concatenate((retained, added, returned, build_retained(unlisted)))
         ownership = ownership.assign_ranges(commit.handoffs, transfers["target"], False)
         returns = np.array(list(commit.returns), OWNED_RANGE)
         has_trained = (
@@ -165,10 +166,10 @@ class CommittedState:
 
     def build_snapshot(self) -> PlannerInput:
         """Return the planner's view of this state."""
-        ranges, range_counts = list_kept_ranges(self.ownership, self.retained)
+        ranges, range_counts = list_kept_ranges(self.ownership, self.retained, self.has_archive)
         retained_counts = None
-        if len(self.retained):
-            firsts, stops, satellites, _ = self.retained.T
+        if len(unreleased := select_unreleased(self.retained)):
+            firsts, stops, satellites, _ = unreleased.T
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
             retained_counts=retained_counts,

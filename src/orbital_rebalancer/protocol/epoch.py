@@ -193,6 +193,11 @@ class EpochOutcome:
             previous_hash=previous_hash,
             epoch=self.plans[0].epoch,
             returns=self._list_returns(),
+            unlisted_copies=tuple(
+                (satellite, *bounds)
+                for satellite, report in sorted(self.total.reports.items())
+                for bounds in report.unlisted_copies
+            ),
             truncated_reports=tuple(
                 sorted(key for key, item in self.total.reports.items() if item.has_more_losses)
             ),

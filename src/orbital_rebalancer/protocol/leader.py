@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import replace
-from functools import cached_property, partial
+from functools import cache, partial
 
 import msgspec
 import numpy as np
@@ -28,7 +28,6 @@ from orbital_rebalancer.protocol.epoch import EpochOutcome
 from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import (
-    EpochPlanner,
     Lookahead,
     SpeculativePlan,
     prepare_epoch,
@@ -85,6 +84,7 @@ class Leader:
         self._stopping, self.server = self._log.stopping, self._log.server
         self._lookahead: Lookahead | None = None
         self._is_speculative = True
+        self._get_restoration_planner = cache(config.build_restoration_planner)
 
     @property
     def committed(self) -> CommittedState:
@@ -134,7 +134,7 @@ class Leader:
         yield from service.run_events()
         log.committed = replace(log.committed, epoch=log.journal.epoch)
         stop = service.manager.find_stop()
-        if stop is None or self._stopping.has_result:
+        if stop is None or self._stopping.has_result or self._stopping.awaits_only_tiles:
             return None
         return self._stopping.find_deadline_stop(math.inf) if stop[0] == "horizon" else stop
 
@@ -144,15 +144,13 @@ class Leader:
         finish = Finish(previous_hash=self._log.head_hash, status=status, reason=reason)
         yield from self._log.append_record(finish)
 
-    @cached_property
-    def _restoration_planner(self) -> EpochPlanner:
-        return self._config.build_restoration_planner()
-
     def _prepare_epoch(self) -> SpeculativePlan:
         config, committed = self._config, self.committed
         lookahead, self._lookahead = self._lookahead, None
-        if self._stopping.is_restoring:
-            return prepare_epoch(self._restoration_planner, committed, config.read_clock_s)
+        if self._stopping.awaits_only_tiles:
+            target_s = committed.version_s if self._stopping.is_restoring else None
+            planner = self._get_restoration_planner(target_s)
+            return prepare_epoch(planner, committed, config.read_clock_s)
         if lookahead is not None:
             # Mispredictions come in series, and each speculative plan would delay the correct one.
             self._is_speculative = not lookahead.has_mispredicted
@@ -273,7 +271,7 @@ class Leader:
         yield StartTimeouts(np.concatenate((schedule.hops, reserved_hops)), ticks)
         if (
             plan.attempt == 0
-            and not (self._stopping.is_restoring or committed.lease)
+            and not (self._stopping.awaits_only_tiles or committed.lease)
             and schedule.successor is None
         ):
             self._lookahead = Lookahead(

@@ -23,7 +23,7 @@ class LeaderConfig:
     slot: int
     energy: EnergyModel
     planner: EpochPlanner
-    build_restoration_planner: Callable[[], EpochPlanner]
+    build_restoration_planner: Callable[[float | None], EpochPlanner]
     evaluate: Callable[[Float32Array], FloatArray]
     """Returns the validation recall per class."""
     read_archive: Callable[[int, int], ByteArray]

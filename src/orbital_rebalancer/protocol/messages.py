@@ -149,10 +149,12 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """By how much the plan overestimated its level, which parcels and other forks also drain."""
     lacks_replica: bool = False
     reclaimed: Ranges = []
-    """Its intact copies of tiles that their owners have lost."""
+    """Its intact copies of missing tiles."""
     has_more_losses: bool = False
-    """Whether lost was truncated."""
+    """Whether lost or unlisted_copies was truncated."""
     rival: Rival | None = None
+    unlisted_copies: Ranges = []
+    """Without an archive, the tiles that it holds although the plan does not list them."""
 
 
 class ReportMessage(LinkMessage, frozen=True):

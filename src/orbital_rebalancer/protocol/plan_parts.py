@@ -116,7 +116,9 @@ def build_parts(
     requests, request_counts = _group_rows(
         ledger.build_receipt_requests(), positions[ledger.transfers.rows["target"]], node_count
     )
-    ranges, range_counts = list_kept_ranges(committed.ownership, committed.retained)
+    ranges, range_counts = list_kept_ranges(
+        committed.ownership, committed.retained, committed.has_archive, plan.get_delivered_epoch()
+    )
     range_firsts = range_counts.cumsum() - range_counts
     owned = ranges[expand_ranges(range_firsts[satellites], range_counts[satellites])]
     offsets = np.zeros((node_count + 1, 4), np.int64)

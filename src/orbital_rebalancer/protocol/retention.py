@@ -1,74 +1,130 @@
-"""The copies that former owners keep after a handoff in orbit, or without a ground archive (P1).
+"""The copies of tiles on satellites that do not own them, and when they may be deleted (P1).
 
-A fork can be abandoned and a disk can fail, so a copy is released only once the ground has
-committed the tile's last handoff, and its owner has since reported it intact.
+A fork can be abandoned and a disk can fail. In orbit or without a ground archive, a copy is
+therefore released only once the ground has committed the epoch that recorded it, and the tile's
+owner has since reported it intact. Its row stays until its holder has executed the release.
 """
+
+import math
+from collections.abc import Iterable
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.ownership import Ownership
 
-OWNED, RETAINED, RECLAIMABLE = range(3)
-"""The third column of PlanParts.owned. A reclaimable copy is one that its owner has lost."""
+OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED = range(5)
+"""The third column of PlanParts.owned.
+
+RECLAIMABLE: the tile is missing, so the satellite offers any copy that it holds.
+RELEASED: the satellite deletes its copy. With an archive, a plan omits the copy instead.
+UNVERIFIED: the owner reads the tile, because its report releases another satellite's copy.
+"""
+
+RELEASED_EPOCH = -1
+"""The epoch of a retained row that is released."""
 
 
 def build_retained(rows: list[tuple[int, int, int, int]]) -> IntArray:
-    """Return a table of (first, stop, former owner, epoch of the handoff)."""
+    """Return a table of (first, stop, holder, epoch of the commit that recorded the copy)."""
     return np.array(rows, np.int64).reshape(-1, 4)
 
 
+def select_unreleased(retained: IntArray) -> IntArray:
+    """Return the rows of the copies that their holders keep during the next epoch."""
+    return np.asarray(retained[retained[:, 3] != RELEASED_EPOCH])
+
+
+def _select_intervals(ownership: Ownership, is_selected: BoolArray) -> IntArray:
+    return np.column_stack((ownership.bounds[:-1][is_selected], ownership.bounds[1:][is_selected]))
+
+
 def list_intervals(ownership: Ownership, is_selected: BoolArray) -> Ranges:
-    firsts, stops = ownership.bounds[:-1][is_selected], ownership.bounds[1:][is_selected]
-    return merge_ranges(zip(firsts.tolist(), stops.tolist(), strict=True))
+    return merge_ranges(map(tuple, _select_intervals(ownership, is_selected).tolist()))
 
 
-def list_former_owners(ownership: Ownership, ranges: Ranges, epoch: int) -> IntArray:
-    """Return the retained rows for ranges, which leave their owners in epoch."""
-    rows, bounds = [], ownership.bounds
-    for first, stop in ranges:
-        for index in range(bounds.searchsorted(first, "right") - 1, bounds.searchsorted(stop)):
-            interval = max(first, int(bounds[index])), min(stop, int(bounds[index + 1]))
-            rows.append((*interval, int(ownership.owners[index]), epoch))
-    return build_retained(rows)
+def _split_by_owner(ownership: Ownership, rows: IntArray) -> IntArray:
+    """Return (first, stop, owner) for each part of the rows, which start with first and stop."""
+    bounds = ownership.bounds
+    first_indices = bounds.searchsorted(rows[:, 0], "right") - 1
+    counts = bounds.searchsorted(rows[:, 1]) - first_indices
+    indices = expand_ranges(first_indices, counts)
+    parts = (
+        rows[:, :2].repeat(counts, axis=0).clip(bounds[indices, None], bounds[indices + 1, None])
+    )
+    return np.column_stack((parts, ownership.owners[indices]))
+
+
+def list_former_owners(
+    ownership: Ownership, returns: Iterable[tuple[int, int, int]], epoch: int
+) -> IntArray:
+    """Return the retained rows of the owners that lose tiles by the Commit.returns of epoch."""
+    return build_retained(
+        [
+            (first, stop, owner, epoch)
+            for satellite, *bounds in returns
+            for first, stop, owner in _split_by_owner(ownership, np.array([bounds])).tolist()
+            if owner != satellite
+        ]
+    )
 
 
 def find_new_owners(ownership: Ownership, retained: IntArray) -> BoolArray:
     """Return which satellites own a tile that has a retained copy."""
-    owners = list_former_owners(ownership, retained[:, :2].tolist(), 0)[:, 2]
-    return np.isin(np.arange(ownership.satellite_count), owners)
+    return np.isin(np.arange(ownership.satellite_count), _split_by_owner(ownership, retained)[:, 2])
+
+
+def update_releases(
+    retained: IntArray, ownership: Ownership, reported: BoolArray, silent: BoolArray
+) -> IntArray:
+    """Drop the releases that have been executed. Revoke those whose owner is silent or lost."""
+    is_released = retained[:, 3] == RELEASED_EPOCH
+    if not is_released.any():
+        return retained
+    at_risk = _select_intervals(ownership, ownership.is_missing | silent[ownership.owners])
+    revoked, pending = _partition_rows(retained[is_released & ~reported[retained[:, 2]]], at_risk)
+    revoked[:, 3] = 0  # the ground had committed their epochs before the release
+    return np.concatenate((pending, revoked, retained[~is_released]))
 
 
 def release_copies(
     retained: IntArray, ownership: Ownership, is_verified: BoolArray, delivered_epoch: int
 ) -> IntArray:
-    """Return what stays retained after the satellites in is_verified have reported their losses."""
-    is_delivered = retained[:, 3] <= delivered_epoch
-    if not is_delivered.any():
+    """Return retained after the satellites in is_verified have reported all their losses."""
+    is_undelivered = retained[:, 3] > delivered_epoch
+    is_releasable = ~is_undelivered & (retained[:, 3] != RELEASED_EPOCH)
+    if not is_releasable.any():
         return retained
-    is_unverified = ownership.is_missing | ~is_verified[ownership.owners]
-    intervals = np.column_stack((ownership.bounds[:-1], ownership.bounds[1:]))
-    needed = np.concatenate((intervals[is_unverified], retained[~is_delivered, :2]))
-    return np.concatenate((_clip_rows(retained[is_delivered], needed), retained[~is_delivered]))
+    unverified = _select_intervals(ownership, ownership.is_missing | ~is_verified[ownership.owners])
+    needed = np.concatenate((unverified, retained[is_undelivered, :2]))
+    kept, released = _partition_rows(retained[is_releasable], needed)
+    released[:, 3] = RELEASED_EPOCH
+    return np.concatenate((kept, released, retained[~is_releasable]))
 
 
-def _clip_rows(rows: IntArray, intervals: IntArray) -> IntArray:
-    """Return the parts of the retained rows that lie in the union of intervals."""
+def _partition_rows(rows: IntArray, intervals: IntArray) -> tuple[IntArray, IntArray]:
+    """Return the parts of the retained rows inside and outside the union of intervals."""
     firsts, stops = np.sort(intervals[:, 0]), np.sort(intervals[:, 1])
     is_first = np.ones(len(firsts), bool)
     is_first[1:] = firsts[1:] > stops[:-1]
     firsts, stops = firsts[is_first], stops[np.roll(is_first, -1)]
+    gaps = np.append(0, stops), np.append(firsts, np.iinfo(np.int64).max)
+    return _clip_rows(rows, firsts, stops), _clip_rows(rows, *gaps)
+
+
+def _clip_rows(rows: IntArray, firsts: IntArray, stops: IntArray) -> IntArray:
     first_indices = stops.searchsorted(rows[:, 0], "right")
     counts = firsts.searchsorted(rows[:, 1]) - first_indices
-    indices = np.arange(counts.sum()) + (first_indices + counts - counts.cumsum()).repeat(counts)
+    indices = expand_ranges(first_indices, counts)
     parts = rows.repeat(counts, axis=0)
     parts[:, :2] = parts[:, :2].clip(firsts[indices, None], stops[indices, None])
     return parts
 
 
 def list_reclaimable(ownership: Ownership, retained: IntArray) -> list[tuple[int, int, int]]:
-    """Return (first, stop, former owner) of the retained copies of missing tiles."""
+    """Return (first, stop, holder) of the retained copies of missing tiles."""
     missing = list_intervals(ownership, ownership.is_missing)
     return [
         (*bounds, satellite)
@@ -77,22 +133,30 @@ def list_reclaimable(ownership: Ownership, retained: IntArray) -> list[tuple[int
     ]
 
 
-def list_kept_ranges(ownership: Ownership, retained: IntArray) -> tuple[IntArray, IntArray]:
-    """Return the rows of PlanParts.owned, ordered by satellite, and each satellite's row count."""
+def list_kept_ranges(
+    ownership: Ownership, retained: IntArray, has_archive: bool, delivered_epoch: float = math.inf
+) -> tuple[IntArray, IntArray]:
+    """Return the rows of PlanParts.owned, ordered by satellite, and each satellite's row count.
+
+    The default delivered_epoch gives an upper bound on the counts.
+    """
     ranges, range_counts = ownership.ranges_by_owner
-    if len(retained) == 0:
+    unreleased = select_unreleased(retained)
+    if len(unreleased if has_archive else retained) == 0 and not ownership.is_missing.any():
         return ranges, range_counts
-    reclaimable = [
-        (first, stop, RECLAIMABLE, satellite)
-        for first, stop, satellite in list_reclaimable(ownership, retained)
-    ]
-    owners = np.arange(len(range_counts)).repeat(range_counts)
+    missing = _split_by_owner(ownership, _select_intervals(ownership, ownership.is_missing))
+    copies = np.array(list_reclaimable(ownership, retained), np.int64).reshape(-1, 3)
+    tables = {
+        OWNED: np.column_stack((ranges, np.arange(len(range_counts)).repeat(range_counts))),
+        RETAINED: unreleased,
+        RECLAIMABLE: np.concatenate((missing, copies)),
+    }
+    if not has_archive:
+        tables[RELEASED] = retained[retained[:, 3] == RELEASED_EPOCH]
+        releasable = unreleased[unreleased[:, 3] <= delivered_epoch]
+        tables[UNVERIFIED] = _split_by_owner(ownership, releasable)
     rows = np.concatenate(
-        (
-            np.column_stack((ranges, np.full(len(ranges), OWNED), owners)),
-            np.column_stack((retained[:, :2], np.full(len(retained), RETAINED), retained[:, 2])),
-            build_retained(reclaimable),
-        )
+        [np.insert(table[:, :3], 2, key, axis=1) for key, table in tables.items()]
     )
     row_counts = np.bincount(rows[:, 3], minlength=len(range_counts))
     return rows[rows[:, 3].argsort(kind="stable"), :3], row_counts
@@ -108,7 +172,7 @@ def select_ranges(rows: IntArray, status: int) -> Ranges:
 def list_returns(
     ownership: Ownership, reclaimed: dict[int, Ranges], locked: Ranges
 ) -> tuple[tuple[int, int, int], ...]:
-    """Return Commit.returns. reclaimed holds each former owner's intact copies."""
+    """Return Commit.returns. reclaimed holds each satellite's intact copies."""
     missing = subtract_ranges(list_intervals(ownership, ownership.is_missing), locked)
     returns: list[tuple[int, int, int]] = []
     for satellite, copies in sorted(reclaimed.items()):

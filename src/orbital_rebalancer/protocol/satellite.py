@@ -11,7 +11,12 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    clip_ranges,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.admission import (
     Load,
@@ -54,7 +59,14 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.protocol.model_stream import ModelRelay
 from orbital_rebalancer.protocol.plan_parts import Hop, forward_plan, list_hops, slice_parts
-from orbital_rebalancer.protocol.retention import OWNED, RECLAIMABLE, RETAINED, select_ranges
+from orbital_rebalancer.protocol.retention import (
+    OWNED,
+    RECLAIMABLE,
+    RELEASED,
+    RETAINED,
+    UNVERIFIED,
+    select_ranges,
+)
 from orbital_rebalancer.protocol.sum_relay import SumRelay
 from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
 from orbital_rebalancer.protocol.tile_relay import RelayScope, TileRelay
@@ -119,6 +131,7 @@ class Execution:
     sum_relay: SumRelay
     shortfall_wh: float
     reclaimable: Ranges
+    retained: Ranges
 
 
 class SatelliteMachine:
@@ -143,8 +156,6 @@ class SatelliteMachine:
         self.earlier_deadline_s = 0.0
         """Of the last plan or call. See LeaseHeader."""
         self._tick_end_s = account.tick_end_s if account else 0.0
-        self._verified: Ranges | None = None
-        """The owned tiles whose handoff the last plan showed as committed on the ground."""
         self._execution: Execution | None = None
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
@@ -420,13 +431,12 @@ class SatelliteMachine:
         buffer = drop_settled((yield GetTransferBuffer()), part.receipt_requests)
         unsettled = [receipt[2:] for receipt in buffer.received]
         base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
+        retained = select_ranges(part.owned, RETAINED)
         if base_epoch >= account.delivered_epoch:
-            retained = select_ranges(part.owned, RETAINED)
-            kept = chain(owned, unsettled, retained, *account.pins.values())
+            unreleased = self._list_unreleased(part.owned)
+            kept = chain(owned, unsettled, retained, unreleased, *account.pins.values())
             yield ReconcileStore(merge_ranges(kept), base_epoch)
-        if not config.has_archive:
-            undecided = merge_ranges(chain(unsettled, *account.pins.values()))
-            yield from self._verify_tiles(subtract_ranges(owned, undecided), plan.time_s)
+        yield from self._verify_tiles(select_ranges(part.owned, UNVERIFIED), plan.time_s)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
         tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
@@ -450,18 +460,19 @@ class SatelliteMachine:
             sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
             shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
             reclaimable=select_ranges(part.owned, RECLAIMABLE),
+            retained=retained,
         )
 
-    def _verify_tiles(self, committed: Ranges, time_s: float) -> Effects[None]:
-        """Read the new tiles in committed again, since the next report releases their other copy.
+    def _list_unreleased(self, rows: RecordArray) -> Ranges:
+        """Without an archive, any copy may be the last one, so only a RELEASED row deletes it."""
+        tiles = [] if self._config.has_archive else [(0, self._config.class_offsets[-1])]
+        return subtract_ranges(tiles, select_ranges(rows, RELEASED))
 
-        Before the first plan of a process, the store's recovery has read them.
-        """
-        if self._verified is not None:
-            absent = subtract_ranges(committed, (yield GetHeldRanges()))
-            for bounds in subtract_ranges(committed, merge_ranges(absent + self._verified)):
+    def _verify_tiles(self, ranges: Ranges, time_s: float) -> Effects[None]:
+        """Read the tiles in ranges again, since the next report releases their other copies."""
+        if ranges:
+            for bounds in intersect_ranges(ranges, (yield GetHeldRanges())):
                 yield ReadTiles([bounds], time_s)
-        self._verified = committed
 
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         relay = self._unplanned_relay
@@ -535,9 +546,9 @@ class SatelliteMachine:
         result, satellite = self._result, self._config.satellite
         is_pinned = yield from self._pin_tiles(execution)
         buffer, held = (yield GetTransferBuffer()), (yield GetHeldRanges())
-        pinned, reclaimable = held if is_pinned else [], execution.reclaimable
+        pinned = held if is_pinned else []
         receipts, tiles = list_receipts(buffer, execution.receipt_requests, pinned)
-        reclaimed = subtract_ranges(reclaimable, subtract_ranges(reclaimable, pinned))
+        reclaimed = intersect_ranges(execution.reclaimable, pinned)
         if tiles := merge_ranges(tiles + reclaimed):
             yield Record(ReceiptIssued(satellite, result.epoch, tiles))
         previous, contribution = execution.previous_account, result.contribution
@@ -556,7 +567,18 @@ class SatelliteMachine:
             lacks_replica=bool(lease and satellite in lease.takeovers_s and not self.has_replica),
             reclaimed=reclaimed,
             rival=find_rival(self._account, execution.plan.header.start_s),
+            unlisted_copies=self._list_unlisted_copies(execution, buffer, held),
         )
+
+    def _list_unlisted_copies(
+        self, execution: Execution, buffer: TransferBuffer, held: Ranges
+    ) -> Ranges:
+        """Return the copies that a closed transfer, another fork or an old disk has left here."""
+        if self._config.has_archive:
+            return []
+        received = drop_settled(buffer, execution.receipt_requests).received
+        listed = chain(execution.owned, execution.retained, (receipt[2:] for receipt in received))
+        return subtract_ranges(held, merge_ranges(listed))
 
     def _pin_tiles(self, execution: Execution) -> Effects[bool]:
         """Before a receipt: keep the plans of other forks from deleting the tiles."""

@@ -5,8 +5,9 @@ from collections.abc import Callable
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.retention import find_new_owners, list_reclaimable
+from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals, list_reclaimable
 from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import TARGET_STREAK, find_target_round
@@ -27,9 +28,11 @@ class StoppingRule:
         """The epoch that reached the target within the horizon. Later ones only restore tiles."""
         self._has_failures = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
         self._unreported: BoolArray = np.zeros_like(committed.silent)
-        self._polling_end_s = 0.0
+        """The satellites that may have lost tiles which the job can still restore or return."""
+        self._unsearched: BoolArray = np.zeros_like(committed.silent)
+        """Without an archive, the satellites that may hold an unlisted copy of a missing tile."""
         self._lost_copies: set[tuple[int, int, int]] = set()
-        """The rows of list_reclaimable that their former owners have reported without."""
+        """The rows of list_reclaimable that their holders have reported without."""
         self._restoration_start_clock_s: float | None = None
         self._detector = PlateauDetector(*committed.ownership.counts.shape[1:])
         self._plateau: Stop | None = None
@@ -43,20 +46,44 @@ class StoppingRule:
         """Whether the versions so far end the training."""
         return self.is_restoring or self._plateau is not None
 
+    @property
+    def is_polling(self) -> bool:
+        """Whether an awaited report may still name lost tiles, or return missing ones."""
+        is_searching = self._unsearched.any() and self._count_missing_tiles()
+        return bool(self._unreported.any() or is_searching or self._find_copies())
+
+    @property
+    def awaits_only_tiles(self) -> bool:
+        """Whether the next epoch only polls and restores: after the target, or without any tile."""
+        committed = self._committed
+        has_tiles = committed.has_archive or committed.ownership.counts[0].any()
+        return self.is_restoring or (not has_tiles and self.is_polling)
+
     def add_commit(self, plan: Plan, commit: Commit, committed: CommittedState) -> None:
         """committed is the state after commit, which ends the epoch of plan."""
         # A report may list only some copies, and the tiles of an open transfer cannot return.
-        if self.is_restoring and not (
+        if self.awaits_only_tiles and not (
             commit.returns or len(self._committed.ledger.list_locked_ranges())
         ):
             self._lost_copies |= {row for row in self._find_copies() if commit.reported[row[2]]}
+        self._update_awaited_reports(commit)
         self._committed, self._plateau = committed, None
         self._has_failures |= bool(commit.silent.any() or len(commit.lost))
-        self._unreported &= ~commit.reported
         if commit.get_round() is not None and not self.is_restoring:
             self._add_round(plan)
             if commit.model is not None:
                 self._add_version(commit.model, commit.reported)
+
+    def _update_awaited_reports(self, commit: Commit) -> None:
+        previous, is_complete = self._committed, commit.find_complete_reports()
+        if self.is_restoring:  # a surplus epoch in orbit may still occupy such a satellite
+            self._unreported |= commit.silent & ~previous.silent
+        self._unreported &= ~is_complete
+        self._unsearched &= ~is_complete
+        if len(commit.lost) and not previous.has_archive:
+            lost = merge_ranges(commit.lost[["first", "stop"]].tolist())
+            missing = list_intervals(previous.ownership, previous.ownership.is_missing)
+            self._unsearched |= bool(subtract_ranges(lost, missing))
 
     def add_delivery(self, delivery: Delivery, committed: CommittedState) -> None:
         """committed is the state after delivery."""
@@ -67,8 +94,6 @@ class StoppingRule:
     def add_change_of_leader(self, committed: CommittedState) -> None:
         """committed is the state after a Lease or a Succession."""
         self._committed = committed
-        if self._unreported.any():  # the polling starts once the ground leads
-            self.poll_satellites()
 
     def _add_version(self, model: ModelVersion, reported: BoolArray) -> None:
         """reported holds the satellites whose last report is as recent as model."""
@@ -78,16 +103,16 @@ class StoppingRule:
             self._plateau = self._find_plateau(margins[-1], model.loss or 0.0)
         elif committed.version_s <= self._settings.horizon_s:
             self.target_epoch = committed.epoch
-            if self._has_failures:
+            if self._has_failures and committed.has_archive:
                 self.poll_satellites()
-                if not committed.has_archive:  # only tiles with a retained copy can be replaced
-                    owners = find_new_owners(committed.ownership, committed.retained)
-                    self._unreported = owners & ~reported
+            elif self._has_failures:  # only tiles with a second copy can be replaced
+                owners = find_new_owners(committed.ownership, committed.retained)
+                owners[committed.ledger.transfers.rows["source"]] = True
+                self._unreported |= owners & ~reported
 
     def poll_satellites(self) -> None:
         """Await a report from every satellite, since any may have lost tiles after its last."""
         self._unreported = np.ones_like(self._unreported)
-        self._polling_end_s = self._committed.time_s + self._settings.contact_wait_s
 
     def find_stop(self, read_clock_s: Callable[[], float]) -> Stop | None:
         """Return why no epoch follows the last commit, or None if one does."""
@@ -96,8 +121,7 @@ class StoppingRule:
             if self._restoration_start_clock_s is None:
                 self._restoration_start_clock_s = read_clock_s()
             timeout_s = self._scenario.cluster.restoration_timeout_s
-            is_polling = self._unreported.any() and committed.time_s < self._polling_end_s
-            if not (is_polling or committed.restorable_counts.any() or self._find_copies()):
+            if not (self.is_polling or committed.restorable_counts.any()):
                 return self.build_stop("reached", "ground.archive = false")
             if read_clock_s() - self._restoration_start_clock_s >= timeout_s:
                 return self.build_stop("reached", f"cluster.restoration_timeout_s = {timeout_s:g}")
@@ -106,7 +130,7 @@ class StoppingRule:
         return self._plateau
 
     def _find_copies(self) -> set[tuple[int, int, int]]:
-        """Return the copies of missing tiles that their former owners may still hold."""
+        """Return the copies of missing tiles that other satellites may still hold."""
         rows = list_reclaimable(self._committed.ownership, self._committed.retained)
         return set(rows) - self._lost_copies
 

@@ -34,7 +34,11 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
     Tiles without a receipt are not handed off, and a later report names the other lost tiles.
     """
     limit = max(
-        (len(rows) for item in reports for rows in (item.lost, item.receipts, item.reclaimed)),
+        (
+            len(rows)
+            for item in reports
+            for rows in (item.lost, item.receipts, item.reclaimed, item.unlisted_copies)
+        ),
         default=0,
     )
     while limit > 1 and len(encode(reports)) > byte_count:
@@ -45,7 +49,9 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
                 lost=report.lost[:limit],
                 receipts=report.receipts[:limit],
                 reclaimed=report.reclaimed[:limit],
-                has_more_losses=report.has_more_losses or len(report.lost) > limit,
+                unlisted_copies=report.unlisted_copies[:limit],
+                has_more_losses=report.has_more_losses
+                or max(len(report.lost), len(report.unlisted_copies)) > limit,
             )
             for report in reports
         ]

@@ -173,9 +173,17 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     bundle_energy_wh: float = 0.0
     """What the leader planned for bundles since the last commit. It counts against the budget."""
     returns: tuple[tuple[int, int, int], ...] = ()
-    """(satellite, first, stop) of missing tiles that pass back to a former owner with a copy."""
+    """(satellite, first, stop) of missing tiles that pass to a satellite with an intact copy."""
     truncated_reports: tuple[int, ...] = ()
-    """The satellites that have lost more tiles than their reports had room for."""
+    """The satellites with more losses or unlisted copies than their reports had room for."""
+    unlisted_copies: tuple[tuple[int, int, int], ...] = ()
+    """(satellite, first, stop) of copies that the plan did not list. They are retained from now."""
+
+    def find_complete_reports(self) -> BoolArray:
+        """Return which satellites have reported all their losses and unlisted copies."""
+        is_complete = self.reported.copy()
+        is_complete[list(self.truncated_reports)] = False
+        return is_complete
 
     def get_round(self) -> RoundOutcome | ModelVersion | None:
         """Return the round that this epoch completed, wherever it was led."""

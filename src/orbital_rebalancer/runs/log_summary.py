@@ -81,13 +81,15 @@ class LogSummary:
             self._add_version(record)
 
     def _add_epoch(self, epoch: LoggedEpoch) -> None:
-        """Add an epoch. One after the target counts as restoration only."""
+        """Add an epoch. Of one after the target, only the restoration and the handoffs count."""
         plans, commit, previous, totals = epoch.plans, epoch.commit, epoch.previous, self.totals
         for plan in plans:
             self.last_contact = int(plan.schedule.hops["contact"].max(initial=self.last_contact))
         self.final, schedule = epoch.committed, plans[0].schedule
-        if epoch.is_in_results or schedule.is_restoration:
-            update_transfers(self._transfers, self._reader, epoch)
+        update_transfers(self._transfers, self._reader, epoch)
+        if totals["round_count"]:
+            moved_tile_count = self.final.moved_tile_count - previous.moved_tile_count
+            totals["moved_after_first_round_tile_count"] += moved_tile_count
         if schedule.is_restoration:
             self.restoration_s += commit.time_s - previous.time_s
             self.restoration_energy_wh += commit.energy_wh
@@ -100,7 +102,6 @@ class LogSummary:
         self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
         self.max_planning_wall_s = max(self.max_planning_wall_s, plans[0].planning_wall_s)
         self.max_plan_age_s = max(self.max_plan_age_s, schedule.plan_age_s)
-        moved_tile_count = self.committed.moved_tile_count - previous.moved_tile_count
         if (outcome := commit.get_round()) is not None:
             self._last_round = epoch
             totals["trained_sample_count"] += int(outcome.contributions["sample_count"].sum())
@@ -118,7 +119,6 @@ class LogSummary:
             "paused_satellite_s": schedule.paused_satellite_s,
             "refused_action_count": len(commit.refusals),
             "amendment_count": len(plans) - 1,
-            "moved_after_first_round_tile_count": moved_tile_count if totals["round_count"] else 0,
             "failed_round_count": int(has_failed),
             "silenced_count": int((commit.silent & ~previous.silent).sum()),
         }
@@ -246,7 +246,7 @@ class LogSummary:
 
     def build_summary(self) -> dict[str, Any]:
         """Return the keys of summary.json. Those that need the data set are None."""
-        reader, committed, model_state = self._reader, self.committed, self.select_model_state()
+        reader, model_state = self._reader, self.select_model_state()
         directory, scenario, finish = reader.directory, reader.scenario, reader.finish
         forecast = read_json(directory.forecast) if directory.forecast.exists() else {}
         names, satellite_count = reader.genesis.node_names, len(reader.genesis.initial_counts)
@@ -270,7 +270,7 @@ class LogSummary:
             **dict.fromkeys(("test_accuracy", "min_class_recall", "test_recalls")),
             "satellite_count": satellite_count,
             "tile_count": int(reader.genesis.initial_counts.sum()),
-            "moved_tile_count": committed.moved_tile_count,
+            "moved_tile_count": self.final.moved_tile_count,
             "moved_bits": sum(row.bits for row in self.transfers if row.source not in stations),
             "restored_tile_count": sum(
                 row.tile_count for row in self.transfers if row.source in stations

@@ -69,8 +69,7 @@ def update_transfers(rows: dict[int, TransferRow], reader: LogReader, epoch: Log
         else:
             rows[key] = rows[key]._replace(end_s=end_s)
     for opening_plan, counts in epoch.deliveries:
-        is_restoration = opening_plan.schedule.transfers["source"] >= len(plan.targets)
-        for index in np.flatnonzero(counts * (is_restoration | epoch.is_in_results)).tolist():
+        for index in np.flatnonzero(counts).tolist():
             row = rows[key := (opening_plan.epoch << ROW_BITS) + index]
             tile_count = row.tile_count + int(counts[index])
             bits = tile_count * row.hop_count * 8.0 * reader.scenario.data.tile_bytes

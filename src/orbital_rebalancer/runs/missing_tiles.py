@@ -1,14 +1,20 @@
 """Counts the tiles that a run has lost, from its log and from the inventories of its stores."""
 
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, Ranges
-from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    count_tiles,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from orbital_rebalancer.checker.inventory import list_uninventoried_satellites, read_inventories
 from orbital_rebalancer.protocol.committed_state import CommittedState
-from orbital_rebalancer.protocol.retention import list_reclaimable
+from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import OWNED_RANGE
 from orbital_rebalancer.records.run_directory import RunDirectory
 
@@ -17,7 +23,7 @@ class MissingTiles(NamedTuple):
     counts: IntArray
     """Per owner."""
     recoverable_count: int
-    """The tiles of which a former owner's final store has an intact copy."""
+    """The tiles of which some final store has an intact copy."""
 
 
 def count_missing_tiles(
@@ -47,9 +53,6 @@ def count_missing_tiles(
         OWNED_RANGE,
     )
     ownership = ownership.assign_ranges(unreported, unreported["satellite"], True)
-    copies = merge_ranges(
-        bounds
-        for first, stop, satellite in list_reclaimable(ownership, final.retained)
-        for bounds in clip_ranges(intact.get(satellite, []), first, stop)
-    )
+    missing = list_intervals(ownership, ownership.is_missing)
+    copies = intersect_ranges(missing, merge_ranges(chain.from_iterable(intact.values())))
     return MissingTiles(ownership.counts[1].sum(axis=1), count_tiles(copies))

@@ -21,6 +21,11 @@ def require_feasibility(world: World, snapshot: PlannerInput) -> None:
     """Raise InfeasibleError if no round can commit from snapshot.time_s on."""
     if not (snapshot.held_counts.any() or snapshot.missing_counts.any()):
         raise InfeasibleError("no satellite owns a tile")
+    require_ground_contacts(world, snapshot)
+
+
+def require_ground_contacts(world: World, snapshot: PlannerInput) -> None:
+    """Raise InfeasibleError if no plan or no report can pass a station from snapshot.time_s on."""
     if len(world.node_names) == world.satellite_count:
         raise InfeasibleError("there is no ground station")
     if snapshot.time_s >= world.contacts.end_s:
