@@ -35,7 +35,8 @@ Details that the rule needed:
   is therefore made of nonces that each supervisor renews whenever its etcd stops.
 - A learner can have one of the two best logs but cannot vote, which would deadlock a restart. It
   reports an empty log until it has served a write, and stops if a peer stops meanwhile.
-- The data is discarded only after the removal has committed, when both peers hold all of it.
+- The data is discarded only after the removal has committed, when both peers hold all of it, and after
+  both peers' databases have been verified ([why](bug-etcd-copies-corrupt-database.md)).
 
 ## Evidence
 `tests/runtime/test_etcd_restart.py` enumerates log lengths, rollbacks, start orders and partial

@@ -49,7 +49,8 @@ def limit_blas_threads():
 
 @pytest.fixture(scope="session", autouse=True)
 def isolate_cache(tmp_path_factory):
-    """Keep tests out of the user's cache directory."""
+    """Keep tests out of the user's cache and state directories."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("ORBITAL_REBALANCER_CACHE", str(tmp_path_factory.mktemp("cache")))
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield

@@ -80,5 +80,5 @@ def test_directory_of_a_cluster_with_other_addresses_is_refused(tmp_path):
     require_etcd()
     configure_cluster(tmp_path, parse_addresses("localhost:20000,localhost:20003,localhost:20006"))
     (tmp_path / "member0" / "data").mkdir(parents=True)
-    with pytest.raises(InputError, match="holds a cluster at http://localhost:20000"):
+    with pytest.raises(InputError, match="holds a cluster at https://localhost:20000"):
         configure_cluster(tmp_path, find_free_addresses())

@@ -281,6 +281,7 @@ def test_etcd_refuses_clients_without_the_secret(cluster, tmp_path):
 @pytest.mark.parametrize(
     "endpoints", [[], ["localhost"], ["localhost:x"], ["https://localhost:1"], ["a.invalid:1"]]
 )
-def test_etcd_bad_or_unprotected_endpoints_are_refused(endpoints):
+def test_etcd_bad_or_unprotected_endpoints_are_refused(endpoints, monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))  # This user has started no etcd.
     with pytest.raises(InputError, match="etcd endpoint"):
         EtcdLog(endpoints, "unused")

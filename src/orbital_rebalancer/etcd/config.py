@@ -4,7 +4,7 @@ import re
 import shutil
 import socket
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -12,11 +12,14 @@ from typing import NamedTuple
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.transport.credentials import (
     SECRET_VARIABLE,
     Credentials,
     derive_credentials,
+    get_local_directory,
     is_loopback,
+    load_local_secret,
 )
 
 MEMBER_COUNT = 3
@@ -24,6 +27,8 @@ PORTS_PER_MEMBER = 3
 DEFAULT_PORT = 12379  # Debian's etcd service occupies 2379 and 2380.
 DEFAULT_QUOTA_BYTES = 8 * 2**30
 _ENDPOINTS_FILE_NAME = "endpoints-v1.json"
+PLAINTEXT_MARKER_NAME = "plaintext-peer"
+"""In the directory of a member whose peer URL in etcd's member list is still http://."""
 
 
 class MemberAddress(NamedTuple):
@@ -48,7 +53,7 @@ class MemberAddress(NamedTuple):
 class ClusterConfig:
     directory: Path
     addresses: tuple[MemberAddress, ...]
-    credentials: Credentials | None
+    credentials: Credentials
     executable: str
     quota_bytes: int
 
@@ -78,17 +83,29 @@ class ClusterConfig:
             except OSError as error:
                 raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
-    def build_command(self, index: int, bootstrap_token: str | None) -> list[str]:
-        """Return the command line of member `index`; `bootstrap_token` starts a new cluster."""
+    def build_command(
+        self, index: int, bootstrap_token: str | None, plaintext_indices: Collection[int] = ()
+    ) -> list[str]:
+        """Return the command line of member `index`; `bootstrap_token` starts a new cluster.
+
+        The members `plaintext_indices` have joined without TLS, and not rejoined since.
+        """
         address, listen_host = self.addresses[index], self.get_listen_host(index)
+        peer_urls = [
+            remove_tls(url) if i in plaintext_indices else url
+            for i, url in enumerate(self.peer_urls)
+        ]
+        listen_peer_url = self._format_url(listen_host, address.peer_port)
+        if index in plaintext_indices:
+            listen_peer_url = remove_tls(listen_peer_url)
         flags: dict[str, object] = {
             "name": f"member{index}",
             "data-dir": self.get_member_directory(index) / "data",
             "listen-client-urls": self._format_url(listen_host, address.client_port),
-            "listen-peer-urls": self._format_url(listen_host, address.peer_port),
+            "listen-peer-urls": listen_peer_url,
             "advertise-client-urls": self.endpoints[index],
-            "initial-advertise-peer-urls": self.peer_urls[index],
-            "initial-cluster": ",".join(f"member{i}={url}" for i, url in enumerate(self.peer_urls)),
+            "initial-advertise-peer-urls": peer_urls[index],
+            "initial-cluster": ",".join(f"member{i}={url}" for i, url in enumerate(peer_urls)),
             "initial-cluster-state": "existing" if bootstrap_token is None else "new",
             "initial-cluster-token": bootstrap_token or "unused",
             "quota-backend-bytes": self.quota_bytes,
@@ -103,19 +120,23 @@ class ClusterConfig:
             "logger": "zap",
             "log-level": "warn",
         }
-        if self.credentials is not None:
-            for side in ("", "peer-"):
-                flags[f"{side}cert-file"] = self.credentials.certificate_path
-                flags[f"{side}key-file"] = self.credentials.key_path
-                flags[f"{side}trusted-ca-file"] = self.credentials.ca_path
-                flags[f"{side}client-cert-auth"] = "true"
-            # The certificate is still verified; only its match with the source address is not.
-            prefix = "experimental-" if read_version(self.executable) < (3, 6) else ""
-            flags[f"{prefix}peer-skip-client-san-verification"] = "true"
+        for side in ("", "peer-"):
+            flags[f"{side}cert-file"] = self.credentials.certificate_path
+            flags[f"{side}key-file"] = self.credentials.key_path
+            flags[f"{side}trusted-ca-file"] = self.credentials.ca_path
+            flags[f"{side}client-cert-auth"] = "true"
+        # The certificate is still verified; only its match with the source address is not.
+        prefix = "experimental-" if read_version(self.executable) < (3, 6) else ""
+        flags[f"{prefix}peer-skip-client-san-verification"] = "true"
         return [self.executable, *(f"--{name}={value}" for name, value in flags.items())]
 
     def _format_url(self, host: str, port: int) -> str:
-        return f"{'http' if self.credentials is None else 'https'}://{host}:{port}"
+        return f"https://{host}:{port}"
+
+
+def remove_tls(url: str) -> str:
+    """Return url with the scheme http."""
+    return url.replace("https://", "http://", 1)
 
 
 def read_version(executable: str) -> tuple[int, int]:
@@ -158,7 +179,7 @@ def configure_cluster(
     secret: str | None = None,
     quota_bytes: int = DEFAULT_QUOTA_BYTES,
 ) -> ClusterConfig:
-    """Validate the arguments and prepare `directory`. A secret turns on mutual TLS."""
+    """Validate the arguments and prepare `directory`. `secret` defaults to this user's own."""
     _validate_addresses(addresses, has_secret=secret is not None)
     executable = shutil.which("etcd")
     if executable is None:
@@ -169,17 +190,25 @@ def configure_cluster(
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     except OSError as error:
         raise InputError(f"{directory}: {error.strerror}") from error
-    credentials = None if secret is None else derive_credentials(secret, directory / "tls", hosts)
+    if secret is None:
+        secret = load_local_secret()
+        derive_credentials(secret, get_local_directory())  # for this user's clients
+    credentials = derive_credentials(secret, directory / "tls", hosts)
     config = ClusterConfig(directory, tuple(addresses), credentials, executable, quota_bytes)
     # etcd stores its peers' URLs, so with other ones it would start and never reach a quorum.
     saved_endpoints = read_saved_endpoints(directory)
     if saved_endpoints != config.endpoints:
-        if saved_endpoints is not None and any(directory.glob("member*/data")):
+        if saved_endpoints == list(map(remove_tls, config.endpoints)):
+            for data_directory in directory.glob("member*/data"):
+                (data_directory.parent / PLAINTEXT_MARKER_NAME).touch()
+                sync_path(data_directory.parent)
+        elif saved_endpoints is not None and any(directory.glob("member*/data")):
             raise InputError(
                 f"{directory} holds a cluster at {', '.join(saved_endpoints)}, "
                 f"not at {', '.join(config.endpoints)}"
             )
-        (directory / _ENDPOINTS_FILE_NAME).write_bytes(msgspec.json.encode(config.endpoints))
+        publish_file(directory / _ENDPOINTS_FILE_NAME, [msgspec.json.encode(config.endpoints)])
+        sync_path(directory)
     return config
 
 

@@ -8,15 +8,21 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import grpc
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.child_process import start_child
-from orbital_rebalancer.etcd.config import MEMBER_COUNT, ClusterConfig
+from orbital_rebalancer.etcd.config import (
+    MEMBER_COUNT,
+    PLAINTEXT_MARKER_NAME,
+    ClusterConfig,
+    remove_tls,
+)
+from orbital_rebalancer.etcd.content import compute_digests, find_damaged_members
 from orbital_rebalancer.etcd.process import decode_config
 from orbital_rebalancer.etcd.restart import (
     MemberStatus,
@@ -24,16 +30,28 @@ from orbital_rebalancer.etcd.restart import (
     choose_start_mode,
     find_bootstrap_nonces,
     is_bootstrap_abandoned,
+    is_own_copy_corrupt,
 )
 from orbital_rebalancer.etcd.status import fetch_status, serve_status
 from orbital_rebalancer.etcd.wal import LogPosition, read_log_position
+from orbital_rebalancer.storage.commit_log import LogUnavailableError
 from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
 
 _POLL_INTERVAL_S = 0.1
 _RESTART_INTERVAL_S = 1.0
 _REQUEST_TIMEOUT_S = 3.0
+_COMPARISON_INTERVAL_S = 60.0
+_MAX_COMPARISON_SHARE = 0.01
+"""Of the wall-clock time, while all members agree."""
 _PROBE_KEY = b"/orbital-rebalancer/probe"
 _logger = logging.getLogger(__name__)
+
+
+class _StartOptions(NamedTuple):
+    bootstrap_nonces: tuple[str, ...] = ()
+    """Of a new cluster."""
+    learner_id: int | None = None
+    plaintext_indices: Sequence[int] = ()
 
 
 class MemberSupervisor:
@@ -43,8 +61,11 @@ class MemberSupervisor:
         self._peer_indices = [peer for peer in range(MEMBER_COUNT) if peer != index]
         self._directory = config.get_member_directory(index)
         self._data_directory = self._directory / "data"
-        # Present until a rejoined member votes. A learner cannot help to restart the cluster.
+        self._database_path = self._data_directory / "member" / "snap" / "db"
+        # Present until a rejoined member votes, and from when its database is found corrupt.
+        # Such a member cannot help to restart the cluster.
         self._learner_marker = self._directory / "learner"
+        self._plaintext_marker = self._directory / PLAINTEXT_MARKER_NAME
         # A running member is never used as evidence, so this is the safe initial status.
         self._status = MemberStatus(index, is_running=True)
         self._last_message = ""
@@ -65,9 +86,10 @@ class MemberSupervisor:
         is_learner = self._learner_marker.exists()
         position = LogPosition() if is_learner else read_log_position(self._data_directory)
         self._status = MemberStatus(self._index, False, secrets.token_hex(8), position)
-        bootstrap_nonces, learner_id = self._wait_for_start()
+        bootstrap_nonces, learner_id, plaintext_indices = self._wait_for_start()
         self._status = MemberStatus(self._index, True, bootstrap_nonces=bootstrap_nonces)
-        command = self._config.build_command(self._index, "-".join(bootstrap_nonces) or None)
+        token = "-".join(bootstrap_nonces) or None
+        command = self._config.build_command(self._index, token, plaintext_indices)
         # etcd reads its flags from ETCD_* variables too, and would dial peers through a proxy.
         environment = {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
         environment |= {"NO_PROXY": "*", "no_proxy": "*"}
@@ -83,17 +105,16 @@ class MemberSupervisor:
             )
         try:
             self._status = replace(self._status, process_id=process.pid)
-            if self._wait_until_ready(process, learner_id):
-                self._status = replace(self._status, is_ready=True)
-                self._log_if_changed(f"ready at {self._config.endpoints[self._index]}")
-                process.wait()
+            if self._wait_until_voting(process, learner_id):
+                self._monitor_member(process)
         finally:
             process.kill()
             process.wait()
         self._log_if_changed(f"etcd stopped with status {process.returncode}; see {log_path}")
 
-    def _wait_for_start(self) -> tuple[tuple[str, ...], int | None]:
-        """Return the nonces of a new cluster, if any, and the member id of a learner, if any."""
+    def _wait_for_start(self) -> _StartOptions:
+        resume = _StartOptions(plaintext_indices=[self._index] * self._plaintext_marker.exists())
+        refusal = ""
         while True:
             replies = {peer: fetch_status(self._config, peer) for peer in self._peer_indices}
             peers = [reply for reply in replies.values() if isinstance(reply, MemberStatus)]
@@ -101,29 +122,49 @@ class MemberSupervisor:
             details = "; ".join(
                 f"member {i}: {_describe_reply(reply)}" for i, reply in replies.items()
             )
-            self._log_if_changed(f"{mode.value} ({details})")
+            self._log_if_changed(f"{refusal or mode.value} ({details})")
+            refusal = ""
             if mode is StartMode.BOOTSTRAP:
+                self._keep_unreadable_data()
                 self._discard_data(is_learner=False)
-                return find_bootstrap_nonces(self._status, peers), None
+                return _StartOptions(find_bootstrap_nonces(self._status, peers))
             if mode is StartMode.RESUME:
-                return (), None
+                return resume
             if mode is StartMode.REJOIN:
-                with suppress(grpc.RpcError):
-                    return (), self._replace_identity()
+                with suppress(grpc.RpcError, LogUnavailableError):
+                    self._synchronize_peers()
+                    digests = compute_digests(self._config, self._peer_indices)
+                    # Either peer may be the Raft leader, whose database this member would get.
+                    damages = find_damaged_members(self._config, digests)
+                    distinct_count = len(set(digests.values()))
+                    if damages and (distinct_count > 1 or self._database_path.exists()):
+                        texts = (f"member {i} is corrupt, {text}" for i, text in damages.items())
+                        refusal = f"keeping its data: {'; '.join(texts)}"
+                        time.sleep(_RESTART_INTERVAL_S)
+                    elif len(digests) == len(self._peer_indices) and distinct_count == 1:
+                        member_id = self._replace_identity()
+                        plaintext_indices = self._list_plaintext_indices(self._peer_indices[0])
+                        return _StartOptions((), member_id, plaintext_indices)
+                    elif distinct_count > 1 and self._status.position != LogPosition():
+                        # The one damaged disk is a peer's. This copy is intact, and shows which.
+                        self._log_if_changed("resuming, because the peers' databases differ")
+                        return resume
             time.sleep(_POLL_INTERVAL_S)
+
+    def _keep_unreadable_data(self) -> None:
+        """Rename a database without a usable write-ahead log: no peer of a new cluster has it."""
+        if self._status.position == LogPosition() and self._database_path.exists():
+            self._data_directory.rename(self._directory / f"unreadable-data-{time.time_ns()}")
 
     def _replace_identity(self) -> int:
         """Remove this member from the cluster, add it as a learner and return its new id."""
         peer, peer_url = self._peer_indices[0], self._config.peer_urls[self._index]
-        self._synchronize_peers()
-        for member in self._call_rpc(
-            peer, "Cluster", "MemberList", rpc.MemberListRequest()
-        ).members:
-            if peer_url in member.peerURLs:
+        for member in self._list_members(peer):
+            if not {peer_url, remove_tls(peer_url)}.isdisjoint(member.peerURLs):
                 self._call_rpc(
                     peer, "Cluster", "MemberRemove", rpc.MemberRemoveRequest(ID=member.ID)
                 )
-        # Both peers have stored the removal and so all earlier entries: this copy is redundant.
+        # Both peers are verified and have stored the removal, so this copy is redundant.
         self._discard_data(is_learner=True)
         self._status = replace(self._status, position=LogPosition())
         request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
@@ -131,7 +172,7 @@ class MemberSupervisor:
         self._synchronize_peers()  # etcd takes its id from the member list of either peer.
         return member_id
 
-    def _wait_until_ready(self, process: subprocess.Popen[bytes], learner_id: int | None) -> bool:
+    def _wait_until_voting(self, process: subprocess.Popen[bytes], learner_id: int | None) -> bool:
         """Return True once the member votes, or False if it has to stop."""
         while process.poll() is None:
             if learner_id is not None:
@@ -156,6 +197,58 @@ class MemberSupervisor:
             time.sleep(_POLL_INTERVAL_S)
         return False
 
+    def _monitor_member(self, process: subprocess.Popen[bytes]) -> None:
+        """Compare the database with the peers' until etcd exits, or the member has to rejoin."""
+        next_comparison_s, pause_s = 0.0, _POLL_INTERVAL_S
+        compared_peers: Sequence[MemberStatus] = ()
+        while process.poll() is None:
+            peers, start_s = self._fetch_peers(), time.monotonic()
+            # A restarted peer does not rejoin while this member's database is corrupt.
+            if start_s >= next_comparison_s or peers != compared_peers:
+                compared_peers, next_comparison_s = peers, 0.0
+                indices = [self._index, *(peer.index for peer in peers if peer.is_running)]
+                digests = compute_digests(self._config, indices)
+                try:
+                    if self._must_rejoin(digests, peers):
+                        return
+                except LogUnavailableError:
+                    digests = {}
+                if self._index in digests and not self._plaintext_marker.exists():
+                    self._status = replace(self._status, is_ready=True)
+                    self._log_if_changed(f"ready at {self._config.endpoints[self._index]}")
+                    duration_s = time.monotonic() - start_s
+                    pause_s = max(_RESTART_INTERVAL_S, duration_s)
+                    if len(digests) == len(indices) and len(set(digests.values())) == 1:
+                        interval_s = max(_COMPARISON_INTERVAL_S, duration_s / _MAX_COMPARISON_SHARE)
+                        next_comparison_s = start_s + interval_s
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(pause_s)
+
+    def _must_rejoin(self, digests: Mapping[int, bytes], peers: Sequence[MemberStatus]) -> bool:
+        """Return whether this running member is corrupt, or the next to turn on TLS for peers."""
+        if len(set(digests.values())) > 1:
+            damages = find_damaged_members(self._config, digests)
+            if is_own_copy_corrupt(self._index, digests, damages, peers):
+                cause = damages.get(self._index, "it differs from those of both peers")
+                self._log_if_changed(f"stopping, because its database is corrupt ({cause})")
+                self._learner_marker.touch()
+                self._sync_directories()
+                return True
+        elif self._plaintext_marker.exists() and len(digests) == MEMBER_COUNT:
+            with suppress(grpc.RpcError):
+                pending = self._list_plaintext_indices(self._index)
+                are_peers_settled = all(peer.is_ready or peer.index in pending for peer in peers)
+                return are_peers_settled and self._index == min(pending, default=self._index)
+        return False
+
+    def _list_members(self, index: int) -> Any:
+        return self._call_rpc(index, "Cluster", "MemberList", rpc.MemberListRequest()).members
+
+    def _list_plaintext_indices(self, index: int) -> list[int]:
+        """Return the members whose peer URL is http://, according to member index."""
+        urls = {url for member in self._list_members(index) for url in member.peerURLs}
+        return [i for i, url in enumerate(self._config.peer_urls) if remove_tls(url) in urls]
+
     def _fetch_peers(self) -> Sequence[MemberStatus]:
         replies = (fetch_status(self._config, peer) for peer in self._peer_indices)
         return [reply for reply in replies if isinstance(reply, MemberStatus)]
@@ -177,6 +270,7 @@ class MemberSupervisor:
         self._sync_directories()
         with suppress(FileNotFoundError):
             shutil.rmtree(self._data_directory)
+        self._plaintext_marker.unlink(missing_ok=True)
         self._data_directory.mkdir(mode=0o700)
         if not is_learner:
             self._learner_marker.unlink()

@@ -5,7 +5,7 @@ empty or rolled back. It depends on no clock or timeout.
 """
 
 import enum
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
@@ -73,6 +73,26 @@ def is_bootstrap_abandoned(own: MemberStatus, peers: Sequence[MemberStatus]) -> 
     """Return whether both peers restarted before they could follow this member's bootstrap."""
     absent = [p for p in peers if not p.is_running and p.nonce not in own.bootstrap_nonces]
     return bool(own.bootstrap_nonces) and len(absent) == 2
+
+
+def is_own_copy_corrupt(
+    index: int,
+    digests: Mapping[int, bytes],
+    damaged: Collection[int],
+    peers: Sequence[MemberStatus],
+) -> bool:
+    """Return whether running member index must stop, so that it is copied from its peers.
+
+    digests are those of the members that answered, and the damaged ones fail their checksums.
+    The other two must be able to form a quorum without it.
+    """
+    intact = [digests[peer] for peer in digests if peer != index and peer not in damaged]
+    if index not in digests or digests[index] in intact:
+        return False
+    if len(intact) == 2:
+        return intact[0] == intact[1]
+    can_resume = any(not peer.is_running and peer.position != (0, 0) for peer in peers)
+    return index in damaged and len(intact) == 1 and can_resume
 
 
 def _are_unused(members: Sequence[MemberStatus]) -> bool:

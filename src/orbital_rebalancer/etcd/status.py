@@ -25,16 +25,14 @@ def serve_status(
     config: ClusterConfig, index: int, get_status: Callable[[], MemberStatus]
 ) -> Iterator[None]:
     """Serve the status of member `index` from a background thread."""
-    context = config.credentials.server_context() if config.credentials else None
+    context = config.credentials.server_context()
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             connection = self.request
             connection.settimeout(_TIMEOUT_S)
             with suppress(OSError), ExitStack() as stack:
-                if context is not None:
-                    connection = context.wrap_socket(connection, server_side=True)
-                    stack.enter_context(connection)
+                connection = stack.enter_context(context.wrap_socket(connection, server_side=True))
                 connection.sendall(msgspec.json.encode(get_status()) + b"\n")
 
     address = (config.get_listen_host(index), config.addresses[index].status_port)
@@ -53,9 +51,8 @@ def fetch_status(config: ClusterConfig, index: int) -> MemberStatus | str:
         with ExitStack() as stack:
             connection = socket.create_connection((address.host, address.status_port), _TIMEOUT_S)
             stack.enter_context(connection)
-            if config.credentials is not None:
-                connection = config.credentials.client_context().wrap_socket(connection)
-                stack.enter_context(connection)
+            connection = config.credentials.client_context().wrap_socket(connection)
+            stack.enter_context(connection)
             line = stack.enter_context(connection.makefile("rb")).readline(_MAX_STATUS_BYTES)
         status = msgspec.json.decode(line, type=MemberStatus)
     except (OSError, msgspec.DecodeError) as error:

@@ -19,7 +19,7 @@ from orbital_rebalancer.transport.connection import (
     PeerRoute,
     Security,
 )
-from orbital_rebalancer.transport.credentials import Credentials, is_loopback
+from orbital_rebalancer.transport.credentials import Credentials, is_loopback, load_local_secret
 
 DEFAULT_PORT = 13000
 LOOPBACK_ADDRESS = ("127.0.0.1", 0)
@@ -125,7 +125,9 @@ def _build_security(
         raise InputError(
             "addresses beyond loopback need a secret in ORBITAL_REBALANCER_SECRET or --secret-file"
         )
-    run = deployment.run_name, deployment.hosts
+    # Without TLS, the token alone keeps other local users from the fixed ports.
+    local_secret = load_local_secret() if credentials is None and len(deployment.hosts) > 1 else ""
+    run = deployment.run_name, deployment.hosts, local_secret
     parts = run, fingerprint.code, (fingerprint.job, settings.standby_count)
     return Security(
         b"".join(hashlib.sha256(repr(part).encode()).digest() for part in parts),

@@ -6,9 +6,9 @@ aetcd's own client is asynchronous and has no TLS, so only its generated gRPC st
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
@@ -19,7 +19,12 @@ from orbital_rebalancer.storage.commit_log import (
     LogUnavailableError,
     LogUnwritableError,
 )
-from orbital_rebalancer.transport.credentials import SECRET_VARIABLE, Credentials, is_loopback
+from orbital_rebalancer.transport.credentials import (
+    SECRET_VARIABLE,
+    Credentials,
+    find_local_credentials,
+    is_loopback,
+)
 
 # The generated classes have no type information.
 rpc: Any = rpc_pb2
@@ -40,17 +45,22 @@ _PERMANENT_CODES = (
 )
 
 
-def open_channel(endpoint: str, credentials: Credentials | None) -> Any:
-    """Return a lazily connected channel to `[http[s]://]HOST:PORT`.
-
-    Without a scheme, TLS is used if there are credentials. Plaintext is for loopback only.
-    """
+def _parse_endpoint(endpoint: str) -> SplitResult:
     try:
         url = urlsplit(endpoint if "://" in endpoint else f"//{endpoint}")
         if not url.hostname or not url.port or url.scheme not in ("", "http", "https"):
             raise ValueError("expected HOST:PORT, http://HOST:PORT or https://HOST:PORT")
     except ValueError as error:
         raise InputError(f"etcd endpoint {endpoint!r}: {error}") from error
+    return url
+
+
+def open_channel(endpoint: str, credentials: Credentials | None) -> Any:
+    """Return a lazily connected channel to `[http[s]://]HOST:PORT`.
+
+    Without a scheme, TLS is used if there are credentials. Plaintext is for loopback only.
+    """
+    url = _parse_endpoint(endpoint)
     target = f"dns:///{url.netloc}"
     options: list[tuple[str, int | str]] = [
         ("grpc.enable_http_proxy", 0),
@@ -58,7 +68,7 @@ def open_channel(endpoint: str, credentials: Credentials | None) -> Any:
         ("grpc.use_local_subchannel_pool", 1),
     ]
     if credentials is None or url.scheme == "http":
-        if url.scheme == "https" or not is_loopback(url.hostname):
+        if url.scheme == "https" or not is_loopback(url.hostname or ""):
             raise InputError(
                 f"etcd endpoint {endpoint!r} requires mutual TLS: use https:// and provide the "
                 f"secret in ${SECRET_VARIABLE}"
@@ -74,6 +84,23 @@ def open_channel(endpoint: str, credentials: Credentials | None) -> Any:
     return grpc.secure_channel(target, channel_credentials, options)
 
 
+def _list_routes(
+    endpoint: str, credentials: Credentials | None
+) -> list[tuple[str, Credentials | None]]:
+    """Return the arguments of open_channel to try in turn.
+
+    An etcd on loopback may have been started without a secret. Then it requires this user's.
+    """
+    url = _parse_endpoint(endpoint)
+    local_credentials = find_local_credentials() if is_loopback(url.hostname or "") else None
+    if local_credentials is None:
+        return [(endpoint, credentials)]
+    local_route = (url.netloc, local_credentials)
+    if credentials is None and url.scheme == "https":
+        return [local_route]
+    return [(endpoint, credentials), local_route]
+
+
 class EtcdClient:
     """Calls etcd's key-value service. Requests are retried, so they must be idempotent."""
 
@@ -83,13 +110,14 @@ class EtcdClient:
         if not endpoints:
             raise InputError("at least one etcd endpoint is required")
         for endpoint in endpoints:
-            open_channel(endpoint, credentials).close()
+            open_channel(*_list_routes(endpoint, credentials)[0]).close()
         self._endpoints = tuple(endpoints)
         self._credentials = credentials
         self._timeout_s = timeout_s
         self._process_id = os.getpid()
         self._lock = threading.Lock()
         self._endpoint_index = 0
+        self._route_index = 0
         self._latencies_s: dict[str, float] = {}
         self._cluster_id = 0
         self._revision = 0
@@ -135,11 +163,7 @@ class EtcdClient:
                 alarms = stub.Alarm(rpc.AlarmRequest(action="GET"), self._timeout_s).alarms
                 member_ids = [alarm.memberID for alarm in alarms if alarm.alarm == rpc.NOSPACE]
                 for endpoint in self._endpoints if member_ids or must_shrink else ():
-                    with open_channel(endpoint, self._credentials) as channel:
-                        # A linearizable read waits until this member has applied the compaction.
-                        stubs.KVStub(channel).Range(rpc.RangeRequest(key=b"/"), self._timeout_s)
-                        defragment = stubs.MaintenanceStub(channel).Defragment
-                        defragment(rpc.DefragmentRequest(), _DEFRAGMENT_TIMEOUT_S)
+                    self._defragment_member(endpoint)
                 for member_id in member_ids:
                     request = rpc.AlarmRequest(
                         action="DEACTIVATE", memberID=member_id, alarm="NOSPACE"
@@ -148,12 +172,43 @@ class EtcdClient:
         except grpc.RpcError as error:
             raise LogUnavailableError(f"etcd quota alarm: {error.details()}") from error
 
+    def _defragment_member(self, endpoint: str) -> None:
+        """Skip a member that is down. It copies the database of a peer when it rejoins."""
+        with self._open_route(endpoint) as channel:
+            try:
+                # A linearizable read waits until this member has applied the compaction.
+                stubs.KVStub(channel).Range(rpc.RangeRequest(key=b"/"), self._timeout_s)
+            except grpc.RpcError:
+                return
+            defragment = stubs.MaintenanceStub(channel).Defragment
+            defragment(rpc.DefragmentRequest(), _DEFRAGMENT_TIMEOUT_S)
+
+    @property
+    def cluster_id(self) -> int:
+        """The id of the cluster that has answered, or 0 before the first response."""
+        return self._cluster_id
+
+    def rotate_members(self) -> Iterator[None]:
+        """Yield once per endpoint. Each further iteration sends requests to the next member."""
+        first_index = self._endpoint_index
+        yield
+        for offset in range(1, len(self._endpoints)):
+            with self._lock:
+                self._channel.close()
+                self._endpoint_index = (first_index + offset) % len(self._endpoints)
+                self._connect_endpoint()
+            yield
+
     def close(self) -> None:
         with self._lock:
             self._channel.close()
 
+    def _open_route(self, endpoint: str) -> Any:
+        routes = _list_routes(endpoint, self._credentials)
+        return open_channel(*routes[min(self._route_index, len(routes) - 1)])
+
     def _connect_endpoint(self) -> None:
-        self._channel = open_channel(self._endpoints[self._endpoint_index], self._credentials)
+        self._channel = self._open_route(self._endpoints[self._endpoint_index])
         self._stub = stubs.KVStub(self._channel)
 
     def _send_requests(self, method: str, requests: Sequence[Any], timeout_s: float) -> list[Any]:
@@ -179,10 +234,15 @@ class EtcdClient:
 
     def _handle_failure(self, error: Any, elapsed_s: float) -> None:
         """Move to the next endpoint; raise LogUnavailableError if a retry is pointless."""
-        message = f"etcd at {self._endpoints[self._endpoint_index]}: {error.details()}"
+        endpoint = self._endpoints[self._endpoint_index]
+        message = f"etcd at {endpoint}: {error.details()}"
         # A new connection avoids both a half-open socket and gRPC's reconnection backoff.
         self._channel.close()
-        self._endpoint_index = (self._endpoint_index + 1) % len(self._endpoints)
+        if not self._cluster_id:  # The route that has answered once serves every member.
+            route_count = len(_list_routes(endpoint, self._credentials))
+            self._route_index = (self._route_index + 1) % route_count
+        if self._cluster_id or self._route_index == 0:
+            self._endpoint_index = (self._endpoint_index + 1) % len(self._endpoints)
         self._connect_endpoint()
         if _QUOTA_MESSAGE in message:
             raise LogUnwritableError(

@@ -119,6 +119,18 @@ class EtcdLog:
                 # Otherwise the only failed condition is that this chunk be absent.
 
     def read_entries(self, first_index: int = 0) -> Iterator[LogEntry]:
+        errors = []
+        for _ in self._client.rotate_members():  # Only one member's database may be corrupt.
+            try:
+                for entry in self._read_member_entries(first_index):
+                    first_index = entry.index + 1
+                    yield entry
+                return
+            except LogCorruptError as error:
+                errors.append(error)
+        raise errors[0]
+
+    def _read_member_entries(self, first_index: int) -> Iterator[LogEntry]:
         manifests = self._read_manifests(first_index)
         while batch := list(islice(manifests, _CONCURRENT_ENTRY_COUNT)):
             prefixes = [self._build_chunk_prefix(*item) for item in batch]
@@ -180,6 +192,11 @@ class EtcdLog:
             _build_put(self._length_key, b"%d" % source.get_length()),
             _build_delete(self._archived_key, b""),
         )
+
+    def get_cluster_id(self) -> int:
+        """Return the id of the etcd cluster. It outlives every restart and change of members."""
+        self.get_length()
+        return self._client.cluster_id
 
     def is_archived(self) -> bool:
         return bool(self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).count)
@@ -248,6 +265,8 @@ class EtcdLog:
             yield from response.kvs
             if not response.more:
                 return
+            if response.kvs[-1].key < request.key:
+                raise LogCorruptError(f"the key {response.kvs[-1].key!r} is out of order")
             request.key = response.kvs[-1].key + b"\0"
             response = self._client.call("Range", request)
 
@@ -255,8 +274,11 @@ class EtcdLog:
         values = {key_value.key: key_value.value for key_value in response.kvs}
         if not values:
             return Leadership(), 0
-        leadership = Leadership(int(values[self._term_key]), values[self._leader_key].decode())
-        return leadership, int(values[self._length_key])
+        try:
+            leadership = Leadership(int(values[self._term_key]), values[self._leader_key].decode())
+            return leadership, int(values[self._length_key])
+        except (KeyError, ValueError) as error:
+            raise LogCorruptError(f"{self._head_prefix.decode()} is malformed: {error}") from error
 
     def _build_key(self, kind: bytes, number: int) -> bytes:
         return b"%s%s/%012d" % (self._root, kind, number)
@@ -265,19 +287,31 @@ class EtcdLog:
         return self._build_key(b"chunks", index) + f"/{manifest.term}-{manifest.digest}/".encode()
 
 
-def count_log_entries(endpoints: Sequence[str], credentials: Credentials | None) -> dict[str, int]:
-    """Return the entry count of each log, by name."""
-    with closing(EtcdClient(endpoints, credentials, DEFAULT_TIMEOUT_S)) as client:
-        request, entry_counts = _build_prefix_request(_LOGS_PREFIX, limit=1), {}
+def list_log_names(
+    endpoints: Sequence[str], credentials: Credentials | None, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> list[str]:
+    """Return the name of each log."""
+    with closing(EtcdClient(endpoints, credentials, timeout_s)) as client:
+        request, names = _build_prefix_request(_LOGS_PREFIX, limit=1), []
         request.keys_only = True
         while (response := client.call("Range", request)).kvs:
-            name = response.kvs[0].key.removeprefix(_LOGS_PREFIX).partition(b"/")[0]
-            root = _LOGS_PREFIX + name + b"/"
-            lengths = client.call("Range", rpc.RangeRequest(key=root + b"head/length")).kvs
-            entry_counts[unquote(name.decode())] = sum(
-                int(key_value.value) for key_value in lengths
-            )
-            request.key = prefix_range_end(root)
+            key = response.kvs[0].key
+            name, separator, _ = key.removeprefix(_LOGS_PREFIX).partition(b"/")
+            if not (separator and request.key <= key < request.range_end):
+                raise LogCorruptError(f"the key {key!r} is malformed or out of order")
+            names.append(unquote(name.decode(errors="replace")))
+            request.key = prefix_range_end(_LOGS_PREFIX + name + b"/")
+    return names
+
+
+def count_log_entries(endpoints: Sequence[str], credentials: Credentials | None) -> dict[str, int]:
+    """Return the entry count of each log, by name."""
+    entry_counts = {}
+    for name in list_log_names(endpoints, credentials):
+        with closing(EtcdLog(endpoints, name, credentials)) as log:
+            entry_counts[name] = 0
+            with suppress(LogCorruptError):  # A damaged log is listed, so that it can be deleted.
+                entry_counts[name] = log.get_length()
     return entry_counts
 
 
@@ -298,7 +332,10 @@ def _compact_history(client: EtcdClient, revision: int) -> None:
 
 
 def _parse_manifest(key_value: Any) -> _Manifest:
-    return msgspec.json.decode(key_value.value, type=_Manifest)
+    try:
+        return msgspec.json.decode(key_value.value, type=_Manifest)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise LogCorruptError(f"{key_value.key!r} is malformed: {error}") from error
 
 
 def _build_prefix_request(prefix: bytes, limit: int = 0) -> Any:

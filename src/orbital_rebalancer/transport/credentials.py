@@ -3,17 +3,20 @@
 import hashlib
 import ipaddress
 import os
+import secrets
 import ssl
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.files import replace_file
+from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.base.files import publish_file, replace_file
 
 SECRET_VARIABLE = "ORBITAL_REBALANCER_SECRET"
 MIN_SECRET_LENGTH = 16
 SERVER_NAME = "orbital-rebalancer"
+_DEFAULT_NAMES = frozenset({SERVER_NAME, "localhost", "127.0.0.1"})
 
 
 @dataclass(frozen=True)
@@ -56,6 +59,36 @@ def read_secret(secret_file: Path | None = None) -> str | None:
         raise InputError(f"{secret_file}: cannot read the secret: {error}") from error
 
 
+def get_local_directory() -> Path:
+    """Return the directory of this user's secret for loopback, and of its PEM files."""
+    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(state_directory, "orbital-rebalancer", "loopback")
+
+
+def load_local_secret() -> str:
+    """Return this user's random secret for loopback. The first call creates it."""
+    directory = get_local_directory()
+    path = directory / "secret"
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        directory.chmod(0o700)
+        with lock_file(directory / "lock"):
+            if not path.exists():
+                publish_file(path, [secrets.token_hex(32).encode()])
+            return path.read_text().strip()
+    except OSError as error:
+        raise InputError(
+            f"cannot store a secret in {directory}: {error.strerror}; set ${SECRET_VARIABLE} or "
+            "$XDG_STATE_HOME, or pass --secret-file"
+        ) from error
+
+
+def find_local_credentials() -> Credentials | None:
+    """Return the credentials of load_local_secret, if this user has started an etcd with them."""
+    credentials = _name_pem_files(get_local_directory(), _DEFAULT_NAMES)
+    return credentials if os.access(credentials.key_path, os.R_OK) else None
+
+
 def is_loopback(host: str) -> bool:
     """Return whether `host` is `localhost` or a loopback address. No name is resolved."""
     try:
@@ -78,13 +111,19 @@ def derive_credentials(secret: str, directory: Path, host_names: Iterable[str] =
             f"the secret has {len(secret)} characters; at least {MIN_SECRET_LENGTH} are required "
             "(generate one with `openssl rand -hex 32`)"
         )
-    names = sorted({SERVER_NAME, "localhost", "127.0.0.1", *host_names})
-    names_digest = hashlib.sha256("\n".join(names).encode()).hexdigest()[:12]
-    directory = directory.resolve()
+    names = sorted(_DEFAULT_NAMES.union(host_names))
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    paths = (directory / "ca.pem", directory / f"host-{names_digest}.pem", directory / "key.pem")
+    credentials = _name_pem_files(directory, names)
+    paths = (credentials.ca_path, credentials.certificate_path, credentials.key_path)
     for path, content in zip(paths, build_pem_files(secret, names), strict=True):
         with replace_file(path, is_durable=False) as temporary_path:
             temporary_path.touch(0o600)
             temporary_path.write_bytes(content)
+    return credentials
+
+
+def _name_pem_files(directory: Path, names: Iterable[str]) -> Credentials:
+    names_digest = hashlib.sha256("\n".join(sorted(names)).encode()).hexdigest()[:12]
+    directory = directory.resolve()
+    paths = (directory / "ca.pem", directory / f"host-{names_digest}.pem", directory / "key.pem")
     return Credentials(*paths, server_name=SERVER_NAME)

@@ -1,0 +1,162 @@
+"""A real three-member etcd in which one member is corrupt or down."""
+
+import itertools
+import shutil
+from contextlib import closing
+
+import pytest
+from etcd_support import SECRET, get_member_id, read_payloads, require_etcd, wait_until
+
+from orbital_rebalancer.etcd.content import compute_digests
+from orbital_rebalancer.etcd.restart import MemberStatus, is_own_copy_corrupt
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.storage.commit_log import LogCorruptError
+from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
+from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, free_space
+
+PAYLOADS = [b"payload-%03d" % index for index in range(120)]
+LEADER_ID = "the-first-leader"
+CHECKSUMMED, UNCHECKSUMMED = PAYLOADS[10], LEADER_ID.encode()
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    require_etcd()
+    with run_local_etcd(tmp_path / "etcd", SECRET) as cluster, open_log(cluster) as log:
+        log.acquire_term(0, LEADER_ID)
+        for index, payload in enumerate(PAYLOADS):
+            log.append(1, index, payload)
+        for endpoint in cluster.endpoints:  # Every member applies the entries, and writes them.
+            with open_channel(endpoint, cluster.credentials) as channel:
+                stubs.KVStub(channel).Range(rpc.RangeRequest(key=b"/"), 30)
+                stubs.MaintenanceStub(channel).Defragment(rpc.DefragmentRequest(), 30)
+        yield cluster
+
+
+def open_log(cluster, indices=(0, 1, 2)):
+    endpoints = [cluster.endpoints[index] for index in indices]
+    return closing(EtcdLog(endpoints, "run", cluster.credentials))
+
+
+def get_database_path(cluster, index):
+    return cluster.config.get_member_directory(index) / "data/member/snap/db"
+
+
+def flip_bit(cluster, index, value, mask=1):
+    """Change the file in place, so that a running etcd reads the change through its mapping."""
+    with get_database_path(cluster, index).open("r+b") as file:
+        content = file.read()
+        offsets = [i for i in range(len(content)) if content.startswith(value, i)]
+        assert offsets
+        for offset in offsets:
+            file.seek(offset)
+            file.write(bytes([value[0] ^ mask]))
+
+
+def move_raft_leader(cluster, index):
+    request = rpc.MoveLeaderRequest(targetID=get_member_id(cluster, index))
+
+    def is_leader(member_index):
+        with open_channel(cluster.endpoints[member_index], cluster.credentials) as channel:
+            status = stubs.MaintenanceStub(channel).Status(rpc.StatusRequest(), 30)
+        return status.leader == status.header.member_id
+
+    (leader,) = wait_until(lambda: list(filter(is_leader, range(3))))
+    with open_channel(cluster.endpoints[leader], cluster.credentials) as channel:
+        stubs.MaintenanceStub(channel).MoveLeader(request, 30)
+
+
+def assert_all_members_become_intact(cluster):
+    def have_equal_databases():
+        digests = compute_digests(cluster.config, range(3))
+        return len(digests) == 3 and len(set(digests.values())) == 1
+
+    wait_until(lambda: have_equal_databases() and cluster.is_ready(), 180)
+    for index in range(3):
+        with open_log(cluster, [index]) as log:
+            assert read_payloads(log) == PAYLOADS
+            assert log.get_leadership() == (1, LEADER_ID)
+
+
+@pytest.mark.parametrize("value", [CHECKSUMMED, UNCHECKSUMMED], ids=["entry", "head"])
+def test_restarted_member_does_not_copy_a_corrupt_raft_leader(cluster, value):
+    move_raft_leader(cluster, 2)
+    cluster.kill_member(0)
+    flip_bit(cluster, 2, value)
+    cluster.start_member(0)
+    assert_all_members_become_intact(cluster)
+
+
+def test_corrupt_member_is_replaced_after_a_whole_cluster_restart(cluster):
+    for index in range(3):
+        cluster.kill_member(index)
+    flip_bit(cluster, 2, CHECKSUMMED)
+    for index in range(3):
+        cluster.start_member(index)
+    assert_all_members_become_intact(cluster)
+
+
+def test_last_intact_database_is_kept_beside_two_corrupt_ones(cluster, capfd):
+    cluster.kill_member(0)
+    for index in (1, 2):
+        flip_bit(cluster, index, CHECKSUMMED)
+    capfd.readouterr()
+    cluster.start_member(0)
+    wait_until(lambda: "keeping its data" in capfd.readouterr().err or cluster.is_ready())
+    assert CHECKSUMMED in get_database_path(cluster, 0).read_bytes()
+
+
+def test_client_reads_an_entry_from_another_member(cluster):
+    flip_bit(cluster, 0, CHECKSUMMED)
+    flip_bit(cluster, 1, CHECKSUMMED)  # Equal members are not replaced meanwhile.
+    with open_log(cluster, [0, 1]) as log, pytest.raises(LogCorruptError, match="checksum"):
+        read_payloads(log)
+    with open_log(cluster) as log:
+        assert read_payloads(log) == PAYLOADS
+
+
+def test_new_cluster_keeps_a_database_without_a_write_ahead_log(cluster):
+    for index in range(3):
+        cluster.kill_member(index)
+    for index in range(3):
+        shutil.rmtree(cluster.config.get_member_directory(index) / "data/member/wal")
+        cluster.start_member(index)
+    cluster.wait_until_ready()
+    (path,) = cluster.config.get_member_directory(0).glob("unreadable-data-*/member/snap/db")
+    assert CHECKSUMMED in path.read_bytes()
+
+
+def test_only_the_corrupt_member_stops_and_only_beside_a_quorum():
+    for corrupt, stopped, has_checksum in itertools.product(range(3), [None, 0, 1, 2], [0, 1]):
+        statuses = [MemberStatus(i, i != stopped, position=(2, 9)) for i in range(3)]
+        digests = {i: b"%d" % (i == corrupt) for i in range(3) if i != stopped}
+        damaged = [corrupt] * has_checksum
+        for index in digests:
+            peers = statuses[:index] + statuses[index + 1 :]
+            expected = index == corrupt and (stopped is None or bool(has_checksum))
+            assert is_own_copy_corrupt(index, digests, damaged, peers) == expected
+    empty_peers = [MemberStatus(1, True), MemberStatus(2, False)]
+    assert not is_own_copy_corrupt(0, {0: b"a", 1: b"b"}, [0], empty_peers)
+    assert not is_own_copy_corrupt(0, {0: b"a", 1: b"a", 2: b"b"}, [0, 1], [])
+    assert not is_own_copy_corrupt(2, {0: b"a", 1: b"a", 2: b"b"}, [0, 1], [])
+
+
+def test_member_that_crashes_on_its_database_leaves_only_one_empty_disk(cluster):
+    move_raft_leader(cluster, 2)
+    process_id = cluster.get_status(2).process_id
+    cluster.kill_member(0)
+    # The length prefix of a stored value: etcd exits when it cannot decode one.
+    flip_bit(cluster, 2, bytes([len(CHECKSUMMED)]) + CHECKSUMMED, mask=0x40)
+    cluster.start_member(0)
+    wait_until(lambda: cluster.get_status(2).process_id != process_id)
+    cluster.kill_member(2)
+    assert CHECKSUMMED in get_database_path(cluster, 0).read_bytes()
+    shutil.rmtree(cluster.config.get_member_directory(2))
+    cluster.start_member(2)
+    assert_all_members_become_intact(cluster)
+
+
+def test_space_is_freed_while_one_member_is_down(cluster):
+    cluster.kill_member(2)
+    free_space(cluster.endpoints, cluster.credentials)
+    assert count_log_entries(cluster.endpoints, cluster.credentials) == {"run": len(PAYLOADS)}
