@@ -39,7 +39,7 @@ def test_fault_ends_at_the_first_boundary_after_its_duration(kind):
 
 def test_restarted_launcher_does_not_repeat_earlier_faults():
     faults = [Fault(5, "wipe_disk", (0,), False, 0), Fault(5, "crash", (1,), True, 100)]
-    boundary = FaultSchedule(faults, LOCAL_SATELLITES).begin_attempt(5, 50, 60, {})
+    boundary = FaultSchedule(faults, LOCAL_SATELLITES).begin_attempt(5, 50, 60, {}, True, 50)
     assert (boundary.fired, boundary.dead) == ([], {1})
     assert (boundary.leader_fault, boundary.outage_s) == (None, 0)
 
@@ -60,6 +60,24 @@ def test_leader_faults_fire_once_in_order_and_their_outages_add_up():
     boundaries = [schedule.begin_attempt(*attempt, {}) for attempt in attempts]
     expected = [(None, 0), (early, 5), (late, 12), (None, 12), (None, 0)]
     assert [(boundary.leader_fault, boundary.outage_s) for boundary in boundaries] == expected
+
+
+def test_host_that_missed_a_leader_fault_does_not_charge_it_on_its_return():
+    schedule = start_schedule(Fault(15, "crash", (), True, 100))
+    boundary = schedule.begin_attempt(9, 200, 210, {}, charged_until_s=200)
+    assert (boundary.leader_fault, boundary.outage_s) == (None, 0)
+
+
+@pytest.mark.parametrize("is_random", [False, True])
+def test_leader_fault_during_an_outage_is_pending_after_each_restart(is_random):
+    fault = Fault(25, "crash", (), True, 5)  # epoch 2 has deadline_s = 20 and outage_s = 20
+    rows = [] if is_random else [fault]
+    schedule = start_schedule(*rows)
+    schedule.begin_attempt(2, 10, 20, {"random-2-0": fault} if is_random else {})
+    for _ in range(2):
+        schedule = FaultSchedule(rows, LOCAL_SATELLITES, schedule.checkpoint)
+        boundary = schedule.begin_attempt(3, 40, 50, {}, charged_until_s=20)
+        assert (boundary.leader_fault, boundary.outage_s) == (fault, 5)
 
 
 def test_restarted_launcher_continues_from_its_checkpoint():

@@ -75,10 +75,12 @@ class FaultSchedule:
         deadline_s: float,
         random_faults: dict[str, Fault],
         is_led_by_ground: bool = True,
+        charged_until_s: float = -1.0,
     ) -> Boundary:
         """Advance to the attempt of epoch that spans start_s to deadline_s.
 
         Unless is_led_by_ground, the coordinator's process is the time service, and is spared.
+        The log accounts for the coordinator's faults up to charged_until_s, whatever this host saw.
         """
         reached_s = start_s
         if not is_led_by_ground and start_s == deadline_s < self.checkpoint.start_s < math.inf:
@@ -100,6 +102,7 @@ class FaultSchedule:
                 key: fault
                 for key, fault in random_faults.items()
                 if fault.end_s >= self._epoch_start_s
+                or (is_led_by_ground and fault.time_s > charged_until_s)
             },
         )
         snapshots = [
@@ -109,6 +112,9 @@ class FaultSchedule:
             for satellite in self._list_local_targets(fault)
         ]
         self._active |= new
+        self._leader_fault_ids.update(
+            key for key, fault in self._active.items() if fault.time_s <= charged_until_s
+        )
         due = sorted(
             (fault.time_s, key) for key, fault in self._active.items() if fault.time_s <= deadline_s
         )
@@ -152,7 +158,6 @@ class FaultSchedule:
         """A restarted host does not repeat faults, but keeps their targets down."""
         fired_until_s = min(start_s, self.checkpoint.start_s)
         self._fired_ids = {key for key, fault in faults.items() if fault.time_s < fired_until_s}
-        self._leader_fault_ids = {key for key, fault in faults.items() if fault.time_s < start_s}
 
     def _list_local_targets(self, fault: Fault) -> list[int]:
         return [target for target in fault.targets if target in self._satellites]

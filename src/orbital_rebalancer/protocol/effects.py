@@ -173,6 +173,8 @@ class BeginAttempt(Effect, frozen=True):
     plan: Plan
     earlier_deadline_s: float = -1.0
     """Faults aimed at a role up to this time have struck under an earlier plan."""
+    charged_until_s: float = -1.0
+    """Earlier epochs and leases account for the coordinator's faults up to this time."""
 
     @property
     def interval_s(self) -> tuple[float, float]:
@@ -189,6 +191,7 @@ class AdvanceClock(Effect, frozen=True):
     tag: Tag
     time_s: float
     is_led_by_ground: bool = False
+    charged_until_s: float = -1.0
 
     @property
     def interval_s(self) -> tuple[float, float]:

@@ -26,6 +26,7 @@ from orbital_rebalancer.records.log import (
     Delivery,
     Finish,
     Genesis,
+    Lease,
     LogRecord,
     Plan,
     upgrade_plan,
@@ -54,6 +55,8 @@ class GroundLog:
         self.finish: Finish | None = None
         self.begun_epoch = 0
         """Of this term's last attempt."""
+        self._charged_until_s = -1.0
+        """See BeginAttempt. A fault during a commit's outage_s belongs to the next epoch."""
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""
@@ -76,6 +79,9 @@ class GroundLog:
     def _apply_link(self, record: LogRecord, digest: bytes) -> None:
         self.head, self.head_hash, prefix = record, digest, digest[:HASH_PREFIX_BYTES]
         self.digests.add(digest)
+        if isinstance(record, Commit | Lease):
+            lease_s = record.time_s if isinstance(record, Lease) else -1.0
+            self._charged_until_s = max(self._charged_until_s, self.journal.deadline_s, lease_s)
         if isinstance(record, Plan):
             self.open_plans.append((upgrade_plan(record, self._config.scenario.training), prefix))
             if record.schedule.leader is None:
@@ -118,6 +124,6 @@ class GroundLog:
 
     def begin_attempt(self, tag: Tag, plan: Plan) -> Effects[AttemptConditions]:
         self.begun_epoch = tag.epoch
-        effect = BeginAttempt(tag, plan, self.journal.earlier_deadline_s)
+        effect = BeginAttempt(tag, plan, self.journal.earlier_deadline_s, self._charged_until_s)
         conditions: AttemptConditions = yield effect
         return conditions

@@ -55,6 +55,8 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     self_test_limits_s: dict[int, float] = {}
     """Per host that is left out for being slow, the longest self-test that counts as a recovery."""
     is_led_by_ground: bool = True
+    charged_until_s: float = -1.0
+    """As in BeginAttempt."""
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):

@@ -277,6 +277,7 @@ class CoordinatorProcess:
                 excluded,
                 limits_s,
                 effect.is_led_by_ground,
+                effect.charged_until_s,
             )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)

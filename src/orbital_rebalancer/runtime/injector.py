@@ -115,6 +115,7 @@ class Injector:
             begin.deadline_s,
             begin.random_faults,
             begin.is_led_by_ground,
+            begin.charged_until_s,
         )
         for event in boundary.begun:
             self._history.write(event)

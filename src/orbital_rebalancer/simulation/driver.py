@@ -197,7 +197,7 @@ class InProcessCluster:
         (term, epoch, attempt), count = effect.tag, len(self._nodes)
         faults = list_attempt_faults(self.job, effect)
         boundary = self._schedule.begin_attempt(
-            epoch, *effect.interval_s, faults, effect.is_led_by_ground
+            epoch, *effect.interval_s, faults, effect.is_led_by_ground, effect.charged_until_s
         )
         self.events += [EpochStarted(term, epoch), *boundary.begun]
         for key, satellite in boundary.snapshots:
