@@ -95,7 +95,7 @@ class CommittedState:
         sizes = commit.handoffs["stop"] - commit.handoffs["first"]
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
         is_verified = commit.find_complete_reports()
-        retained = update_releases(self.retained, ownership, commit.reported, commit.silent)
+        retained = update_releases(self.retained, ownership, commit)
         retained = release_copies(retained, ownership, is_verified, plan.get_delivered_epoch())
         if commit.leader is not None or not self.has_archive:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]

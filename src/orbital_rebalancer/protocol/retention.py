@@ -14,13 +14,14 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.ownership import Ownership
+from orbital_rebalancer.records.log import Commit
 
 OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED = range(5)
 """The third column of PlanParts.owned.
 
 RECLAIMABLE: the tile is missing, so the satellite offers any copy that it holds.
 RELEASED: the satellite deletes its copy. With an archive, a plan omits the copy instead.
-UNVERIFIED: the owner reads the tile, because its report releases another satellite's copy.
+UNVERIFIED: the owner reads the tile, because a release of another copy rests on its report.
 """
 
 RELEASED_EPOCH = -1
@@ -76,15 +77,15 @@ def find_new_owners(ownership: Ownership, retained: IntArray) -> BoolArray:
     return np.isin(np.arange(ownership.satellite_count), _split_by_owner(ownership, retained)[:, 2])
 
 
-def update_releases(
-    retained: IntArray, ownership: Ownership, reported: BoolArray, silent: BoolArray
-) -> IntArray:
-    """Drop the releases that have been executed. Revoke those whose owner is silent or lost."""
+def update_releases(retained: IntArray, ownership: Ownership, commit: Commit) -> IntArray:
+    """Drop the executed releases. Revoke those of tiles that are, or may be, lost after commit."""
     is_released = retained[:, 3] == RELEASED_EPOCH
     if not is_released.any():
         return retained
-    at_risk = _select_intervals(ownership, ownership.is_missing | silent[ownership.owners])
-    revoked, pending = _partition_rows(retained[is_released & ~reported[retained[:, 2]]], at_risk)
+    is_unverified = commit.silent | (commit.reported & ~commit.find_complete_reports())
+    at_risk = _select_intervals(ownership, ownership.is_missing | is_unverified[ownership.owners])
+    is_pending = is_released & ~commit.reported[retained[:, 2]]
+    revoked, pending = _partition_rows(retained[is_pending], at_risk)
     revoked[:, 3] = 0  # the ground had committed their epochs before the release
     return np.concatenate((pending, revoked, retained[~is_released]))
 
@@ -153,8 +154,7 @@ def list_kept_ranges(
     }
     if not has_archive:
         tables[RELEASED] = retained[retained[:, 3] == RELEASED_EPOCH]
-        releasable = unreleased[unreleased[:, 3] <= delivered_epoch]
-        tables[UNVERIFIED] = _split_by_owner(ownership, releasable)
+        tables[UNVERIFIED] = _split_by_owner(ownership, retained[retained[:, 3] <= delivered_epoch])
     rows = np.concatenate(
         [np.insert(table[:, :3], 2, key, axis=1) for key, table in tables.items()]
     )

@@ -45,7 +45,7 @@ class SimulatedNode:
         self.simulation.send_frame(self.endpoint, endpoint, frame)
 
     def record_event(self, event: HistoryEvent) -> None:
-        self.simulation.events.append(event)
+        self.simulation.record_event(event)
 
     def reach_crash_point(self) -> None:
         if self.simulation.draw_fault("crash"):

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbital_rebalancer.base.ranges import subtract_ranges
+from orbital_rebalancer.base.ranges import intersect_ranges, subtract_ranges
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.simulation.nodes import SimulatedSatellite
@@ -21,7 +21,7 @@ class OrbitRecoveryMonitor:
         """What still keeps the cluster from having recovered."""
 
     def has_recovered(self, committed: CommittedState) -> bool:
-        """Whether there is a new version, no silent satellite and no surplus copy."""
+        """Whether there is a new version, and no silent satellite, surplus copy or found tile."""
         previous = self._committed = self._committed or committed
         if self.pending and committed.epoch > previous.epoch:
             self._committed = committed
@@ -32,11 +32,13 @@ class OrbitRecoveryMonitor:
         return not self.pending
 
     def _list_pending(self, committed: CommittedState) -> list[str]:
-        """A former owner's copy of a lost tile is surplus too, until the tile returns to it."""
         ownership = committed.ownership
+        missing = list_intervals(ownership, ownership.is_missing)
         pending = [f"satellite {node} is silent" for node in np.flatnonzero(committed.silent)]
         for node in self._satellites:
             owned = list_intervals(ownership, ownership.owners == node.endpoint)
             if surplus := subtract_ranges(node.held_ranges, owned):
                 pending.append(f"satellite {node.endpoint} has surplus copies {surplus}")
+            if found := intersect_ranges(node.held_ranges, missing):
+                pending.append(f"satellite {node.endpoint} holds the missing tiles {found}")
         return pending

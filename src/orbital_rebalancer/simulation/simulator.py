@@ -162,6 +162,10 @@ class Simulation:
             self._monitor = RecoveryMonitor(self.job.world, committed, self._has_long_transfers)
         return self._monitor is not None and self._monitor.has_recovered(committed)
 
+    def record_event(self, event: HistoryEvent) -> None:
+        """Append a node's event to the history."""
+        self.events.append(event)
+
     def handle_finish(self, finish: Finish) -> None:
         raise AssertionError(f"the job ended: {finish.reason}")
 
