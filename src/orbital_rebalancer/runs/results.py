@@ -5,8 +5,11 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+from safetensors import SafetensorError
+
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.files import publish_file, replace_file
+from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import CONTACT
@@ -46,20 +49,40 @@ def _recover_model(store: TensorStore, name: str, copy_path: Path) -> None:
             store.write_files({name: content})
 
 
+def _has_same_values(first: bytes, second: bytes) -> bool:
+    """Whether two model files have equal tensors. Their metadata depends on the release."""
+    try:
+        tensors, other_tensors = decode_tensors(first), decode_tensors(second)
+    except SafetensorError:
+        return False
+    return tensors.keys() == other_tensors.keys() and all(
+        np.array_equal(tensor, other_tensors[name]) for name, tensor in tensors.items()
+    )
+
+
 def _link_model(job: Job, store: TensorStore, files: TensorFiles, path: Path) -> None:
-    """Give a version's model file the name path. `check` reports one that is lost."""
+    """Give a version's model file the name path, and keep an edited file as previous-N-NAME.
+
+    `check` reports a model that is lost.
+    """
     if files.inline_state is not None:
-        publish_file(path, [_read_model(job, store, files)])
+        content = _read_model(job, store, files)
+        is_edited = path.exists() and not _has_same_values(path.read_bytes(), content)
+        with (write_result if is_edited else replace_file)(path) as temporary_path:
+            temporary_path.write_bytes(content)
+            temporary_path.chmod(0o444)
         return
-    source = store.get_path(files.model)
+    source, replacement = store.get_path(files.model), replace_file(path, path.exists())
     if path.exists():
         if source.exists() and path.samefile(source):
             return
         _recover_model(store, files.model, path)
         if store.read_file(files.model) is None:
             return
+        if not is_intact(files.model, path.read_bytes()):
+            replacement = write_result(path)
     if source.exists():
-        with replace_file(path, is_durable=path.exists()) as temporary_path:
+        with replacement as temporary_path:
             try:
                 temporary_path.hardlink_to(source)
             except OSError:  # a file system without hard links

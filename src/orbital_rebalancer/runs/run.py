@@ -50,6 +50,7 @@ from orbital_rebalancer.runs.outputs import (
 )
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.cluster import bind_host, run_host, wait_for_result
@@ -158,6 +159,9 @@ def _prepare_continuation(job: Job, log: StoppedLog, mode: LaunchMode) -> None:
     directory, settings = log.directory, describe_settings(job.scenario)
     accepted = read_accepted_settings(directory)
     has_new_limits = any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+    if has_new_limits:
+        host_index = log.deployment.host_index
+        log.inspect_payloads(partial(require_feasible_limits, job, directory, host_index, accepted))
     migrate_run(directory)
     if (mode == "reopen" and directory.summary.exists()) or (mode != "finish" and has_new_limits):
         log.reopen_job()

@@ -4,10 +4,16 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, ViolationError
 from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.outputs import ERROR_FILE, MANIFEST_FILE, RESULT_FILE, read_json
+from orbital_rebalancer.runs.outputs import (
+    ERROR_FILE,
+    MANIFEST_FILE,
+    RESULT_FILE,
+    parse_json,
+    read_json,
+)
 
 
 def require_run_directory(directory: Path) -> RunDirectory:
@@ -30,8 +36,8 @@ def read_status(directory: Path) -> dict[str, Any]:
         return _read_grid_status(directory)
     run_directory = require_run_directory(directory)
     is_running = is_locked(run_directory.lock)  # First: the run may finish meanwhile.
-    if run_directory.summary.exists():
-        return {"kind": "run", "state": "finished", **read_json(run_directory.summary)}
+    if (summary := _read_verified_summary(run_directory)) is not None:
+        return {"kind": "run", "state": "finished", **summary}
     return {
         "kind": "run",
         "state": "running" if is_running else "stopped",
@@ -39,10 +45,29 @@ def read_status(directory: Path) -> dict[str, Any]:
     }
 
 
+def _read_verified_summary(directory: RunDirectory) -> dict[str, Any] | None:
+    """Return None unless the run has finished. Raise ViolationError if its log has rolled back."""
+    if not directory.summary.exists():
+        return None
+    # Imported here, so that the status of a live run or of a grid loads no solver or checker.
+    from orbital_rebalancer.runs.identity import read_identity
+    from orbital_rebalancer.runs.log_guard import verify_finished_run
+
+    try:
+        verify_finished_run(directory, read_identity(directory).job_id)
+        return read_json(directory.summary)
+    except (InputError, ViolationError):
+        if directory.summary.exists():
+            raise
+        return None  # `resume` has reopened the run meanwhile
+
+
 def read_progress(directory: Path) -> dict[str, Any]:
-    """Return the run's latest progress, or {} before its first commit."""
-    path = RunDirectory(directory).progress
-    return read_json(path) if path.exists() else {}
+    """Return the run's latest progress, or {} if there is none. A power loss can empty its file."""
+    try:
+        return parse_json(RunDirectory(directory).progress.read_bytes())
+    except (FileNotFoundError, ValueError):
+        return {}
 
 
 def _read_grid_status(directory: Path) -> dict[str, Any]:

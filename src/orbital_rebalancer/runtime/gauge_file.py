@@ -22,6 +22,20 @@ def initialize_gauges(directory: Path, gauges: Mapping[int, Gauge]) -> None:
     sync_path(directory)
 
 
+def _decode_slot(data: bytes) -> Gauge | None:
+    is_written, *values = _SLOT.unpack(data.ljust(_SLOT.size, b"\0"))
+    return Gauge(*values) if is_written else None
+
+
+def read_gauges(directory: Path, satellite_count: int) -> dict[int, Gauge]:
+    """Return by satellite the gauges that this host has, without changing the file."""
+    path = directory / GAUGE_FILE_NAME
+    data = path.read_bytes() if path.exists() else b""
+    offsets = range(0, satellite_count * _SLOT.size, _SLOT.size)
+    gauges = (_decode_slot(data[offset : offset + _SLOT.size]) for offset in offsets)
+    return {satellite: gauge for satellite, gauge in enumerate(gauges) if gauge is not None}
+
+
 class GaugeFile:
     def __init__(self, directory: Path, satellite: int) -> None:
         self._descriptor = os.open(directory / GAUGE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o644)
@@ -30,9 +44,7 @@ class GaugeFile:
 
     def read_gauge(self) -> Gauge | None:
         """Return None if the host has lost the slot."""
-        data = os.pread(self._descriptor, _SLOT.size, self._offset)
-        is_written, *values = _SLOT.unpack(data.ljust(_SLOT.size, b"\0"))
-        return Gauge(*values) if is_written else None
+        return _decode_slot(os.pread(self._descriptor, _SLOT.size, self._offset))
 
     def write_gauge(self, gauge: Gauge) -> None:
         """Return once gauge is durable, so that no power loss undoes a debit after its action."""

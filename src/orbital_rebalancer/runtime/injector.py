@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.base.files import replace_file
+from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import Boundary, FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.protocol.messages import Tag
 from orbital_rebalancer.records.history import DiskDamaged
@@ -36,8 +36,12 @@ MAX_LEADER_PAUSE_S = 10.0
 
 
 def _write_struct(path: Path, value: ArmedFaults | FaultCheckpoint) -> None:
-    with replace_file(path, is_durable=False) as temporary_path:
+    """A checkpoint is durable, or a power loss would repeat or skip a disk fault."""
+    is_durable = isinstance(value, FaultCheckpoint)
+    with replace_file(path, is_durable) as temporary_path:
         temporary_path.write_bytes(msgspec.msgpack.encode(value))
+    if is_durable:
+        sync_path(path.parent)
 
 
 @contextmanager
@@ -58,7 +62,7 @@ class Injector:
         self._supervisor = supervisor
         self._history = history
         self._checkpoint_path, checkpoint = host.fault_directory / "checkpoint", None
-        with suppress(FileNotFoundError, msgspec.DecodeError):  # it is not synced
+        with suppress(FileNotFoundError, msgspec.DecodeError):  # format 3 did not sync it
             data = self._checkpoint_path.read_bytes()
             checkpoint = msgspec.msgpack.decode(data, type=FaultCheckpoint)
         self.schedule = FaultSchedule(host.job.faults, host.satellites, checkpoint)
@@ -66,6 +70,7 @@ class Injector:
         self._is_first_attempt = True
         self._paused_term: int | None = None
         host.fault_directory.mkdir(exist_ok=True)
+        sync_path(host.directory.root)
         _write_struct(host.armed_faults_path, ArmedFaults(Tag(0, 0, 0), []))
 
     def _get_copy_path(self, fault_id: str, satellite: int) -> Path:

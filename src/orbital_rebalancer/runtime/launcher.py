@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.protocol.messages import Tick, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
@@ -71,6 +72,7 @@ class Launcher:
         self._loop = asyncio.get_running_loop()
         self._history = HistoryWriter(host.history_path)
         self._contacts = os.open(host.directory.contacts, os.O_WRONLY | os.O_CREAT, 0o644)
+        sync_path(host.directory.root)
         self._contact_count = 0
         self._supervisor = Supervisor(host, self._handle_child_event)
         self._supervisor.on_coordinator_change = self._handle_coordinator_change
@@ -134,7 +136,6 @@ class Launcher:
                 self._host.workers.listener.close()
             self._history.write(HostStopped())
             self._history.close()
-            os.fsync(self._contacts)
             os.close(self._contacts)
         for number in (signal.SIGINT, signal.SIGTERM):
             self._loop.remove_signal_handler(number)
@@ -338,6 +339,7 @@ class Launcher:
             os.pwrite(
                 self._contacts, begin.contacts.tobytes(), begin.first_contact * CONTACT.itemsize
             )
+            os.fdatasync(self._contacts)  # the commit of this epoch will refer to these rows
             self._contact_count = max(
                 self._contact_count, begin.first_contact + len(begin.contacts)
             )

@@ -1,0 +1,147 @@
+"""Verifies that the energy that a run has spent is compatible with new stopping settings."""
+
+import bisect
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray, RecordArray
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.records.arrays import LOAD
+from orbital_rebalancer.records.history import Debited, LoadDebited
+from orbital_rebalancer.records.log import Commit, Lease, Plan, decode_log_record
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import read_loads
+from orbital_rebalancer.runtime.gauge_file import read_gauges
+
+TOLERANCE_WH = 1e-7
+
+
+class Levels(NamedTuple):
+    """Per satellite, a battery level after all known debits. inf stands for no knowledge."""
+
+    times_s: FloatArray
+    levels_wh: FloatArray
+
+
+class LoggedEnergy(NamedTuple):
+    """What the plans of all forks may have spent."""
+
+    planned_wh: float
+    ground_levels: Levels
+    """After the last plan before any lease. Later levels in the log are only estimates."""
+    last_lease: Lease | None
+
+
+def _apply_loads(
+    energy: EnergyModel, levels_wh: FloatArray, start_s: float, loads: RecordArray
+) -> Levels:
+    end_s = float(loads["end_s"].max(initial=start_s))
+    levels_wh = energy.integrate(levels_wh, start_s, end_s, loads).end_levels_wh
+    return Levels(np.full(len(levels_wh), end_s), levels_wh)
+
+
+def _replay_energy(energy: EnergyModel, payloads: Iterable[bytes]) -> LoggedEnergy:
+    planned_wh, time_s, levels_wh, lease = 0.0, 0.0, energy.initial_wh, None
+    open_loads = np.empty(0, LOAD)
+    for record in map(decode_log_record, payloads):
+        if isinstance(record, Lease):
+            lease = record
+        elif isinstance(record, Plan):
+            schedule = record.schedule
+            computations = np.concatenate((schedule.training, schedule.build_step_rows()))
+            loads = energy.build_loads(schedule.hops, computations)
+            planned_wh += sum_energy_wh(loads)
+            if lease is None:
+                open_loads = np.concatenate((open_loads, loads), dtype=LOAD)
+        elif isinstance(record, Commit) and lease is None:
+            time_s, levels_wh, open_loads = record.time_s, record.levels_wh, open_loads[:0]
+    return LoggedEnergy(planned_wh, _apply_loads(energy, levels_wh, time_s, open_loads), lease)
+
+
+def _read_gauge_levels(directory: RunDirectory, satellite_count: int) -> Levels:
+    levels = Levels(np.zeros(satellite_count), np.full(satellite_count, np.inf))
+    for satellite, gauge in read_gauges(directory.root, satellite_count).items():
+        levels.times_s[satellite], levels.levels_wh[satellite] = gauge.time_s, gauge.level_wh
+    return levels
+
+
+def _compute_deficits_wh(energy: EnergyModel, bounds: list[Levels], end_s: float) -> FloatArray:
+    """Return by how much the idle load takes each satellite below its reserve until end_s."""
+    sunlight = energy.sunlight[energy.sunlight["start_s"] < end_s]
+    sunlight["end_s"] = np.minimum(sunlight["end_s"], end_s)
+    model = replace(energy, sunlight=sunlight, end_s=end_s)
+    deficits_wh = [model.get_floors(np.minimum(times_s, end_s)) - wh for times_s, wh in bounds]
+    return np.asarray(np.max(deficits_wh, axis=0))
+
+
+def _require_reserves(
+    job: Job, directory: RunDirectory, logged: LoggedEnergy, previous_horizon_s: float
+) -> None:
+    """The satellites have kept the energy for their idle load only for previous_horizon_s."""
+    world, horizon_s = job.world, job.scenario.training.horizon_s
+    energy, bounds = world.energy, [logged.ground_levels]
+    if logged.last_lease is not None:
+        loads = read_loads(directory, Debited, LoadDebited)
+        bounds.append(_apply_loads(energy, energy.initial_wh, 0.0, loads))
+        bounds.append(_read_gauge_levels(directory, world.satellite_count))
+    end_s = min(horizon_s, energy.end_s, world.contacts.end_s)
+    deficits_wh = _compute_deficits_wh(energy, bounds, end_s)
+    if end_s <= previous_horizon_s or deficits_wh.max() <= TOLERANCE_WH:
+        return
+    horizons_s = range(int(previous_horizon_s), int(end_s) + 1)
+    index = bisect.bisect(
+        horizons_s,
+        False,
+        lo=1,
+        key=lambda time_s: bool(_compute_deficits_wh(energy, bounds, time_s).max() > TOLERANCE_WH),
+    )
+    raise InputError(
+        f"training.horizon_s cannot be {horizon_s:g} in this run: after what they have spent, the "
+        f"idle load alone takes {np.count_nonzero(deficits_wh > TOLERANCE_WH)} satellites below "
+        f"energy.reserve_wh, {world.node_names[deficits_wh.argmax()]} by {deficits_wh.max():.4g} "
+        f"Wh. Use at most {max(horizons_s[index - 1], previous_horizon_s):.10g}, or start a new "
+        "run with this horizon."
+    )
+
+
+def _require_budget(directory: RunDirectory, logged: LoggedEnergy, budget_wh: float) -> None:
+    subject = f"training.energy_budget_wh cannot be lowered to {budget_wh:g}"
+    if logged.last_lease is not None and logged.last_lease.holder is not None:
+        raise InputError(
+            f"{subject}: a satellite holds lease {logged.last_lease.number}, which the ground "
+            "granted under the earlier budget. `resume --finish` ends the run."
+        )
+    spent_wh = logged.planned_wh + sum_energy_wh(read_loads(directory, LoadDebited))
+    if budget_wh < spent_wh:
+        raise InputError(
+            f"{subject}: the run's plans already take {spent_wh:.6g} Wh. `resume --finish` ends "
+            "the run."
+        )
+
+
+def require_feasible_limits(
+    job: Job,
+    directory: RunDirectory,
+    host_index: int,
+    previous: dict[str, Any],
+    payloads: Iterable[bytes],
+) -> None:
+    """Raise InputError if the job's horizon or budget, in place of previous, would break P4.
+
+    Host 0 alone decides on the budget: another host may arrive after the job has continued.
+    """
+    training, logged = job.scenario.training, _replay_energy(job.world.energy, payloads)
+    if training.horizon_s > previous["training.horizon_s"]:
+        _require_reserves(job, directory, logged, previous["training.horizon_s"])
+    budget_wh, previous_wh = training.energy_budget_wh, previous["training.energy_budget_wh"]
+    if (
+        host_index == 0
+        and budget_wh is not None
+        and (previous_wh is None or budget_wh < previous_wh)
+    ):
+        _require_budget(directory, logged, budget_wh)
