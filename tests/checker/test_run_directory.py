@@ -139,7 +139,8 @@ def test_live_run_is_refused(directory):
 
 
 @pytest.mark.parametrize(
-    ("change", "verdict"), [(None, "passed"), ("damage", "incomplete"), ("removal", "violated")]
+    ("change", "verdict"),
+    [(None, "passed"), ("journal", "passed"), ("damage", "incomplete"), ("removal", "violated")],
 )
 def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, verdict):
     get_history_path(directory).unlink()
@@ -148,8 +149,10 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
         with closing(HistoryWriter(directory.history / f"host-{host_index}-1.jsonl")) as writer:
             for event in events:
                 writer.record(event)
-    if change == "damage":
+    if change == "journal":  # the checksums still identify every tile
         (directory.get_satellite_directory(12) / "journal-v1").unlink()
+    elif change == "damage":
+        shutil.rmtree(directory.get_satellite_directory(12))
     elif change == "removal":  # by the store itself, which leaves no evidence of damage
         with closing(DirectoryDisk(directory.get_satellite_directory(12))) as disk:
             disk.open_directory()

@@ -21,11 +21,14 @@ from orbital_rebalancer.records.history import (
     Published,
     ReceiptIssued,
     Recovered,
+    SegmentRemoved,
+    SegmentSynced,
     Sent,
     Stored,
     Trained,
 )
 from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.records.tensor_files import build_file_name, decode_tensors, encode_tensors
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
 
@@ -187,28 +190,48 @@ def report_held_tile_lost(run):
 
 
 @expect_code("final-store-incomplete")
-def truncate_journal(run):
-    run.stores[run.find_event(Stored)[1].satellite]["journal-v1"] = b""
+def truncate_received_segment(run):
+    _, stored = run.find_event(Stored)
+    run.stores[stored.satellite][get_segment_name(stored.segment)] = b""
+
+
+@expect_code("receipt-before-sync")
+def remove_segment_syncs(run):
+    run.remove_events(SegmentSynced)
+
+
+@expect_code("stored-other-bytes")
+def store_tiles_after_stale_bytes(run):
+    index, synced = run.find_event(SegmentSynced)
+    run.events[index] = replace(synced, byte_count=synced.byte_count + 1)
+
+
+@expect_code("removed-unreleased-tile")
+def remove_segment_after_a_disk_fault(run):
+    index, stored = run.find_event(Stored)
+    run.events.insert(index + 1, DiskDamaged(stored.satellite, "corrupt_disk"))
+    run.events.insert(index + 2, SegmentRemoved(stored.satellite, stored.segment))
 
 
 @expect_code("final-store-incomplete")
 def corrupt_received_tile(run):
-    files = run.stores[run.find_event(Stored)[1].satellite]
-    data = files["segment-1.tiles"]
-    files["segment-1.tiles"] = bytes([data[0] ^ 1]) + data[1:]
+    _, stored = run.find_event(Stored)
+    files, name = run.stores[stored.satellite], get_segment_name(stored.segment)
+    files[name] = bytes([files[name][0] ^ 1]) + files[name][1:]
 
 
 @expect_code("checksum-sum-mismatch")
 def forge_received_tile(run):
     _, stored = run.find_event(Stored)
     files, size = run.stores[stored.satellite], run.records[0].record_byte_count
-    records = np.frombuffer(bytearray(files["segment-1.tiles"]), np.uint8).reshape(-1, size)
+    name = get_segment_name(stored.segment)
+    records = np.frombuffer(bytearray(files[name]), np.uint8).reshape(-1, size)
     tile_id = np.array([stored.ranges[0][0]])
     checksums = compute_checksums(records, tile_id.repeat(len(records)))
     (row,) = np.flatnonzero(checksums == get_stored_checksums(records))
     records[row, 0] ^= 1
     get_stored_checksums(records)[row] = compute_checksums(records[row : row + 1], tile_id)[0]
-    files["segment-1.tiles"] = records.tobytes()
+    files[name] = records.tobytes()
 
 
 @expect_code("log-malformed")

@@ -115,10 +115,15 @@ def test_error_at_each_operation_keeps_confirmed_state(kind, seed):
     assert error_index > 10
 
 
-def test_staged_tiles_are_not_held_and_are_collected_at_restart(disk):
+def test_staged_tiles_are_not_held_and_are_collected_after_the_commit_of_their_epoch(disk):
     store = open_store(disk)
     assert store.stage_tiles(1, 20, RECORDS[20:30])
-    assert store.held == open_store(disk).held == INITIAL_RANGES
+    restarted = open_store(disk)
+    assert store.held == restarted.held == INITIAL_RANGES
+    restarted.reconcile_ownership([(0, 10), (20, 30)], 0)
+    assert restarted.held == INITIAL_RANGES
+    restarted.reconcile_ownership(INITIAL_RANGES, 1)
+    assert restarted.held == INITIAL_RANGES
     assert disk.list_files() == list(INITIAL_FILES)
 
 
@@ -152,7 +157,7 @@ def test_copy_is_deleted_only_after_the_commit_of_its_epoch(disk):
 
 
 @pytest.mark.parametrize("must_verify", [False, True])
-def test_only_corrupt_and_truncated_tiles_are_dropped(disk, tmp_path, must_verify):
+def test_only_corrupt_and_truncated_tiles_are_set_aside(disk, tmp_path, must_verify):
     damaged = RECORDS[:10].copy()
     damaged[4, 2] ^= 0x80
     (tmp_path / get_segment_name(0)).write_bytes(damaged.tobytes()[:-1])
@@ -210,12 +215,13 @@ def test_open_store_confirms_only_what_a_restart_finds(
     if is_staging:
         assert store.stage_tiles(2, 40, RECORDS[40:45])
     replace_files(tmp_path, old_copy)
+    has_segment = replace_files is overwrite_with_old_copy
     if is_staging:
         store.sync_tiles()
-        assert (20, 30) not in store.held
+        assert ((20, 30) in store.held) == has_segment
     assert store.save_account(account := Account(1, 2, b"", 0.0, 0.0, {}))
     store_tiles(store, 2, (50, 55))
-    assert (20, 30) not in store.held
+    assert ((20, 30) in store.held) == has_segment
     assert (50, 55) in store.held
     restarted = open_store(disk)
     assert (restarted.held, restarted.account) == (store.held, account)

@@ -67,6 +67,7 @@ def check_history(
         satellite: verify_store(
             MemoryFiles(files),
             ownership.initial_ranges[satellite],
+            log.class_offsets,
             log.genesis.record_byte_count,
             ownership.owned[satellite],
         )[0]

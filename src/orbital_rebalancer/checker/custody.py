@@ -11,6 +11,7 @@ from orbital_rebalancer.checker.history import LAST_EPOCH, History
 from orbital_rebalancer.checker.leases import LeaseCheck
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.releases import find_unreleased_copies
+from orbital_rebalancer.checker.segments import SegmentCheck
 from orbital_rebalancer.checker.tile_set import TileSet, count_tiles, find_repeated, format_tiles
 from orbital_rebalancer.records.history import (
     Debited,
@@ -54,6 +55,7 @@ class Custody:
             if ownership.tree.is_ancestor(epoch, self._log.head.base_epoch)
         ]
         self._held = TileSet(ownership.initial_ranges[satellite])
+        self._segments = SegmentCheck(satellite, self._log.genesis.record_byte_count, findings)
         self._receipts: dict[int, TileSet] = defaultdict(TileSet)
         self._epoch = 1
         """The latest epoch known to have begun."""
@@ -84,6 +86,7 @@ class Custody:
                 elif type(event) is LoadDebited:
                     debits.append(event)
                 else:
+                    self._segments.apply_event(event, self._epoch)
                     self._apply_event(event)
         return debits
 

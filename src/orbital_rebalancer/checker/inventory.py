@@ -17,6 +17,7 @@ from orbital_rebalancer.checker.workers import split_satellites
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import HostStarted, Recovered, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.records.upgrade import require_known_version
 
 Stores = dict[int, list[Piece]]
@@ -53,13 +54,19 @@ def start_verification(
 ) -> Iterator[Callable[[], Inventory]]:
     """Verify the stores of satellites in the background. Yield a function that awaits them."""
     initial_ranges = list_initial_ranges(initial_counts)
+    class_offsets = compute_class_offsets(initial_counts).tolist()
     has_other_hosts = len(satellites) < len(initial_counts)
 
     def verify_satellite(satellite: int) -> tuple[list[Piece], DamageEvidence]:
         files = DirectoryFiles(directory.get_satellite_directory(satellite))
         selection = None if owned is None else owned[satellite]
         return verify_store(
-            files, initial_ranges[satellite], record_byte_count, selection, has_other_hosts
+            files,
+            initial_ranges[satellite],
+            class_offsets,
+            record_byte_count,
+            selection,
+            has_other_hosts,
         )
 
     byte_count = int(initial_counts[satellites].sum()) * record_byte_count

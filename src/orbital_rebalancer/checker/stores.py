@@ -1,7 +1,10 @@
 """Reads a satellite's directory and verifies its tiles."""
 
 import os
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -9,6 +12,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges, RecordArray
+from orbital_rebalancer.base.sectors import PROCESS_ERROR_NUMBERS, read_descriptor, read_sectors
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.store import (
@@ -19,8 +23,10 @@ from orbital_rebalancer.records.store import (
     TilesRemoved,
     find_frames,
     get_segment_name,
+    is_store_file,
+    list_segments,
 )
-from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
+from orbital_rebalancer.records.tiles import get_stored_checksums, identify_records
 
 Piece = tuple[int, int, int]
 """(first, stop, sum of the checksums mod 2^64) of intact tiles of one class."""
@@ -39,8 +45,11 @@ class DamageEvidence(NamedTuple):
 class StoreFiles(Protocol):
     """A satellite's files."""
 
-    def read_blocks(self, name: str, block_bytes: int) -> Iterator[bytes]:
-        """Yield a file in blocks, of which only the last may be short. Nothing if it is absent."""
+    def list_sizes(self) -> dict[str, int]:
+        """Return the size of each of the store's own files."""
+
+    def read_into(self, name: str, position: int, buffer: memoryview) -> int:
+        """The ReadFunction of the file name."""
 
 
 class MemoryFiles:
@@ -49,102 +58,143 @@ class MemoryFiles:
     def __init__(self, files: Mapping[str, bytes]) -> None:
         self._files = files
 
-    def read_blocks(self, name: str, block_bytes: int) -> Iterator[bytes]:
-        data = self._files.get(name, b"")
-        return (data[start : start + block_bytes] for start in range(0, len(data), block_bytes))
+    def list_sizes(self) -> dict[str, int]:
+        return {name: len(data) for name, data in self._files.items()}
+
+    def read_into(self, name: str, position: int, buffer: memoryview) -> int:
+        data = self._files[name][position : position + len(buffer)]
+        buffer[: len(data)] = data
+        return len(data)
 
 
 class DirectoryFiles:
-    """Files of a real directory."""
+    """Files of a real directory. What cannot be listed counts as absent, as for its satellite."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = os.fspath(directory)
 
-    def read_blocks(self, name: str, block_bytes: int) -> Iterator[bytes]:
+    def list_sizes(self) -> dict[str, int]:
+        sizes = {}
+        with _suppress_damage():
+            for name in filter(is_store_file, os.listdir(self._directory)):
+                with _suppress_damage(), open(f"{self._directory}/{name}", "rb", 0) as file:
+                    sizes[name] = os.fstat(file.fileno()).st_size
+        return sizes
+
+    def read_into(self, name: str, position: int, buffer: memoryview) -> int:
+        descriptor = os.open(f"{self._directory}/{name}", os.O_RDONLY)
         try:
-            descriptor = os.open(f"{self._directory}/{name}", os.O_RDONLY)
-        except FileNotFoundError:
-            return
-        try:
-            for start in range(0, os.fstat(descriptor).st_size, block_bytes):
-                yield os.pread(descriptor, block_bytes, start)
+            return read_descriptor(descriptor, position, buffer)
         finally:
             os.close(descriptor)
 
 
-def _read_journal(files: StoreFiles) -> tuple[list[JournalRecord], DamageEvidence]:
-    data = b"".join(files.read_blocks(JOURNAL_NAME, _BLOCK_BYTES))
+@contextmanager
+def _suppress_damage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno in PROCESS_ERROR_NUMBERS or isinstance(error, PermissionError):
+            raise
+
+
+def _read_journal(files: StoreFiles, size: int) -> tuple[list[JournalRecord], DamageEvidence]:
+    buffer = bytearray(size)
+    read = partial(files.read_into, JOURNAL_NAME)
+    has_errors = size > 0 and read_sectors(read, 0, memoryview(buffer)).has_errors
+    data = bytes(buffer)
     frames = list(find_frames(data))
     records = [_DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames]
     byte_count = frames[-1][1] if frames else 0
     has_bad_frames = byte_count > sum(stop - first for first, stop in frames)
-    return records, DamageEvidence(byte_count, has_bad_frames)
+    return records, DamageEvidence(byte_count, has_bad_frames or has_errors)
+
+
+def _read_segment(
+    files: StoreFiles, segment: int, byte_count: int, record_byte_count: int
+) -> tuple[IntArray, RecordArray]:
+    """Return each record's tile id, which is -1 if it is corrupt or unreadable, and checksum."""
+    count, step = byte_count // record_byte_count, max(_BLOCK_BYTES // record_byte_count, 1)
+    tile_ids, checksums = np.full(count, -1), np.zeros(count, np.uint64)
+    read = partial(files.read_into, get_segment_name(segment))
+    buffer = np.empty((min(step, count), record_byte_count), np.uint8)
+    for start in range(0, count, step):
+        target = buffer[: count - start].reshape(-1).data
+        result = read_sectors(read, start * record_byte_count, target)
+        records = buffer[: result.byte_count // record_byte_count]
+        rows = slice(start, start + len(records))
+        tile_ids[rows], checksums[rows] = identify_records(records), get_stored_checksums(records)
+    return tile_ids, checksums
+
+
+def _list_extents(records: list[JournalRecord]) -> dict[int, list[tuple[int, int, int]]]:
+    """Return (position, first, stop) of the indexed tiles of each segment that records name."""
+    superseded = TileSet()
+    extents: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
+    for record in reversed(records):
+        if isinstance(record, SegmentAdded):
+            rows, position = extents[record.segment], 0
+            for first, stop in record.ranges:
+                live = superseded.find_absent([(first, stop)])
+                rows += [(position + low - first, low, high) for low, high in live]
+                position += stop - first
+        if isinstance(record, SegmentAdded | TilesRemoved):
+            superseded.add(record.ranges)
+    return extents
+
+
+def _build_pieces(tile_ids: IntArray, checksums: RecordArray, is_first: BoolArray) -> list[Piece]:
+    """Join the consecutive tiles. A piece also begins wherever is_first is set."""
+    starts = np.flatnonzero(is_first | (np.diff(tile_ids, prepend=-2) != 1))
+    stops = tile_ids[starts] + np.diff(starts, append=len(tile_ids))
+    columns = (tile_ids[starts], stops, np.add.reduceat(checksums, starts))
+    return list(zip(*(column.tolist() for column in columns), strict=True))
 
 
 def _expand_ranges(firsts: IntArray, sizes: IntArray) -> IntArray:
     return np.asarray(np.repeat(firsts + sizes - sizes.cumsum(), sizes) + np.arange(sizes.sum()))
 
 
-def _verify_segment(
-    files: StoreFiles, segment: int, tile_ids: IntArray, record_byte_count: int
-) -> tuple[RecordArray, BoolArray]:
-    """Return each record's checksum, and whether it equals the stored one."""
-    checksums, is_intact = np.zeros(len(tile_ids), np.uint64), np.zeros(len(tile_ids), bool)
-    block_bytes, row = max(_BLOCK_BYTES // record_byte_count, 1) * record_byte_count, 0
-    for block in files.read_blocks(get_segment_name(segment), block_bytes):
-        count = min(len(block) // record_byte_count, len(tile_ids) - row)
-        records = np.frombuffer(block, np.uint8, count * record_byte_count)
-        records, rows = records.reshape(count, record_byte_count), slice(row, row + count)
-        checksums[rows] = compute_checksums(records, tile_ids[rows])
-        is_intact[rows] = checksums[rows] == get_stored_checksums(records)
-        row += count
-    return checksums, is_intact
-
-
 def verify_store(
     files: StoreFiles,
     initial_ranges: Ranges,
+    class_offsets: Sequence[int],
     record_byte_count: int,
     owned: TileSet | None,
     splits_received: bool = False,
 ) -> tuple[list[Piece], DamageEvidence]:
-    """Return the indexed tiles that are intact. If owned is given, only those in it.
+    """Return the unreleased tiles that are intact. If owned is given, only those in it.
 
+    These are the indexed tiles, and those of the segments that the journal does not name.
     If splits_received, each received tile is a piece. A class's sum then follows from the pieces
     even if a former owner's retained copies overlap them.
     """
-    records, evidence = _read_journal(files)
-    superseded = TileSet()
-    extents: list[tuple[int, int, int]] = []  # (row among all segments, first, size)
-    segments, row, received_row_count = [], 0, 0
-    for record in reversed([SegmentAdded(0, 0, initial_ranges), *records]):
-        if isinstance(record, SegmentAdded):
-            first_row, extent_count = row, len(extents)
-            for first, stop in record.ranges:
-                live = superseded.find_absent([(first, stop)])
-                for low, high in live if owned is None else owned.find_present(live):
-                    extents.append((row + low - first, low, high - low))
-                row += stop - first
-            if len(extents) == extent_count:
-                row = first_row
-            else:
-                received_row_count = row if record.segment else received_row_count
-                firsts, stops = np.array(record.ranges).T
-                tile_ids = _expand_ranges(firsts, stops - firsts)
-                segments.append(_verify_segment(files, record.segment, tile_ids, record_byte_count))
-        if isinstance(record, SegmentAdded | TilesRemoved):
-            superseded.add(record.ranges)
-    if not extents:
-        return [], evidence
-    checksums, is_intact = (np.concatenate(column) for column in zip(*segments, strict=True))
-    first_rows, firsts, sizes = np.array(extents).T
-    rows, tile_ids = _expand_ranges(first_rows, sizes), _expand_ranges(firsts, sizes)
-    is_intact = is_intact[rows]
-    is_first = np.append(True, is_intact[1:] != is_intact[:-1])
-    is_first[sizes.cumsum() - sizes] = True
-    is_first |= splits_received & (rows < received_row_count)
-    starts = np.flatnonzero(is_first)
-    stops = tile_ids[starts] + np.diff(starts, append=len(rows))
-    columns = (tile_ids[starts], stops, np.add.reduceat(checksums[rows], starts))
-    pieces = list(zip(*(column[is_intact[starts]].tolist() for column in columns), strict=True))
-    return pieces, evidence if is_intact.all() else evidence._replace(has_bad_tiles=True)
+    sizes = files.list_sizes()
+    records, evidence = _read_journal(files, sizes.get(JOURNAL_NAME, 0))
+    extents = _list_extents([SegmentAdded(0, 0, initial_ranges), *records])
+    selection = owned or TileSet([(0, class_offsets[-1])])
+    pieces: list[Piece] = []
+    for segment in [*extents, *(key for key in list_segments(sizes) if key not in extents)]:
+        selected = [
+            (position + low - first, low, high - low)
+            for position, first, stop in extents.get(segment, ())
+            for low, high in selection.find_present([(first, stop)])
+        ]
+        if segment in extents and not selected:
+            continue
+        byte_count = sizes.get(get_segment_name(segment), 0)
+        tile_ids, checksums = _read_segment(files, segment, byte_count, record_byte_count)
+        if selected:
+            positions, firsts, counts = np.array(selected).T
+            rows, expected = _expand_ranges(positions, counts), _expand_ranges(firsts, counts)
+            is_intact = np.append(tile_ids, -1).take(rows, mode="clip") == expected
+            evidence = evidence if is_intact.all() else evidence._replace(has_bad_tiles=True)
+            rows = rows[is_intact]
+        else:
+            unique_ids, rows = np.unique(tile_ids, return_index=True)
+            new = TileSet(piece[:2] for piece in pieces).find_absent(selection.list_ranges())
+            rows = rows[np.ravel(new).searchsorted(unique_ids, "right") % 2 == 1]
+        if len(rows):
+            is_first = np.isin(tile_ids[rows], class_offsets) | (splits_received and segment > 0)
+            pieces += _build_pieces(tile_ids[rows], checksums[rows], is_first)
+    return pieces, evidence

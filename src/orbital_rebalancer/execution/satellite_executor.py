@@ -139,7 +139,7 @@ class SatelliteExecutor:
         self._role = self._role or RoleExecutor(
             self._environment.build_leader_config(),
             self.machine,
-            PartStore(self._store.disk),
+            PartStore(self._store.disk, self._store.record_damage),
             self._environment.admit_effect,
             self.execute_effect,
         )
@@ -189,7 +189,7 @@ class SatelliteExecutor:
             case effects.GetHeldRanges():
                 return store.held
             case effects.LoadClientState():
-                return load_client_state(store.disk, effect.model_version)
+                return load_client_state(store.disk, effect.model_version, store.record_damage)
             case effects.Train():
                 return self._compute_update(effect)
             case effects.SaveAccount():
@@ -227,8 +227,9 @@ class SatelliteExecutor:
 
     def _compute_update(self, effect: effects.Train) -> ClientResult | None:
         disk = self._store.disk
+        client_state = load_client_state(disk, effect.model_version, self._store.record_damage)
         try:
-            result = effect.compute_update(load_client_state(disk, effect.model_version))
+            result = effect.compute_update(client_state)
         except DivergenceError:
             return None
         if result.client_state:

@@ -34,7 +34,9 @@ class Recovered(SatelliteEvent, frozen=True):
     journal_byte_count: int | None = None
     """Less than at an earlier event if the disk was replaced by an older copy."""
     has_bad_tiles: bool = False
-    """Whether tiles of the index were absent or corrupt."""
+    """Whether tiles of the index were absent, unreadable or corrupt, or the journal was damaged."""
+    segments: dict[int, Ranges] = {}
+    """The unreleased tiles of each segment that has just been indexed, even those set aside."""
 
 
 class Debited(SatelliteEvent, frozen=True):
@@ -168,11 +170,27 @@ class Trained(SatelliteEvent, frozen=True):
 
 
 class Stored(SatelliteEvent, frozen=True):
-    """Received tiles were appended and synced."""
+    """Received tiles were appended and synced. segment holds them in the order of ranges."""
 
     epoch: int
     ranges: Ranges
     journal_byte_count: int = 0
+    segment: int | None = None
+
+
+class SegmentSynced(SatelliteEvent, frozen=True):
+    """A segment file and its name were synced. It was then read, and had these intact tiles."""
+
+    segment: int
+    ranges: Ranges
+    """In the order of the file."""
+    byte_count: int
+
+
+class SegmentRemoved(SatelliteEvent, frozen=True):
+    """A segment file is about to be unlinked."""
+
+    segment: int
 
 
 class ReceiptIssued(SatelliteEvent, frozen=True):
@@ -187,12 +205,20 @@ class Deleted(SatelliteEvent, frozen=True):
 
     base_epoch: int
     ranges: Ranges
+    set_aside_ranges: Ranges = []
+    """Further copies, which the store did not hold."""
 
 
 class DiskDamaged(SatelliteEvent, frozen=True):
     """A fault damaged the satellite's directory, or the satellite found it gone or replaced."""
 
     kind: str
+
+
+class FileDamaged(SatelliteEvent, frozen=True):
+    """A file without indexed tiles was corrupt or absent. That explains no loss of tiles."""
+
+    name: str
 
 
 class Elected(HistoryEvent, frozen=True):
@@ -279,6 +305,9 @@ AnyEvent = (
     | ModelEncoded
     | Trained
     | Stored
+    | SegmentSynced
+    | SegmentRemoved
+    | FileDamaged
     | ReceiptIssued
     | Deleted
     | DiskDamaged

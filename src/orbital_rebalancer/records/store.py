@@ -3,14 +3,15 @@
 Segment files hold tile records (records/tiles.py) with no header. Segment 0 holds the initial
 tiles, class by class, and is in the index from the start. The journal is a sequence of frames:
 payload length (u32), CRC-32 of the payload (u32), MessagePack payload. A reader skips invalid
-bytes up to the next valid frame. The records change the index in order.
+bytes up to the next valid frame. The records change the index in order. A segment that no record
+names may still hold unreleased tiles, which their checksums identify.
 """
 
 import math
 import re
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -19,8 +20,18 @@ from orbital_rebalancer.base.arrays import ByteArray, Ranges, RecordArray
 from orbital_rebalancer.records.log import Admission
 
 JOURNAL_NAME = "journal-v1"
+NEW_JOURNAL_NAME = "new-journal"
+"""A journal that is being written, and then replaces JOURNAL_NAME."""
+SELF_TEST_NAME = "self-test"
 CLIENT_STATE_PREFIX = "client-state-"
 PART_PREFIX = "part-"
+SEGMENTS_PER_EPOCH = 1000
+"""From format version 4 on, no tile of a segment arrived after epoch segment // 1000."""
+_SEGMENT_NAME = re.compile(r"segment-(0|[1-9][0-9]{0,17})\.tiles")
+_OTHER_NAME = re.compile(
+    f"{JOURNAL_NAME}|{NEW_JOURNAL_NAME}|{SELF_TEST_NAME}|{CLIENT_STATE_PREFIX}[0-9]+"
+    f"|{PART_PREFIX}(manifests-[0-9]+|[0-9a-f]{{32}})"
+)
 FRAME_HEADER = struct.Struct("<II")
 _PAYLOAD_START = re.compile(rb"(?:[\x81-\x8f]|\xde..)\xa4type", re.DOTALL)
 """Every record is a MessagePack fixmap or map 16 whose first key is "type"."""
@@ -45,6 +56,16 @@ def get_segment_name(segment: int) -> str:
     return f"segment-{segment}.tiles"
 
 
+def list_segments(names: Iterable[str]) -> list[int]:
+    """Return the numbers of the segment files among names, in ascending order."""
+    return sorted(int(match[1]) for name in names if (match := _SEGMENT_NAME.fullmatch(name)))
+
+
+def is_store_file(name: str) -> bool:
+    """Whether a satellite writes files of this name. It leaves all others alone."""
+    return bool(_SEGMENT_NAME.fullmatch(name) or _OTHER_NAME.fullmatch(name))
+
+
 class SegmentAdded(msgspec.Struct, frozen=True, tag="added"):
     """A synced segment that holds ranges, in this order, received in epoch."""
 
@@ -54,7 +75,7 @@ class SegmentAdded(msgspec.Struct, frozen=True, tag="added"):
 
 
 class TilesRemoved(msgspec.Struct, frozen=True, tag="removed"):
-    """Tiles that left the index."""
+    """Tiles that were released. Before format version 4, also those that were damaged."""
 
     ranges: Ranges
 

@@ -16,9 +16,11 @@ from functools import cache
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, ByteArray, IntArray, Ranges, RecordArray
 
 CHECKSUM_BYTES = 8
+_MAX_TILE_COUNT = 2**36
+"""A corrupt record's checksum implies an id below this with a probability of 2**-28."""
 _BLOCK_BYTES = 1 << 16  # bounds the intermediate array
 
 
@@ -66,3 +68,20 @@ def get_stored_checksums(records: ByteArray) -> RecordArray:
 def verify_records(records: ByteArray, tile_ids: IntArray) -> BoolArray:
     """Return which records are intact copies of tile_ids."""
     return np.asarray(compute_checksums(records, tile_ids) == get_stored_checksums(records))
+
+
+def identify_records(records: ByteArray) -> IntArray:
+    """Return the tile id that each record's checksum implies, or -1 if the record is corrupt."""
+    pixel_sums = compute_checksums(records, np.full(len(records), -1))
+    id_key = int(_get_keys(records.shape[1] // CHECKSUM_BYTES)[0][0])
+    factors = (get_stored_checksums(records) - pixel_sums) * np.uint64(pow(id_key, -1, 2**64))
+    return np.where(factors <= _MAX_TILE_COUNT, factors, 0).astype(np.int64) - 1
+
+
+def list_id_runs(tile_ids: IntArray) -> Ranges:
+    """Return the runs of consecutive ids, in the order of tile_ids."""
+    if len(tile_ids) == 0:
+        return []
+    is_first = np.append(True, np.diff(tile_ids) != 1)
+    firsts, stops = tile_ids[is_first], tile_ids[np.roll(is_first, -1)] + 1
+    return list(zip(firsts.tolist(), stops.tolist(), strict=True))

@@ -20,6 +20,7 @@ from orbital_rebalancer.records.history import (
     Debited,
     DiskDamaged,
     FaultInjected,
+    FileDamaged,
     HistoryEvent,
     LoadDebited,
     ParcelSent,
@@ -98,7 +99,7 @@ def count_unscheduled_faults(directory: RunDirectory) -> int:
     fault_count, damaged = 0, set()
     scheduled: set[int] = set()
     journal_byte_counts: dict[int, int] = {}
-    types = (UnscheduledFault, FaultInjected, DiskDamaged, Recovered, Stored)
+    types = (UnscheduledFault, FaultInjected, DiskDamaged, FileDamaged, Recovered, Stored)
     events = _find_events(directory, "host-*.jsonl", *types)
     for event in chain(events, read_inventories(directory).list_recoveries()):
         match event:
@@ -106,7 +107,7 @@ def count_unscheduled_faults(directory: RunDirectory) -> int:
                 fault_count += 1
             case FaultInjected() if "disk" in event.kind:
                 scheduled.update(event.targets)
-            case DiskDamaged() | Recovered(has_bad_tiles=True):
+            case DiskDamaged() | FileDamaged() | Recovered(has_bad_tiles=True):
                 damaged.add(event.satellite)
             case Recovered() | Stored() if event.journal_byte_count is not None:
                 if event.journal_byte_count < journal_byte_counts.get(event.satellite, 0):

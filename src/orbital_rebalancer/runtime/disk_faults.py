@@ -10,12 +10,14 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
     PART_PREFIX,
     find_frames,
     get_segment_name,
+    is_store_file,
 )
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
@@ -37,19 +39,27 @@ _TYPE_DECODER = msgspec.msgpack.Decoder(_RecordType)
 _ACCOUNT_DECODER = msgspec.msgpack.Decoder(_AccountDebits)
 
 
+def _list_store_files(directory: Path) -> list[Path]:
+    return sorted(path for path in directory.iterdir() if is_store_file(path.name))
+
+
 def copy_directory(directory: Path, destination: Path) -> None:
-    """Copy directory as it is now. The initial segment never changes, so it is linked."""
+    """Durably copy a store as it is now. The initial segment never changes, so it is linked."""
     temporary_directory = destination.with_name("partial-copy")
-    for path in destination, temporary_directory:
-        shutil.rmtree(path, ignore_errors=True)
+    shutil.rmtree(temporary_directory, ignore_errors=True)
     temporary_directory.mkdir(parents=True)
-    for path in directory.iterdir():
+    for path in _list_store_files(directory):
         try:
             copy_file = os.link if path.name == get_segment_name(0) else shutil.copyfile
             copy_file(path, temporary_directory / path.name)
         except FileNotFoundError:
             continue  # the running satellite has just deleted it
+        sync_path(temporary_directory / path.name)
+    sync_path(temporary_directory)
+    shutil.rmtree(destination, ignore_errors=True)
     temporary_directory.rename(destination)
+    for path in destination.parents[:2]:  # the parent may be new too
+        sync_path(path)
 
 
 def copy_or_restore_directory(directory: Path, backup: Path) -> None:
@@ -57,18 +67,29 @@ def copy_or_restore_directory(directory: Path, backup: Path) -> None:
     copy_directory(*((backup, directory) if backup.exists() else (directory, backup)))
 
 
+def remove_copy(copy: Path) -> None:
+    """Durably remove a copy of a store, without ever leaving a part of it under its name."""
+    removed_directory = copy.with_name("removed-copy")
+    shutil.rmtree(removed_directory, ignore_errors=True)
+    copy.rename(removed_directory)
+    sync_path(copy.parent)
+    shutil.rmtree(removed_directory)
+
+
 def replace_directory(directory: Path, old_copy: Path | None) -> None:
-    """Replace directory with old_copy, or if that is None with an empty one."""
-    shutil.rmtree(directory)
+    """Durably replace directory with old_copy, or if that is None with an empty one."""
+    shutil.rmtree(directory, ignore_errors=not directory.exists())
     if old_copy is None:
         directory.mkdir()
     else:
         old_copy.rename(directory)
+        sync_path(old_copy.parent)
+    sync_path(directory.parent)
 
 
 def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) -> None:
     """Invert bytes of each file. The order in which tiles arrived does not affect which are hit."""
-    for path in sorted(directory.iterdir()):
+    for path in _list_store_files(directory):
         data = np.fromfile(path, np.uint8)
         is_journal = path.name == JOURNAL_NAME
         groups = _group_frames(data) if is_journal else [_list_tiles(data, record_byte_count)]
@@ -83,8 +104,9 @@ def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) ->
             )
             firsts, stops = np.concatenate([records[index] for index in np.unique(indices)]).T
             data[rng.integers(firsts, stops)] ^= 0xFF
-        path.unlink()  # never write through a hard link into the cache
-        data.tofile(path)
+        with replace_file(path) as temporary_path:  # a hard link may lead into the cache
+            data.tofile(temporary_path)
+    sync_path(directory)
 
 
 def _list_tiles(segment: ByteArray, record_byte_count: int) -> list[Ranges]:

@@ -14,12 +14,21 @@ from orbital_rebalancer.records.history import (
     DiskDamaged,
     HistoryEvent,
     LoadDebited,
+    SegmentRemoved,
     Stepped,
     StepRepeated,
 )
 
 _ENCODER = msgspec.json.Encoder()
-_UNBUFFERED_EVENTS = (Deleted, DiskDamaged, LoadDebited, BundleReceived, StepRepeated, Stepped)
+_UNBUFFERED_EVENTS = (
+    Deleted,
+    SegmentRemoved,
+    DiskDamaged,
+    LoadDebited,
+    BundleReceived,
+    StepRepeated,
+    Stepped,
+)
 """These precede a change of the disk, which outlives the process without any message."""
 
 SYNC_INTERVAL_S = 0.25

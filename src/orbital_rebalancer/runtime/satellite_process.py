@@ -67,6 +67,7 @@ class SatelliteProcess:
         self._progress = SatelliteProgress(host.counters, satellite)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
+        self._has_reported_fault = False
         self._disk, self._store = self._recover_store(is_fresh)
         contacts = os.open(host.directory.contacts, os.O_RDONLY)
         config = job.build_satellite_config(
@@ -103,7 +104,11 @@ class SatelliteProcess:
         directory = self._host.directory.get_satellite_directory(satellite)
         if not directory.exists():
             self._history.write(DiskDamaged(satellite, "replaced"))
-        disk, record_byte_count = DirectoryDisk(directory), job.dataset.spec.record_byte_count
+        disk = DirectoryDisk(
+            directory,
+            lambda name, error: self._report_fault(f"{directory / name}: {error.strerror}"),
+        )
+        record_byte_count = job.dataset.spec.record_byte_count
         store = TileStore(
             disk, satellite, record_byte_count, self.record_event, reports_damage=True
         )
@@ -111,12 +116,24 @@ class SatelliteProcess:
             store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)
         except OSError as error:
             name = self._host.get_endpoint_name(satellite)
-            self._history.record(UnscheduledFault(name, f"cannot open its store: {error}"))
+            if not self._has_reported_fault:
+                self._record_fault(f"cannot open its store: {error}")
             print(
                 f"{name} refuses plans until its store opens: {error}", file=sys.stderr, flush=True
             )
         self._history.flush()
         return disk, store
+
+    def _record_fault(self, cause: str) -> None:
+        self._has_reported_fault = True
+        self._history.write(UnscheduledFault(self._host.get_endpoint_name(self._satellite), cause))
+
+    def _report_fault(self, cause: str) -> None:
+        """Count and print the first error of the disk, since a failing one repeats it."""
+        if not self._has_reported_fault:
+            self._record_fault(cause)
+            name = self._host.get_endpoint_name(self._satellite)
+            print(f"{name} had a disk error: {cause}", file=sys.stderr, flush=True)
 
     def serve_events(self) -> None:
         """Process events until the process is killed."""

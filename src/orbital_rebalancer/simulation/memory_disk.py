@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
+from orbital_rebalancer.base.sectors import SECTOR_BYTES
+
 
 @dataclass
 class MemoryFile:
@@ -14,6 +16,8 @@ class MemoryFile:
     synced: bytes = b""
     unwritten: list[range] = field(default_factory=list)
     """Offsets of failed syncs. As on Linux, they stay readable, and no later sync writes them."""
+    bad_sectors: set[int] = field(default_factory=set)
+    """Indices of the sectors that can be neither read nor appended to."""
 
 
 class MemoryDisk:
@@ -21,6 +25,8 @@ class MemoryDisk:
 
     on_operation runs before and after each change, and may crash the node. draw_fault returns
     whether this call fails with "short_write", "sync_error", "read_error" or "bit_rot".
+    on_read_failure runs when a read meets a bad sector or an outage, and on_removal before the
+    removal of a file.
     """
 
     def __init__(
@@ -28,7 +34,13 @@ class MemoryDisk:
         rng: Random,
         on_operation: Callable[[], None] = lambda: None,
         draw_fault: Callable[[str], bool] = lambda kind: False,
+        on_read_failure: Callable[[], None] = lambda: None,
+        on_removal: Callable[[str], None] = lambda name: None,
     ) -> None:
+        self._on_read_failure = on_read_failure
+        self._on_removal = on_removal
+        self.has_read_outage = False
+        """While this is set, every read fails."""
         self._rng = rng
         self._on_operation = on_operation
         self._files: dict[str, MemoryFile] = {}
@@ -50,11 +62,22 @@ class MemoryDisk:
     def list_files(self) -> list[str]:
         return list(self._files)
 
+    def get_size(self, name: str) -> int:
+        return len(self._get_file(name).data)
+
+    def _require_readable(self, name: str, first: int, stop: int) -> None:
+        sectors = range(first // SECTOR_BYTES, -(-stop // SECTOR_BYTES))
+        if self.has_read_outage or any(map(sectors.__contains__, self._files[name].bad_sectors)):
+            self._on_read_failure()
+            raise OSError(errno.EIO, "simulated unreadable sector", name)
+
     def read_file(self, name: str) -> bytes:
+        self._require_readable(name, 0, self.get_size(name))
         return bytes(self._get_file(name).data)
 
     def read_into(self, name: str, position: int, buffer: memoryview) -> int:
         file = self._get_file(name)
+        self._require_readable(name, position, position + len(buffer))
         if self._draw_fault("read_error"):
             raise OSError(errno.EIO, "simulated read error", name)
         stop = min(position + len(buffer), len(file.synced))
@@ -68,6 +91,8 @@ class MemoryDisk:
     def append(self, name: str, data: bytes | memoryview) -> None:
         self._on_operation()
         file = self._files.setdefault(name, MemoryFile())
+        if len(file.data) // SECTOR_BYTES in file.bad_sectors:
+            raise OSError(errno.EIO, "simulated unwritable sector", name)
         if self._draw_fault("short_write"):
             file.data += data[: self._rng.randrange(len(data))]
             raise OSError(errno.ENOSPC, "simulated full disk", name)
@@ -82,7 +107,15 @@ class MemoryDisk:
 
     def remove(self, name: str) -> None:
         self._on_operation()
+        self._on_removal(name)
         del self._files[name]
+
+    def rename(self, name: str, new_name: str) -> None:
+        self._on_operation()
+        if self._is_replaced:
+            raise OSError(errno.ESTALE, "simulated replaced directory", new_name)
+        self._files[new_name] = self._files.pop(name)
+        self._on_operation()
 
     def sync_file(self, name: str) -> None:
         file = self._files.setdefault(name, MemoryFile())
@@ -103,7 +136,7 @@ class MemoryDisk:
 
     def lose_power(self) -> None:
         """Keep each unsynced name change or not, and a possibly torn prefix of unsynced data."""
-        rng, survivors = self._rng, {}
+        rng, survivors, bad_sectors = self._rng, {}, {}
         for name in sorted(self._files.keys() | self._synced_names.keys()):
             file = rng.choice([self._files.get(name), self._synced_names.get(name)])
             if file is None:
@@ -112,8 +145,10 @@ class MemoryDisk:
             kept = bytes(tail[: rng.choice([0, len(tail), rng.randint(0, len(tail))])])
             if kept and rng.random() < 0.3:
                 kept = kept[: rng.randrange(len(kept))].ljust(len(kept), b"\0")
-            survivors[name] = file.synced + kept
+            survivors[name], bad_sectors[name] = file.synced + kept, file.bad_sectors
         self.replace_files(survivors)
+        for name, file in self._files.items():
+            file.bad_sectors = bad_sectors[name]
 
     def copy_files(self) -> dict[str, bytes]:
         """Return the present contents."""
@@ -131,3 +166,20 @@ class MemoryDisk:
         for data in filter(None, contents.values()):
             data[self._rng.randrange(len(data))] ^= 0xFF
         self.replace_files({name: bytes(data) for name, data in contents.items()})
+
+    def add_bad_sector(self, name: str, position: int) -> None:
+        """Make the sector that holds position fail for as long as the file exists."""
+        self._files[name].bad_sectors.add(position // SECTOR_BYTES)
+
+    def cut_file(self, name: str, size: int) -> None:
+        """Durably shorten a file without the store's knowledge."""
+        file, self._is_replaced = self._files[name], True
+        del file.data[size:]
+        file.synced = file.synced[:size]
+        file.unwritten = [range(extent.start, min(extent.stop, size)) for extent in file.unwritten]
+
+    def flip_bit(self, name: str, position: int) -> None:
+        """Durably change a byte without the store's knowledge."""
+        file = self._files[name]
+        file.data[position] ^= 1
+        file.synced = bytes(file.data[: len(file.synced)])

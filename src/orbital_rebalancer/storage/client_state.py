@@ -7,6 +7,7 @@ or that committed no version, leaves no trace. A lost or damaged state is empty.
 
 import contextlib
 import zlib
+from collections.abc import Callable
 
 from orbital_rebalancer.records.store import CLIENT_STATE_PREFIX
 from orbital_rebalancer.records.tensor_files import NamedTensors, decode_tensors, encode_tensors
@@ -27,13 +28,19 @@ def _compute_crc(payload: bytes) -> bytes:
     return zlib.crc32(payload).to_bytes(4, "little")
 
 
-def load_client_state(disk: Disk, model_version: int) -> NamedTensors:
-    """Return the state for the round that starts from model_version."""
+def load_client_state(
+    disk: Disk, model_version: int, record_damage: Callable[[str], None] = lambda name: None
+) -> NamedTensors:
+    """Return the state for the round that starts from model_version.
+
+    record_damage receives the name of the file if that is corrupt.
+    """
     with contextlib.suppress(OSError):
         if name := _list_state_files(disk, model_version)[1]:
             data = disk.read_file(name)
             if data[:4] == _compute_crc(payload := data[4:]) and payload:
                 return decode_tensors(payload)
+            record_damage(name)
     return {}
 
 

@@ -2,11 +2,15 @@
 
 import errno
 import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.sectors import read_descriptor
+from orbital_rebalancer.records.store import is_store_file
 
 
 class Disk(Protocol):
@@ -19,7 +23,10 @@ class Disk(Protocol):
         """Whether a restart would not find the files as this object has left them."""
 
     def list_files(self) -> list[str]:
-        """Return the file names."""
+        """Return the names of the store's own files."""
+
+    def get_size(self, name: str) -> int:
+        """Return a file's size in bytes."""
 
     def read_file(self, name: str) -> bytes:
         """Return a whole file."""
@@ -36,6 +43,9 @@ class Disk(Protocol):
     def remove(self, name: str) -> None:
         """Delete a file."""
 
+    def rename(self, name: str, new_name: str) -> None:
+        """Atomically replace the file new_name, if there is one."""
+
     def sync_file(self, name: str) -> None:
         """Make a file's contents durable."""
 
@@ -44,12 +54,17 @@ class Disk(Protocol):
 
 
 class DirectoryDisk:
-    """The Disk of a real directory."""
+    """The Disk of a real directory. report_error receives each error of the file system."""
 
     MAX_OPEN_FILE_COUNT = 64
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        report_error: Callable[[str, OSError], None] = lambda name, error: None,
+    ) -> None:
         self._path = directory
+        self._report_error = report_error
         self._directory = -1
         self._descriptors: dict[tuple[str, int], int] = {}
         self._files: dict[str, tuple[int, int]] = {}
@@ -74,6 +89,25 @@ class DirectoryDisk:
         except OSError:
             return True
 
+    @contextmanager
+    def _report_errors(self, name: str) -> Iterator[None]:
+        """An absent file is the result of a replaced directory, which the store reports."""
+        try:
+            yield
+        except OSError as error:
+            if not isinstance(error, FileNotFoundError):
+                self._report_error(name, error)
+            raise
+
+    def _require_unchanged(self, name: str) -> None:
+        """Setting the size or the inode of name would hide a copy that overwrote the file."""
+        if self.is_replaced():
+            raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), name)
+
+    def _close_file(self, name: str) -> None:
+        for key in [key for key in self._descriptors if key[0] == name]:
+            os.close(self._descriptors.pop(key))
+
     def _identify_file(self, name: str) -> tuple[int, int]:
         status = os.stat(name, dir_fd=self._directory, follow_symlinks=False)
         return status.st_ino, status.st_size
@@ -84,27 +118,28 @@ class DirectoryDisk:
                 os.close(self._descriptors.pop(next(iter(self._descriptors))))
             self._descriptors[name, flags] = os.open(name, flags, 0o644, dir_fd=self._directory)
             if name not in self._files:
-                self._files[name] = (os.fstat(self._descriptors[name, flags]).st_ino, 0)
+                status = os.fstat(self._descriptors[name, flags])
+                self._files[name] = (status.st_ino, 0 if flags & os.O_CREAT else status.st_size)
         return self._descriptors[name, flags]
 
     def _open_for_append(self, name: str) -> int:
         return self._open_descriptor(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
     def list_files(self) -> list[str]:
-        return os.listdir(self._directory)
+        with self._report_errors(""):
+            return list(filter(is_store_file, os.listdir(self._directory)))
+
+    def get_size(self, name: str) -> int:
+        with self._report_errors(name):
+            return os.fstat(self._open_descriptor(name, os.O_RDONLY)).st_size
 
     def read_file(self, name: str) -> bytes:
-        buffer = memoryview(bytearray(os.fstat(self._open_descriptor(name, os.O_RDONLY)).st_size))
+        buffer = memoryview(bytearray(self.get_size(name)))
         return bytes(buffer[: self.read_into(name, 0, buffer)])
 
     def read_into(self, name: str, position: int, buffer: memoryview) -> int:
-        descriptor, buffer = self._open_descriptor(name, os.O_RDONLY), buffer.cast("B")
-        total = 0  # One system call transfers less than 2 GiB.
-        while total < len(buffer) and (
-            count := os.preadv(descriptor, [buffer[total:]], position + total)
-        ):
-            total += count
-        return total
+        with self._report_errors(name):
+            return read_descriptor(self._open_descriptor(name, os.O_RDONLY), position, buffer)
 
     def append(self, name: str, data: bytes | memoryview) -> None:
         if self.is_full:
@@ -118,6 +153,7 @@ class DirectoryDisk:
                 raise InputError(
                     f"{self._path / name}: {error.strerror}. Free some space, then resume the run."
                 ) from error
+            self._report_error(name, error)
             raise
 
     def _append_all(self, name: str, data: bytes | memoryview) -> None:
@@ -129,22 +165,32 @@ class DirectoryDisk:
             remaining = remaining[byte_count:]
 
     def truncate(self, name: str, size: int) -> None:
-        if self.is_replaced():  # setting the size would hide a copy that overwrote the file
-            raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), name)
-        os.ftruncate(self._open_for_append(name), size)
+        self._require_unchanged(name)
+        with self._report_errors(name):
+            os.ftruncate(self._open_for_append(name), size)
         self._files[name] = (self._files[name][0], size)
 
     def remove(self, name: str) -> None:
-        for key in [key for key in self._descriptors if key[0] == name]:
-            os.close(self._descriptors.pop(key))
-        os.unlink(name, dir_fd=self._directory)
+        self._close_file(name)
+        with self._report_errors(name):
+            os.unlink(name, dir_fd=self._directory)
         self._files.pop(name, None)
 
+    def rename(self, name: str, new_name: str) -> None:
+        self._require_unchanged(new_name)
+        self._close_file(name)
+        self._close_file(new_name)
+        with self._report_errors(new_name):
+            os.rename(name, new_name, src_dir_fd=self._directory, dst_dir_fd=self._directory)
+        self._files[new_name] = self._files.pop(name)
+
     def sync_file(self, name: str) -> None:
-        os.fdatasync(self._open_for_append(name))
+        with self._report_errors(name):
+            os.fdatasync(self._open_for_append(name))
 
     def sync_directory(self) -> None:
-        os.fsync(self._directory)
+        with self._report_errors(""):
+            os.fsync(self._directory)
 
     def close(self) -> None:
         """Close every descriptor."""

@@ -1,15 +1,29 @@
 """A satellite's append-only journal. records/store.py gives the format."""
 
 import contextlib
+import errno
 import zlib
+from functools import partial
 
 import msgspec
 
+from orbital_rebalancer.base.sectors import read_sectors
 from orbital_rebalancer.records.codec import build_decoder, encode
-from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, JournalRecord, find_frames
+from orbital_rebalancer.records.store import (
+    FRAME_HEADER,
+    JOURNAL_NAME,
+    NEW_JOURNAL_NAME,
+    JournalRecord,
+    find_frames,
+)
 from orbital_rebalancer.storage.disk import Disk
 
 _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
+
+
+def _build_frame(record: JournalRecord) -> bytes:
+    payload = encode(record)
+    return FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
 
 
 class Journal:
@@ -20,8 +34,14 @@ class Journal:
         self._size = self._synced_size = 0
         self._has_torn_tail = False
         self._is_name_durable = False
-        self.damaged_byte_count = 0
+        self._damaged_byte_count = 0
         """The bytes before the last frame that are known to belong to no valid frame."""
+        self.needs_rewrite = False
+        """The file has lost records that are in memory, or has a sector that fails."""
+
+    @property
+    def has_damage(self) -> bool:
+        return self.needs_rewrite or self._damaged_byte_count > 0
 
     @property
     def synced_byte_count(self) -> int:
@@ -31,26 +51,45 @@ class Journal:
         """Return the valid records, which are durable afterwards. Call this first."""
         if JOURNAL_NAME not in self._disk.list_files():
             return []
-        data = self._disk.read_file(JOURNAL_NAME)
+        data = self._read_frames(self._disk.get_size(JOURNAL_NAME))
         frames = list(find_frames(data))
         records = [
             _DECODER.decode(data[first + FRAME_HEADER.size : stop]) for first, stop in frames
         ]
         self._size = frames[-1][1] if frames else 0
-        self.damaged_byte_count = self._size - sum(stop - first for first, stop in frames)
+        self._damaged_byte_count = self._size - sum(stop - first for first, stop in frames)
         self._has_torn_tail = self._size < len(data)
         self._sync_journal()  # the previous process may have died between its write and its sync
         self._synced_size = self._size
         return records
 
-    def detect_new_damage(self) -> bool:
-        """Read the synced frames again, and return whether one has become invalid."""
-        if not self._synced_size:
-            return False
-        frames = find_frames(self._disk.read_file(JOURNAL_NAME)[: self._synced_size])
-        previous_count = self.damaged_byte_count
-        self.damaged_byte_count = self._synced_size - sum(stop - first for first, stop in frames)
-        return self.damaged_byte_count > previous_count
+    def _read_frames(self, byte_count: int) -> bytes:
+        """An unreadable sector hides only the frames that it touches."""
+        data = bytearray(byte_count)
+        read = partial(self._disk.read_into, JOURNAL_NAME)
+        self.needs_rewrite |= read_sectors(read, 0, memoryview(data)).has_errors
+        return bytes(data)
+
+    def detect_new_damage(self) -> None:
+        """Read the synced frames again, and set needs_rewrite if one has become invalid."""
+        if self._synced_size:
+            frames = find_frames(self._read_frames(self._synced_size))
+            valid_byte_count = sum(stop - first for first, stop in frames)
+            self.needs_rewrite |= self._synced_size - valid_byte_count > self._damaged_byte_count
+
+    def rewrite(self, *records: JournalRecord) -> None:
+        """Atomically replace the journal with records. After an OSError, needs_rewrite is set."""
+        disk, data = self._disk, b"".join(map(_build_frame, records))
+        self.needs_rewrite = True
+        if NEW_JOURNAL_NAME in disk.list_files():
+            disk.remove(NEW_JOURNAL_NAME)
+        disk.append(NEW_JOURNAL_NAME, data)
+        disk.sync_file(NEW_JOURNAL_NAME)
+        disk.rename(NEW_JOURNAL_NAME, JOURNAL_NAME)
+        disk.sync_directory()
+        self._size = self._synced_size = len(data)
+        self._damaged_byte_count, self._has_torn_tail = 0, False
+        self._is_name_durable, self.needs_rewrite = True, False
 
     def append(self, *records: JournalRecord, must_sync: bool) -> None:
         """Append records. An OSError loses them, and a failed sync all unsynced records."""
@@ -58,7 +97,8 @@ class Journal:
         try:
             for record in records:
                 self._append_frame(record, must_sync and record is records[-1])
-        except OSError:
+        except OSError as error:
+            self.needs_rewrite |= error.errno == errno.EIO  # the last sector may fail for good
             if self._disk.is_replaced():  # the old offsets say nothing about this file
                 self._size = self._synced_size = 0
             self._size, self._has_torn_tail = min(self._size, previous_size), True
@@ -70,8 +110,7 @@ class Journal:
         if self._has_torn_tail:
             self._disk.truncate(JOURNAL_NAME, self._size)
             self._sync_journal()
-        payload = encode(record)
-        frame = FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
+        frame = _build_frame(record)
         self._disk.append(JOURNAL_NAME, frame)
         self._size, self._has_torn_tail = self._size + len(frame), False
         if must_sync:

@@ -6,6 +6,7 @@ are appended to a numbered file, each after its length and XXH3-64. The last int
 
 import contextlib
 import struct
+from collections.abc import Callable
 
 import msgspec
 from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
@@ -28,22 +29,38 @@ def _list_manifest_files(names: list[str]) -> list[str]:
     return sorted(name for name in names if name.startswith(_MANIFEST_PREFIX))
 
 
-def _find_last_manifest(data: bytes) -> bytes | None:
+def _is_truncated(payload: bytes) -> bool:
+    """Whether payload is the start of a manifest, rather than one with a corrupt length."""
+    try:
+        _MANIFEST_DECODER.decode(payload)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        return "truncated" in str(error)
+    return False
+
+
+def _find_last_manifest(data: bytes) -> tuple[bytes | None, bool]:
+    """Also return whether a corrupt frame follows it. An interrupted append leaves none."""
     manifest, position = None, _HEADER.size
     while position <= len(data):
         byte_count, digest = _HEADER.unpack_from(data, position - _HEADER.size)
         payload = data[position : position + byte_count]
         if xxh3_64_intdigest(payload) != digest:
-            break
+            return manifest, len(payload) == byte_count or not _is_truncated(payload)
         manifest, position = payload, position + byte_count + _HEADER.size
-    return manifest
+    return manifest, False
 
 
 class PartStore:
-    """Everything in it can be sent or computed again, so damaged contents count as empty."""
+    """Everything in it can be sent or computed again, so damaged contents count as empty.
 
-    def __init__(self, disk: Disk) -> None:
+    record_damage receives the name of each file that is corrupt or absent.
+    """
+
+    def __init__(
+        self, disk: Disk, record_damage: Callable[[str], None] = lambda name: None
+    ) -> None:
         self._disk = disk
+        self._record_damage = record_damage
         self._files: dict[str, tuple[bytes, str]] = {}
         """By part, the bytes and the name of each synced file."""
         self._manifest_file: tuple[str, int] | None = None
@@ -53,14 +70,20 @@ class PartStore:
         self._files, self._manifest_file = {}, None
         with contextlib.suppress(OSError):
             for name in reversed(_list_manifest_files(self._disk.list_files())):
-                if manifest := _find_last_manifest(self._disk.read_file(name)):
+                manifest, is_corrupt = _find_last_manifest(self._disk.read_file(name))
+                if is_corrupt:
+                    self._record_damage(name)
+                if manifest:
                     return self._read_parts(*_MANIFEST_DECODER.decode(manifest))
         return {}
 
     def _read_parts(self, parts: dict[str, bytes], names: dict[str, str]) -> dict[str, bytes]:
-        files = {key: (self._disk.read_file(name), name) for key, name in names.items()}
-        if any(_build_file_name(data) != name for data, name in files.values()):
-            return {}
+        files, existing = {}, self._disk.list_files()
+        for key, name in names.items():
+            if name not in existing or _build_file_name(data := self._disk.read_file(name)) != name:
+                self._record_damage(name)
+                return {}
+            files[key] = data, name
         self._files = files
         return parts | {key: data for key, (data, _) in files.items()}
 

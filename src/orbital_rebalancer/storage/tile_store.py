@@ -1,27 +1,32 @@
 """A satellite's durable state: tile segments, their index, and the account."""
 
 import contextlib
-import errno
 import math
-from bisect import bisect_left
 from collections.abc import Callable
-from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import ByteArray, Ranges
+from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
 from orbital_rebalancer.base.ranges import (
+    contains_tiles,
     count_tiles,
+    intersect_ranges,
     list_tile_ids,
     merge_ranges,
     subtract_ranges,
 )
 from orbital_rebalancer.base.scratch import allocate_transient
-from orbital_rebalancer.records.history import Deleted, DiskDamaged, HistoryEvent, Recovered, Stored
+from orbital_rebalancer.records.history import (
+    Deleted,
+    DiskDamaged,
+    FileDamaged,
+    HistoryEvent,
+    Recovered,
+    Stored,
+)
 from orbital_rebalancer.records.store import (
-    CLIENT_STATE_PREFIX,
-    JOURNAL_NAME,
-    PART_PREFIX,
+    SEGMENTS_PER_EPOCH,
+    SELF_TEST_NAME,
     Account,
     JournalRecord,
     SegmentAdded,
@@ -29,31 +34,22 @@ from orbital_rebalancer.records.store import (
     TransferBuffer,
     get_segment_name,
 )
-from orbital_rebalancer.records.tiles import verify_records
+from orbital_rebalancer.records.tiles import list_id_runs, verify_records
 from orbital_rebalancer.storage.disk import Disk
 from orbital_rebalancer.storage.journal import Journal
+from orbital_rebalancer.storage.segment_files import SegmentFiles
+from orbital_rebalancer.storage.tile_index import TileIndex
 
-_SCRUB_BYTES = 2**18
-_TEST_FILE_NAME = "self-test"
 _JOURNAL_SCRUB_GROWTH = 1.5
 """The journal is read again whenever it has grown by this factor, so the total cost is linear."""
-_READ_ATTEMPT_COUNT = 3
-_RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-"""These errors say nothing about the file, so no tile is dropped for them."""
-
-
-class Extent(NamedTuple):
-    """Tiles [first, stop), from record position of segment on, which arrived in epoch."""
-
-    first: int
-    stop: int
-    segment: int
-    position: int
-    epoch: int
 
 
 class TileStore:
     """Holds at most one copy of a tile. A segment is immutable once it is synced.
+
+    Only reconcile_ownership releases tiles, and a segment is removed only if each of its tiles is
+    released or has a newer synced copy. A tile that cannot be read or verified is set aside: it
+    stays in the index and on the disk, and is held again once it verifies.
 
     If reports_damage, Recovered events carry the evidence of unrecorded disk faults. The
     simulator records all of its faults, and there the evidence would excuse a missing sync.
@@ -69,68 +65,80 @@ class TileStore:
     ) -> None:
         self.disk = disk
         self._journal = Journal(disk)
+        self._files = SegmentFiles(disk, satellite, record_byte_count, record_event)
         self._satellite = satellite
         self._record_byte_count = record_byte_count
         self._record_event = record_event
         self._reports_damage = reports_damage
         self._initial_ranges: Ranges = []
         self._is_open = False
-        self._extents: list[Extent] = []
-        self._segments: dict[int, SegmentAdded] = {}
-        """The records of the segments that are in use, in the order of the journal."""
+        self._index = TileIndex([])
         self._scrubbed_byte_count = 0
-        self._next_segment = 1
         self._staged: SegmentAdded | None = None
+        self._reindexed: dict[int, Ranges] = {}
+        """By segment that stays for its unidentified records, the tiles that were found in it."""
         self.held: Ranges = []
-        """The tiles that are durable and not known to be corrupt."""
+        """The indexed tiles that are not set aside."""
         self.account: Account | None = None
         self.transfer_buffer = TransferBuffer()
 
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
-        """Rebuild the index and collect staged files. If must_verify, read every tile."""
+        """Rebuild the index. If must_verify, read every tile."""
         self._initial_ranges, self._is_open, self._staged = initial_ranges, False, None
-        self._set_extents([])
-        try:
-            self._rebuild_index(must_verify)
-        except OSError:
-            self._set_extents([])
-            raise
+        self.held, self._reindexed = [], {}
+        self._rebuild_index()
+        indexed = self._index.ranges
+        self.held = self._find_intact(indexed) if must_verify else indexed
         self._is_open = True
+        has_damage = self.held != indexed or self._journal.has_damage
+        self._record_recovery(has_damage, self._index.group_ranges())
+        self._repair_journal()
+        self._remove_released_segments()
 
-    def _rebuild_index(self, must_verify: bool) -> None:
+    def _rebuild_index(self) -> None:
+        """Replay the journal. If it has lost segments that this process knows, add those."""
         self.disk.open_directory()
-        self._journal = Journal(self.disk)
-        self.transfer_buffer, self._segments = TransferBuffer(), {}
-        self._add_segment(SegmentAdded(0, 0, self._initial_ranges))
-        for record in self._journal.recover():
+        journal, index, buffer = (
+            Journal(self.disk),
+            TileIndex(self._initial_ranges),
+            TransferBuffer(),
+        )
+        account = self.account
+        for record in journal.recover():
             if isinstance(record, Account):
-                self.account = record
+                account = record
             elif isinstance(record, TransferBuffer):
-                self.transfer_buffer = record
+                buffer = record
             elif isinstance(record, SegmentAdded):
-                self._add_segment(record)
+                index.add_segment(record)
             else:
-                self._remove_from_index(record.ranges)
-        self._remove_unused_files()
-        indexed = self.held
-        if must_verify:
-            names = set(self.disk.list_files())
-            absent = [
-                extent[:2]
-                for extent in self._extents
-                if get_segment_name(extent.segment) not in names
-            ]
-            self._remove_tiles(merge_ranges(absent))
-            step = max(_SCRUB_BYTES // self._record_byte_count, 1)
-            for first, stop in self.held:
-                for start in range(first, stop, step):
-                    self._remove_tiles(self._read_verified([(start, min(start + step, stop))])[1])
-        self._scrubbed_byte_count = self._journal.synced_byte_count
-        self._record_recovery(self.held != indexed or self._journal.damaged_byte_count > 0)
+                index.remove_tiles(record.ranges)
+        present = set(self._files.list_segments())
+        known = [record for key, record in self._index.segments.items() if key in present]
+        if any(record.segment not in index.segments for record in known):
+            unreleased = merge_ranges(index.ranges + self._index.ranges)
+            for record in known:
+                index.add_segment(record)
+            index.remove_tiles(subtract_ranges(index.ranges, unreleased))
+            journal.needs_rewrite = True
+        else:
+            self.account, self.transfer_buffer = account, buffer
+        self._files.reserve_segment(max(index.segments))
+        self._journal, self._index = journal, index
+        self._scrubbed_byte_count = journal.synced_byte_count
 
-    def _record_recovery(self, has_bad_tiles: bool) -> None:
-        evidence = (self._journal.synced_byte_count, has_bad_tiles) if self._reports_damage else ()
-        self._record_event(Recovered(self._satellite, self.held, *evidence))
+    def _record_recovery(
+        self, has_bad_tiles: bool, segments: dict[int, Ranges] | None = None
+    ) -> None:
+        byte_count = self._journal.synced_byte_count if self._reports_damage else None
+        has_bad_tiles &= self._reports_damage
+        self._record_event(
+            Recovered(self._satellite, self.held, byte_count, has_bad_tiles, segments or {})
+        )
+
+    def record_damage(self, name: str) -> None:
+        """Record that the file name, which holds no indexed tile, is corrupt or absent."""
+        self._record_event(FileDamaged(self._satellite, name))
 
     def verify_disk(self) -> bool:
         """Return whether a restart would find what was synced. If not, recover again."""
@@ -149,35 +157,49 @@ class TileStore:
         return False
 
     def scrub_journal(self) -> None:
-        """If a frame has been damaged since it was written, append the whole state again."""
-        if not self._is_open:
+        """If a frame has been damaged since it was written, replace the journal."""
+        if self._is_open:
+            self._scrubbed_byte_count = self._journal.synced_byte_count
+            with contextlib.suppress(OSError):
+                self._journal.detect_new_damage()
+            self._repair_journal()
+
+    def _repair_journal(self) -> None:
+        """Write the state in memory to a new journal, if the present one is unreliable."""
+        if not self._journal.needs_rewrite:
+            return
+        records: list[JournalRecord] = [*self._index.build_records(), self.transfer_buffer]
+        try:
+            self._journal.rewrite(*records, *([self.account] if self.account else []))
+        except OSError:  # a restart would not find all tiles in the index
+            self._record_event(DiskDamaged(self._satellite, "journal"))
             return
         self._scrubbed_byte_count = self._journal.synced_byte_count
-        with contextlib.suppress(OSError):  # the next recovery reports what the frame recorded
-            if self._journal.detect_new_damage():
-                self._record_recovery(has_bad_tiles=True)
-                segments = list(self._segments.values())
-                added = [bounds for record in segments for bounds in record.ranges]
-                removed = subtract_ranges(merge_ranges(self._initial_ranges + added), self.held)
-                records: list[JournalRecord] = [*segments, TilesRemoved(removed)]
-                records += [self.account] if self.account else []
-                self._journal.append(*records, self.transfer_buffer, must_sync=True)
+        if not self.disk.is_replaced():  # otherwise the next recovery is recorded
+            self._record_recovery(has_bad_tiles=True)
+
+    def _append_records(self, *records: JournalRecord, must_sync: bool) -> bool:
+        """Return whether the journal accepted records."""
+        self._repair_journal()
+        if self._journal.needs_rewrite:
+            return False
+        try:
+            self._journal.append(*records, must_sync=must_sync)
+        except OSError:
+            return False
+        return True
 
     def test_disk(self) -> None:
         """Write, sync and delete a file, so that the caller can time the disk."""
         with contextlib.suppress(OSError):
-            self.disk.append(_TEST_FILE_NAME, b"\0")
-            self.disk.sync_file(_TEST_FILE_NAME)
-            self.disk.remove(_TEST_FILE_NAME)
+            self.disk.append(SELF_TEST_NAME, b"\0")
+            self.disk.sync_file(SELF_TEST_NAME)
+            self.disk.remove(SELF_TEST_NAME)
 
     def save_account(self, account: Account) -> bool:
         """Durably store account, and return whether the disk accepted it."""
         for _ in range(2):  # the second attempt follows a recovery
-            is_synced = False
-            if self._is_open:
-                with contextlib.suppress(OSError):
-                    self._journal.append(account, must_sync=True)
-                    is_synced = True
+            is_synced = self._is_open and self._append_records(account, must_sync=True)
             if self.verify_disk():
                 self.account = account if is_synced else self.account
                 byte_count = self._journal.synced_byte_count
@@ -187,23 +209,114 @@ class TileStore:
         return False
 
     def reconcile_ownership(self, owned: Ranges, base_epoch: int) -> None:
-        """Delete copies that are outside owned and arrived in an epoch <= base_epoch."""
-        if self._staged is not None and self._staged.epoch <= base_epoch:
-            self._discard_staged()
-        if owned == self.held:
+        """Release the copies that are outside owned and arrived in an epoch <= base_epoch.
+
+        Then read the tiles again that are set aside, and the segments that the index lacks.
+        """
+        if not self._is_open:
             return
-        settled = merge_ranges(extent[:2] for extent in self._extents if extent.epoch <= base_epoch)
+        # A repetition of the open epoch must not find what its first execution has staged.
+        open_epoch = max(base_epoch + 1, self.account.epoch if self.account else 0)
+        if self._staged is not None and self._staged.epoch < open_epoch:
+            self._staged = None
+        if owned != self._index.ranges:
+            self._release_tiles(owned, base_epoch)
+        if self._staged is None:
+            with contextlib.suppress(OSError):  # the next plan tries again
+                self._reread_tiles()
+                for segment in self._files.list_segments():
+                    is_closed = segment // SEGMENTS_PER_EPOCH < open_epoch
+                    if is_closed and segment not in self._index.segments:
+                        self._reindex_segment(segment, owned, base_epoch, open_epoch)
+
+    def _release_tiles(self, owned: Ranges, base_epoch: int) -> None:
+        """The record needs no sync: if it is lost, the same rule releases the tiles again."""
+        extents = self._index.extents
+        settled = merge_ranges(extent[:2] for extent in extents if extent.epoch <= base_epoch)
         if surplus := subtract_ranges(settled, owned):
-            self._record_event(Deleted(self._satellite, base_epoch, surplus))
-            self._remove_tiles(surplus)
+            set_aside = subtract_ranges(surplus, self.held)
+            deleted = subtract_ranges(surplus, set_aside)
+            self._record_event(Deleted(self._satellite, base_epoch, deleted, set_aside))
+            self._index.remove_tiles(surplus)
+            self.held = subtract_ranges(self.held, surplus)
+            self._append_records(TilesRemoved(surplus), must_sync=False)
+            self._remove_released_segments()
+
+    def _remove_released_segments(self) -> None:
+        released = [key for key, ranges in self._index.group_ranges().items() if not ranges]
+        if not released:
+            return
+        with contextlib.suppress(OSError):  # the next release tries again
+            present = set(self._files.list_segments())
+            for segment in released:
+                with contextlib.suppress(OSError):
+                    if segment in present:
+                        self._files.remove_segment(segment)
+                    del self._index.segments[segment]
+
+    def _reread_tiles(self) -> None:
+        set_aside = subtract_ranges(self._index.ranges, self.held)
+        if set_aside and (found := self._find_intact(set_aside)) and self.verify_disk():
+            self.held = merge_ranges(self.held + found)
+            self._record_recovery(has_bad_tiles=True)
+
+    def _reindex_segment(self, segment: int, owned: Ranges, base_epoch: int, epoch: int) -> None:
+        """Index the unreleased tiles of a segment whose record is lost or was never written.
+
+        They are copied to a segment of epoch, since a sync of this one may have failed.
+        """
+        tile_ids = self._files.identify_tiles(segment).tile_ids
+        unique_ids, positions = np.unique(tile_ids, return_index=True)
+        found = list_id_runs(unique_ids[unique_ids >= 0])
+        arrival_epoch = segment // SEGMENTS_PER_EPOCH
+        is_settled = arrival_epoch <= base_epoch
+        released = subtract_ranges(self._reindexed.get(segment, []), self._index.ranges)
+        kept = subtract_ranges(intersect_ranges(found, owned) if is_settled else found, released)
+        newer = merge_ranges(row[:2] for row in self._index.extents if row.epoch >= arrival_epoch)
+        if duplicates := intersect_ranges(intersect_ranges(kept, newer), self.held):
+            self.read_tiles(duplicates)
+        needed = subtract_ranges(kept, intersect_ranges(newer, self.held))
+        if needed and self._is_open:
+            positions = np.sort(positions[contains_tiles(needed, unique_ids)])
+            self._copy_tiles(segment, positions, list_id_runs(tile_ids[positions]), epoch)
+        # A record that cannot be identified now may be any tile that the store lacks.
+        is_obsolete = (tile_ids >= 0).all() or (
+            is_settled and not subtract_ranges(owned, self.held)
+        )
+        if not (needed or is_obsolete) or not self.verify_disk():
+            return
+        self._reindexed[segment] = merge_ranges(self._reindexed.get(segment, []) + kept)
+        self._record_recovery(has_bad_tiles=False, segments={segment: found})
+        if is_obsolete and not subtract_ranges(kept, self.held):
+            if surplus := subtract_ranges(found, self.held):
+                self._record_event(Deleted(self._satellite, base_epoch, [], surplus))
+            self._files.remove_segment(segment)
+        self._remove_released_segments()
+
+    def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> None:
+        """Store the tiles in ranges, which are at positions of source, or raise OSError."""
+        record = SegmentAdded(self._files.allocate_segment(epoch), epoch, ranges)
+        try:
+            self._files.copy_records(source, record.segment, positions)
+        except OSError:
+            self._abort_segment(record.segment)
+            raise
+        if not self._sync_segment(record, None):
+            raise OSError(f"cannot sync {get_segment_name(record.segment)}")
+
+    def _abort_segment(self, segment: int) -> None:
+        """Free the space of a segment that was never synced, after an append to it has failed."""
+        with contextlib.suppress(OSError):
+            if segment in self._files.list_segments():
+                self._files.remove_segment(segment)
 
     def read_tiles(self, ranges: Ranges) -> ByteArray | None:
-        """Return the verified records of ranges, or None after dropping the bad ones."""
+        """Return the verified records of ranges, or None after setting the bad ones aside."""
         records, damaged = self._read_verified(ranges)
         if not damaged:
             return records
         if self.verify_disk():
-            self._remove_tiles(damaged)
+            self.held = subtract_ranges(self.held, damaged)
             self._record_recovery(has_bad_tiles=True)
         return None
 
@@ -217,23 +330,28 @@ class TileStore:
         if not verify_records(records, list_tile_ids(incoming)).all():
             return False
         # The receipt will cover the copies that are already here, so the bad ones are replaced.
-        if present := subtract_ranges(incoming, subtract_ranges(incoming, self.held)):
+        if present := intersect_ranges(incoming, self.held):
             self.read_tiles(present)
             if not self._is_open:
                 return False
-        if self._staged is None:
-            self._staged = SegmentAdded(self._next_segment, epoch, [])
-            self._next_segment += 1
-        new_ranges = self._find_new_ranges(incoming, self._staged)
-        if count_tiles(self.held + self._staged.ranges + new_ranges) > max_tile_count:
+        if self._staged is None or self._staged.epoch != epoch:
+            try:
+                self._staged = SegmentAdded(self._files.allocate_segment(epoch), epoch, [])
+            except OSError:
+                return False
+        staged = self._staged
+        new_ranges = self._find_new_ranges(incoming, staged)
+        if count_tiles(self.held + staged.ranges + new_ranges) > max_tile_count:
             return False
         try:
             for first, stop in new_ranges:
-                data = records[first - first_id : stop - first_id].reshape(-1).data
-                self.disk.append(get_segment_name(self._staged.segment), data)
-                self._staged.ranges.append((first, stop))
+                self._files.append_records(
+                    staged.segment, records[first - first_id : stop - first_id]
+                )
+                staged.ranges.append((first, stop))
         except OSError:
-            self._discard_staged()
+            self._staged = None
+            self._abort_segment(staged.segment)
             return False
         return True
 
@@ -245,113 +363,60 @@ class TileStore:
         return subtract_ranges(subtract_ranges(incoming, self.held), overlapping)
 
     def sync_tiles(self, buffer: TransferBuffer | None = None) -> None:
-        """Make the staged tiles and buffer durable and current, or else discard them."""
+        """Make the staged tiles and buffer durable and current, or else leave both out."""
         staged, self._staged = self._staged if self._staged and self._staged.ranges else None, None
+        if self._sync_segment(staged, buffer) and staged is not None:
+            byte_count = self._journal.synced_byte_count
+            self._record_event(
+                Stored(self._satellite, staged.epoch, staged.ranges, byte_count, staged.segment)
+            )
+
+    def _sync_segment(self, added: SegmentAdded | None, buffer: TransferBuffer | None) -> bool:
+        """Return whether added and buffer are durable and current."""
         try:
-            if staged is not None:
-                self.disk.sync_file(get_segment_name(staged.segment))
-                self.disk.sync_directory()
-            records = [record for record in (staged, buffer) if record is not None]
-            if records and self._is_open:
-                self._journal.append(*records, must_sync=True)
+            is_synced = added is None or self._files.sync_segment(added.segment, added.ranges)
         except OSError:
-            if self.verify_disk():
-                self._remove_unused_files()
-            return
-        if not self.verify_disk():  # a receipt may follow even for tiles that were synced earlier
-            return
+            is_synced = False
+        else:
+            if added is not None and not is_synced:
+                self.record_damage(get_segment_name(added.segment))
+        records = [record for record in (added, buffer) if record is not None]
+        if is_synced and records:
+            is_synced = self._is_open and self._append_records(*records, must_sync=True)
+        # A receipt may follow even for tiles that were synced earlier.
+        if not self.verify_disk() or not is_synced:
+            return False
         self.transfer_buffer = buffer or self.transfer_buffer
-        if staged is not None:
-            self._add_segment(staged)
-            ranges, byte_count = sorted(staged.ranges), self._journal.synced_byte_count
-            self._record_event(Stored(self._satellite, staged.epoch, ranges, byte_count))
+        if added is not None:
+            self._index.add_segment(added)
+            self.held = merge_ranges(self.held + added.ranges)
+        return True
 
-    def _discard_staged(self) -> None:
-        self._staged = None
-        self._remove_unused_files()
-
-    def _add_segment(self, record: SegmentAdded) -> None:
-        # The journal lacks a removal whose append failed, so a newer copy replaces an older one.
-        if subtract_ranges(added := merge_ranges(record.ranges), self.held) != added:
-            self._remove_from_index(added)
-        extents: list[Extent] = []
-        position = 0
-        for first, stop in record.ranges:
-            if extents and extents[-1].stop == first:
-                extents[-1] = extents[-1]._replace(stop=stop)
-            else:
-                extents.append(Extent(first, stop, record.segment, position, record.epoch))
-            position += stop - first
-        self._set_extents(sorted(self._extents + extents))
-        self._segments.pop(record.segment, None)
-        self._segments[record.segment] = record
-        self._next_segment = max(self._next_segment, record.segment + 1)
-
-    def _set_extents(self, extents: list[Extent]) -> None:
-        self._extents = extents
-        self.held = merge_ranges(extent[:2] for extent in extents)
-
-    def _remove_from_index(self, ranges: Ranges) -> None:
-        self._set_extents(
-            [
-                Extent(
-                    first,
-                    stop,
-                    extent.segment,
-                    extent.position + first - extent.first,
-                    extent.epoch,
-                )
-                for extent in self._extents
-                for first, stop in subtract_ranges([extent[:2]], ranges)
-            ]
-        )
-
-    def _remove_tiles(self, ranges: Ranges) -> None:
-        """A removal needs no sync: if it is lost, the same rule removes the tiles again."""
-        if ranges:
-            self._remove_from_index(ranges)
-            with contextlib.suppress(OSError):
-                self._journal.append(TilesRemoved(ranges), must_sync=False)
-            self._remove_unused_files()
-
-    def _remove_unused_files(self) -> None:
-        segments = {extent.segment for extent in self._extents}
-        self._segments = {key: record for key, record in self._segments.items() if key in segments}
-        if self._staged is not None:
-            segments.add(self._staged.segment)
-        used_names = {JOURNAL_NAME, *map(get_segment_name, segments)}
-        with contextlib.suppress(OSError):
-            for name in sorted(set(self.disk.list_files()) - used_names):
-                if not name.startswith((CLIENT_STATE_PREFIX, PART_PREFIX)):
-                    self.disk.remove(name)
-
-    def _read_segment(self, segment: int, position: int, buffer: memoryview) -> int:
-        """Return the number of bytes read into buffer, which is 0 after a persistent error."""
-        for _ in range(_READ_ATTEMPT_COUNT):
-            try:
-                return self.disk.read_into(get_segment_name(segment), position, buffer)
-            except OSError as error:
-                if error.errno in _RESOURCE_ERROR_NUMBERS:
-                    raise
-        return 0
+    def _find_intact(self, ranges: Ranges) -> Ranges:
+        """Return the tiles in ranges whose indexed copy verifies."""
+        present, step = set(self._files.list_segments()), self._files.block_record_count
+        stored = merge_ranges(row[:2] for row in self._index.extents if row.segment in present)
+        candidates = intersect_ranges(ranges, stored)
+        damaged = [
+            bounds
+            for first, stop in candidates
+            for start in range(first, stop, step)
+            for bounds in self._read_verified([(start, min(start + step, stop))])[1]
+        ]
+        return subtract_ranges(candidates, merge_ranges(damaged))
 
     def _read_verified(self, ranges: Ranges) -> tuple[ByteArray, Ranges]:
         """Return the records of ranges, and the ranges among them that are absent or corrupt."""
         size = self._record_byte_count
         records = allocate_transient(count_tiles(ranges) * size).reshape(-1, size)
-        buffer, row = records.reshape(-1).data, 0
-        is_read = np.zeros(len(records), bool)
+        is_read, row = np.zeros(len(records), bool), 0
         for first, stop in ranges:
-            index = max(bisect_left(self._extents, (first,)) - 1, 0)
-            for extent in self._extents[index : bisect_left(self._extents, (stop,))]:
-                low, high = max(first, extent.first), min(stop, extent.stop)
-                if low < high:
-                    start = row + low - first
-                    target = buffer[start * size : (start + high - low) * size]
-                    position = (extent.position + low - extent.first) * size
-                    byte_count = self._read_segment(extent.segment, position, target)
-                    is_read[start : start + byte_count // size] = True
+            for low, high, segment, position, _ in self._index.find_extents(first, stop):
+                start = row + low - first
+                count = self._files.read_records(
+                    segment, position, records[start : row + high - first]
+                )
+                is_read[start : start + count] = True
             row += stop - first
         tile_ids = list_tile_ids(ranges)
-        damaged_ids = tile_ids[~(verify_records(records, tile_ids) & is_read)].tolist()
-        return records, merge_ranges((tile_id, tile_id + 1) for tile_id in damaged_ids)
+        return records, list_id_runs(tile_ids[~(verify_records(records, tile_ids) & is_read)])

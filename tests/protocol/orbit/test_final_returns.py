@@ -15,7 +15,7 @@ from orbit_support import (
 from orbital_rebalancer.base.ranges import clip_ranges
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.log import Commit, Finish
-from orbital_rebalancer.records.store import get_segment_name
+from orbital_rebalancer.records.store import get_segment_name, list_segments
 
 
 @pytest.fixture(scope="module")
@@ -65,7 +65,8 @@ def test_new_owner_reads_its_tiles_before_their_copies_are_released(job):
     cluster = build_cluster(job)
     while not any(len(commit.handoffs) for commit in list_records(cluster, Commit)):
         cluster.run_step()
-    name, read_into = get_segment_name(1), cluster.disks[3].read_into
+    segment, read_into = list_segments(cluster.disks[3].list_files())[1], cluster.disks[3].read_into
+    name = get_segment_name(segment)
     cluster.disks[3].read_into = lambda *args: 0 if args[0] == name else read_into(*args)
     machine = cluster.satellites[3].machine
     machine.train = lambda: skip_training(machine)

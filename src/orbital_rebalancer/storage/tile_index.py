@@ -1,0 +1,84 @@
+"""Where a store's unreleased tiles are, as the journal's records define it."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.records.store import SegmentAdded, TilesRemoved
+
+
+class Extent(NamedTuple):
+    """Tiles [first, stop), from record position of segment on, which arrived in epoch."""
+
+    first: int
+    stop: int
+    segment: int
+    position: int
+    epoch: int
+
+    def clip_tiles(self, first: int, stop: int) -> "Extent":
+        """Return the part [first, stop) of the extent."""
+        return Extent(first, stop, self.segment, self.position + first - self.first, self.epoch)
+
+
+class TileIndex:
+    """Has one copy of a tile: the newest. It does not know whether that is readable."""
+
+    def __init__(self, initial_ranges: Ranges) -> None:
+        self._initial_ranges = initial_ranges
+        self.extents: list[Extent] = []
+        self.ranges: Ranges = []
+        self.segments: dict[int, SegmentAdded] = {}
+        """In the order of the journal. A segment stays until its file is known to be removed."""
+        self.add_segment(SegmentAdded(0, 0, initial_ranges))
+
+    def _set_extents(self, extents: list[Extent]) -> None:
+        self.extents = extents
+        self.ranges = merge_ranges(extent[:2] for extent in extents)
+
+    def add_segment(self, record: SegmentAdded) -> None:
+        if subtract_ranges(added := merge_ranges(record.ranges), self.ranges) != added:
+            self.remove_tiles(added)
+        extents: list[Extent] = []
+        position = 0
+        for first, stop in record.ranges:
+            if extents and extents[-1].stop == first:
+                extents[-1] = extents[-1]._replace(stop=stop)
+            else:
+                extents.append(Extent(first, stop, record.segment, position, record.epoch))
+            position += stop - first
+        self._set_extents(sorted(self.extents + extents))
+        self.segments.pop(record.segment, None)
+        self.segments[record.segment] = record
+
+    def remove_tiles(self, ranges: Ranges) -> None:
+        self._set_extents(
+            [
+                extent.clip_tiles(*bounds)
+                for extent in self.extents
+                for bounds in subtract_ranges([extent[:2]], ranges)
+            ]
+        )
+
+    def find_extents(self, first: int, stop: int) -> Iterator[Extent]:
+        """Yield the extents' parts inside [first, stop)."""
+        index = max(bisect_left(self.extents, (first,)) - 1, 0)
+        for extent in self.extents[index : bisect_left(self.extents, (stop,))]:
+            if first < extent.stop:
+                yield extent.clip_tiles(max(first, extent.first), min(stop, extent.stop))
+
+    def group_ranges(self) -> dict[int, Ranges]:
+        """Return each segment's indexed tiles. A released segment has none."""
+        groups: dict[int, Ranges] = {segment: [] for segment in self.segments}
+        for extent in self.extents:
+            groups[extent.segment].append(extent[:2])
+        return groups
+
+    def build_records(self) -> list[SegmentAdded | TilesRemoved]:
+        """Return the records of a new journal from which this index follows."""
+        records = list(self.segments.values())
+        added = [bounds for record in records for bounds in record.ranges]
+        removed = subtract_ranges(merge_ranges(self._initial_ranges + added), self.ranges)
+        return [*records, TilesRemoved(removed)]

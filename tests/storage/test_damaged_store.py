@@ -1,0 +1,294 @@
+"""Damage costs only the tiles that it touches, and only a release removes tile bytes."""
+
+import contextlib
+import errno
+import os
+from itertools import count
+from pathlib import Path
+from random import Random
+
+import numpy as np
+import pytest
+
+from orbital_rebalancer.base.ranges import subtract_ranges
+from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
+from orbital_rebalancer.records.store import JOURNAL_NAME, Account, find_frames
+from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
+from orbital_rebalancer.simulation.memory_disk import MemoryDisk
+from orbital_rebalancer.simulation.nodes import SimulatedCrashError
+from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.tile_store import TileStore
+
+SECTOR_BYTES, RECORD_BYTE_COUNT = 4096, 1024
+RECORDS = np.random.default_rng(0).integers(256, size=(400, RECORD_BYTE_COUNT), dtype=np.uint8)
+get_stored_checksums(RECORDS)[:] = compute_checksums(RECORDS, np.arange(len(RECORDS)))
+INITIAL_RANGES = [(0, 300)]
+RECEIVED_RANGES = [(340, 350), (310, 320)]
+OWNED = [(0, 300), (310, 320), (340, 350)]
+CLASS_OFFSETS = [0, 345, 400]
+
+
+def open_store(disk):
+    store = TileStore(disk, 0, RECORD_BYTE_COUNT, lambda event: None)
+    store.recover(INITIAL_RANGES, must_verify=True)
+    return store
+
+
+def begin_epoch(store, epoch, owned=OWNED):
+    is_saved = store.save_account(Account(1, epoch, b"", 0.0, 0.0, {}))
+    store.reconcile_ownership(owned, epoch - 1)
+    return is_saved
+
+
+def stage_ranges(store, epoch, ranges):
+    for first, stop in ranges:
+        assert store.stage_tiles(epoch, first, RECORDS[first:stop])
+
+
+def receive_tiles(disk):
+    """Return a store that has received RECEIVED_RANGES in epoch 1, and has begun epoch 2."""
+    store = open_store(disk)
+    begin_epoch(store, 1)
+    stage_ranges(store, 1, RECEIVED_RANGES)
+    store.sync_tiles()
+    begin_epoch(store, 2)
+    return store
+
+
+def assert_holds(store, expected):
+    assert store.held == expected
+    for first, stop in expected:
+        assert np.array_equal(store.read_tiles([(first, stop)]), RECORDS[first:stop])
+
+
+def list_verified(directory):
+    files = DirectoryFiles(directory)
+    pieces, _ = verify_store(files, INITIAL_RANGES, CLASS_OFFSETS, RECORD_BYTE_COUNT, None)
+    for first, stop, total in pieces:
+        assert total == get_stored_checksums(RECORDS[first:stop]).sum()
+        assert not first < CLASS_OFFSETS[1] < stop
+    return subtract_ranges(
+        [(0, 400)], subtract_ranges([(0, 400)], sorted(row[:2] for row in pieces))
+    )
+
+
+def find_received_segment(directory):
+    (path,) = directory.glob("segment-[1-9]*.tiles")
+    return path
+
+
+def invert_byte(path, position):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([path.read_bytes()[position] ^ 0xFF]), position)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    (tmp_path / "segment-0.tiles").write_bytes(RECORDS[:300].tobytes())
+    with contextlib.closing(DirectoryDisk(tmp_path)) as disk:
+        yield disk
+
+
+@pytest.fixture
+def bad_extents(monkeypatch):
+    """By inode, the bytes at which reads fail as on Linux: first short, and then with EIO."""
+    extents, preadv = {}, os.preadv
+
+    def read_buffers(descriptor, buffers, position):
+        first, stop = extents.get(os.fstat(descriptor).st_ino, (0, 0))
+        if first <= position < stop:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        limit = first - position if position < first else None
+        return preadv(descriptor, [buffers[0][:limit]], position)
+
+    monkeypatch.setattr(os, "preadv", read_buffers)
+    return extents
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_tiles_return_after_a_read_outage(disk, tmp_path, bad_extents, restarts):
+    store = receive_tiles(disk)
+    bad_extents |= {path.stat().st_ino: (0, 2**40) for path in tmp_path.iterdir()}
+    if restarts:
+        store = open_store(disk)
+    else:
+        assert store.read_tiles(OWNED) is None
+    begin_epoch(store, 3)
+    assert store.held == []
+    bad_extents.clear()
+    begin_epoch(store, 4)
+    assert_holds(store, OWNED)
+    assert_holds(open_store(disk), OWNED)
+
+
+def test_tile_returns_when_its_checksum_matches_again(disk, tmp_path):
+    store = receive_tiles(disk)
+    for row in range(20):
+        invert_byte(find_received_segment(tmp_path), row * RECORD_BYTE_COUNT)
+    assert store.read_tiles(OWNED) is None
+    begin_epoch(store, 3)
+    assert store.held == INITIAL_RANGES
+    invert_byte(find_received_segment(tmp_path), 0)
+    begin_epoch(store, 4)
+    assert_holds(store, [(0, 300), (340, 341)])
+
+
+def test_release_removes_tiles_that_are_set_aside(disk, tmp_path):
+    store = receive_tiles(disk)
+    invert_byte(find_received_segment(tmp_path), 0)
+    assert store.read_tiles(OWNED) is None
+    begin_epoch(store, 3, INITIAL_RANGES)
+    assert sorted(disk.list_files()) == [JOURNAL_NAME, "segment-0.tiles"]
+
+
+@pytest.mark.parametrize("sector", [0, 25, 64, 74])
+def test_bad_sector_costs_only_its_tiles(disk, tmp_path, bad_extents, sector):
+    store, first = receive_tiles(disk), sector * SECTOR_BYTES
+    bad_extents[(tmp_path / "segment-0.tiles").stat().st_ino] = (first, first + SECTOR_BYTES)
+    expected = subtract_ranges(OWNED, [(4 * sector, 4 * sector + 4)])
+    assert store.read_tiles(OWNED) is None
+    assert_holds(store, expected)
+    assert_holds(open_store(disk), expected)
+    assert list_verified(tmp_path) == expected
+
+
+@pytest.mark.parametrize("sector", [0, 1, 2])
+def test_bad_journal_sector_costs_no_tile(disk, tmp_path, bad_extents, sector):
+    store, path = receive_tiles(disk), tmp_path / JOURNAL_NAME
+    while path.stat().st_size < 2.5 * SECTOR_BYTES:
+        begin_epoch(store, 3)
+    with path.open("rb"):  # keeps a new journal from reusing the inode
+        bad_extents[path.stat().st_ino] = (sector * SECTOR_BYTES, (sector + 1) * SECTOR_BYTES)
+        assert list_verified(tmp_path) == OWNED
+        store = open_store(disk)
+        assert begin_epoch(store, 4)
+        assert_holds(store, OWNED)
+        assert_holds(restarted := open_store(disk), OWNED)
+    assert restarted.account.epoch == 4
+
+
+def test_journal_with_an_unwritable_sector_is_replaced(disk, tmp_path, monkeypatch):
+    store, write = receive_tiles(disk), os.write
+    with (tmp_path / JOURNAL_NAME).open("rb") as journal:
+
+        def write_data(descriptor, data):
+            if os.path.sameopenfile(descriptor, journal.fileno()):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return write(descriptor, data)
+
+        monkeypatch.setattr(os, "write", write_data)
+        assert [begin_epoch(store, epoch) for epoch in (3, 4)] == [False, True]
+        monkeypatch.undo()
+    assert_holds(open_store(disk), OWNED)
+
+
+def corrupt_added_frame(path):
+    data = path.read_bytes()
+    invert_byte(
+        path, next(first for first, stop in find_frames(data) if b"added" in data[first:stop])
+    )
+
+
+JOURNAL_DAMAGE = [
+    corrupt_added_frame,
+    pytest.param(lambda path: os.truncate(path, 10), id="truncate"),
+    Path.unlink,
+]
+
+
+@pytest.mark.parametrize("damage_journal", JOURNAL_DAMAGE)
+def test_running_store_repairs_its_journal_from_memory(disk, tmp_path, damage_journal):
+    store = receive_tiles(disk)
+    damage_journal(tmp_path / JOURNAL_NAME)
+    store.verify_disk()
+    store.scrub_journal()
+    assert_holds(store, OWNED)
+    assert_holds(restarted := open_store(disk), OWNED)
+    assert restarted.account.epoch == 2
+
+
+@pytest.mark.parametrize("damage_journal", JOURNAL_DAMAGE)
+def test_segment_whose_frame_is_lost_is_indexed_again(disk, tmp_path, damage_journal):
+    receive_tiles(disk)
+    damage_journal(tmp_path / JOURNAL_NAME)
+    assert list_verified(tmp_path) == OWNED
+    owned = subtract_ranges(OWNED, [(342, 344)])
+    begin_epoch(store := open_store(disk), 3, owned)
+    assert_holds(store, owned)
+    assert_holds(open_store(disk), owned)
+    assert find_received_segment(tmp_path).stat().st_size == 18 * RECORD_BYTE_COUNT
+
+
+def test_unindexed_segment_stays_while_a_record_is_unreadable(disk, tmp_path, bad_extents):
+    receive_tiles(disk)
+    (tmp_path / JOURNAL_NAME).unlink()
+    bad_extents[find_received_segment(tmp_path).stat().st_ino] = (0, SECTOR_BYTES)
+    begin_epoch(store := open_store(disk), 3)
+    assert_holds(store, subtract_ranges(OWNED, [(340, 344)]))
+    begin_epoch(store, 4, subtract_ranges(OWNED, [(310, 320)]))
+    bad_extents.clear()
+    begin_epoch(store, 5)
+    assert_holds(store, [(0, 300), (340, 350)])
+
+
+def test_unindexed_copy_of_an_undecided_epoch_is_not_released(disk, tmp_path):
+    receive_tiles(disk)
+    (tmp_path / JOURNAL_NAME).unlink()
+    store = open_store(disk)
+    assert store.save_account(Account(1, 3, b"", 0.0, 0.0, {}))
+    store.reconcile_ownership(INITIAL_RANGES, 0)
+    assert_holds(store, OWNED)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("restarts", [False, True])
+def test_power_loss_during_a_repair_loses_no_tile(seed, restarts):
+    for crash_index in count():
+        operations = []
+
+        def crash_when_due(operations=operations):
+            if operations and operations.pop():
+                raise SimulatedCrashError
+
+        disk = MemoryDisk(Random(f"{seed}-{crash_index}"), crash_when_due)
+        disk.replace_files({"segment-0.tiles": RECORDS[:300].tobytes()})
+        store = receive_tiles(disk)
+        disk.replace_files(disk.copy_files() | {JOURNAL_NAME: b""})
+        operations += [True] + crash_index * [False]
+        with contextlib.suppress(SimulatedCrashError):
+            begin_epoch(open_store(disk) if restarts else store, 3)
+            break
+        disk.lose_power()
+        begin_epoch(store := open_store(disk), 4)
+        assert_holds(store, OWNED)
+    assert crash_index > 10
+
+
+@pytest.mark.parametrize("has_failing_unlink", [False, True])
+def test_segment_number_is_never_reused(disk, tmp_path, monkeypatch, has_failing_unlink):
+    def refuse_removal(name):
+        raise OSError(errno.EPERM, os.strerror(errno.EPERM), name)
+
+    stage_ranges(open_store(disk), 1, [(360, 365)])
+    (tmp_path / "lost+found").mkdir()
+    if has_failing_unlink:
+        monkeypatch.setattr(disk, "remove", refuse_removal)
+    assert_holds(receive_tiles(disk), OWNED)
+    assert_holds(open_store(disk), OWNED)
+
+
+def test_files_of_other_programs_stay_and_may_change(disk, tmp_path):
+    (path := tmp_path / "segment-1.tiles.backup").write_bytes(b"1")
+    store = receive_tiles(disk)
+    path.write_bytes(b"changed")
+    assert store.verify_disk()
+    begin_epoch(store, 3, INITIAL_RANGES)
+    assert path.read_bytes() == b"changed"
+
+
+def test_segment_that_reads_back_other_bytes_is_not_confirmed(disk, tmp_path):
+    store = open_store(disk)
+    stage_ranges(store, 1, RECEIVED_RANGES)
+    invert_byte(find_received_segment(tmp_path), 0)
+    store.sync_tiles()
+    assert store.held == INITIAL_RANGES
