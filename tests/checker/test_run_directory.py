@@ -152,7 +152,8 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
     if change == "journal":  # the checksums still identify every tile
         (directory.get_satellite_directory(12) / "journal-v1").unlink()
     elif change == "damage":
-        shutil.rmtree(directory.get_satellite_directory(12))
+        for path in directory.get_satellite_directory(12).iterdir():
+            path.unlink()
     elif change == "removal":  # by the store itself, which leaves no evidence of damage
         with closing(DirectoryDisk(directory.get_satellite_directory(12))) as disk:
             disk.open_directory()

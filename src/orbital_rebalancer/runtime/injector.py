@@ -1,7 +1,6 @@
 """Applies faults to a host's real processes and directories."""
 
 import asyncio
-import shutil
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -18,6 +17,7 @@ from orbital_rebalancer.runtime.disk_faults import (
     copy_directory,
     copy_or_restore_directory,
     corrupt_directory,
+    remove_copy,
     replace_directory,
 )
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
@@ -85,7 +85,7 @@ class Injector:
         for path in sorted(self._host.fault_directory.glob("undo-*")):
             epoch, satellite = map(int, path.name.split("-")[1:])
             if epoch < begin.tag.epoch:
-                shutil.rmtree(path)
+                remove_copy(path)
             elif self._is_first_attempt and begin.tag.attempt == 0:
                 self._supervisor.kill_child(satellite)
                 self._history.write(DiskDamaged(satellite, "replaced"))
@@ -134,7 +134,7 @@ class Injector:
         _write_struct(self._checkpoint_path, self.schedule.checkpoint)
         for key, fault, satellite in boundary.fired:
             if fault.kind == "corrupt_disk":
-                shutil.rmtree(self._get_copy_path(key, satellite))
+                remove_copy(self._get_copy_path(key, satellite))
         _write_struct(self._host.armed_faults_path, ArmedFaults(begin.tag, boundary.armed))
         self._apply_process_states(boundary.dead, boundary.paused)
         if boundary.leader_fault is not None and boundary.leader_fault.kind == "pause":
