@@ -41,10 +41,12 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
     rows, hops = world.contacts.rows[contacts], np.zeros(len(contacts), HOP)
     hops["source"], hops["target"] = rows["source"], rows["target"]
     hops["end_s"] = request.bits / fragment_count / rows["rate_bps"]
+    route_hops = np.split(hops, np.cumsum(list(map(len, routes)))[:-1])
+    loads = (world.energy.build_loads(part, np.zeros(0, TRAINING)) for part in route_hops)
     return Routing(
         tuple(tuple(contact for contact, _ in route) for route in routes),
         float((ends_s + rows["light_s"]).max()),
-        sum_energy_wh(world.energy.build_loads(hops, np.zeros(0, TRAINING))),
+        tuple(map(sum_energy_wh, loads)),
         free_s,
     )
 

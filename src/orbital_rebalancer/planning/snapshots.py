@@ -90,7 +90,7 @@ def advance_snapshot(snapshot: PlannerInput, schedule: Schedule, world: World) -
         time_s=schedule.deadline_s,
         round_count=snapshot.round_count + (len(schedule.training) > 0),
         levels_wh=trajectory.end_levels_wh,
-        spent_wh=snapshot.spent_wh + compute_schedule_energy(world, schedule),
+        spent_wh=snapshot.spent_wh + compute_schedule_energy(energy, schedule),
         silent=snapshot.silent & ~has_reported,
         planner_state=schedule.planner_state,
         has_trained=has_trained,

@@ -178,7 +178,7 @@ def apply_gauge(
         time_s = max(time_s, account.time_s if account else 0.0)
         gauge = Gauge(time_s, energy.get_floors(time_s).item(), 0.0, time_s, time_s)
     elif account and (gauge.time_s, -gauge.level_wh) <= (account.time_s, -account.level_wh):
-        return account
+        return msgspec.structs.replace(account, clock_s=max(account.clock_s, gauge.clock_s))
     return msgspec.structs.replace(account or EMPTY_ACCOUNT, **gauge._asdict())
 
 

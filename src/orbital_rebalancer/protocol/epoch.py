@@ -141,7 +141,7 @@ class EpochOutcome:
             loads = energy.build_loads(hops[is_tiles], training[:0])
             transfer_loads.append(loads[admissions[loads["satellite"]] == Admission.ALL])
             is_trained = admissions[training["satellite"]] != Admission.RELAY_ONLY
-            computations = np.concatenate((training[is_trained], plan.schedule.build_step_rows()))
+            computations = plan.schedule.build_compute_rows(is_trained)
             other_loads.append(energy.build_loads(hops[~is_tiles], computations))
         loads = np.concatenate(transfer_loads + other_loads, dtype=LOAD)
         committed = self._committed

@@ -91,6 +91,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     """Set in the first plan of an epoch that trains."""
     delivered_epoch: int | None = None
     """Set by a leader in orbit. Read it with get_delivered_epoch."""
+    lease: int = 0
+    lease_energy_wh: float = 0.0
+    """Set by a leader in orbit: its lease, and the energy of all its plans so far, with this one.
+
+    A leader whose disk lacks some of those plans charges them from the difference.
+    """
 
     def get_delivered_epoch(self) -> int:
         """Return the last epoch that the leader knows to be committed or abandoned for good."""
@@ -171,7 +177,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     """The satellite that wrote this entry. Its levels are estimates, and its model is None."""
     round: RoundOutcome | None = None
     bundle_energy_wh: float = 0.0
-    """What the leader planned for bundles since the last commit. It counts against the budget."""
+    """The most that bundles and undone plans have spent since the last commit."""
     returns: tuple[tuple[int, int, int], ...] = ()
     """(satellite, first, stop) of missing tiles that pass to a satellite with an intact copy."""
     truncated_reports: tuple[int, ...] = ()
@@ -215,7 +221,7 @@ class Lease(msgspec.Struct, frozen=True, kw_only=True, tag="lease"):
     """The ground's estimate at time_s."""
     reason: str
     bundle_energy_wh: float = 0.0
-    """What the bundles of the ending lease cost, as far as no Commit has counted it."""
+    """Before format version 4, what the ending lease's bundles cost beyond its commits."""
 
 
 class Succession(msgspec.Struct, frozen=True, kw_only=True, tag="succession"):
@@ -254,6 +260,10 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True, tag="delivery"):
     """The last one follows the last round that is committed."""
     parts: dict[str, bytes | None] = {}
     """What changed in the ground's timers and parcels. None deletes a part."""
+    energy_wh: float = 0.0
+    """Newly known spending outside the chain: notices, and what a lease has spent uncommitted."""
+    reserved_wh: float | None = None
+    """What leases may spend beyond what is known. None leaves it unchanged."""
 
 
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]

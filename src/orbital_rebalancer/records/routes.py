@@ -27,6 +27,11 @@ class Routing(msgspec.Struct, frozen=True, tag=True):
 
     routes: tuple[tuple[int, ...], ...] = ()
     arrival_s: float = float("inf")
-    energy_wh: float = 0.0
+    energies_wh: tuple[float, ...] = ()
+    """What the satellites spend on each route."""
     free_s: dict[int, float] = {}
     """RouteRequest.free_s with this bundle added."""
+
+    @property
+    def energy_wh(self) -> float:
+        return sum(self.energies_wh, 0.0)

@@ -44,7 +44,9 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     open_transfers: OpenTransfers = msgspec.field(default_factory=OpenTransfers)
     """Their tiles still count for their sources."""
     spent_wh: float = 0.0
-    """Energy charged so far on top of the idle load, over all satellites."""
+    """Energy charged so far on top of the idle load, over all satellites, with reserved_wh."""
+    reserved_wh: float = 0.0
+    """Set aside for bundles, and for what leases may have spent without reporting it."""
     leader: int | None = None
     """The satellite that leads this epoch, or None for the ground."""
     standbys: tuple[int, ...] = ()
@@ -127,6 +129,10 @@ class Schedule(msgspec.Struct, frozen=True, kw_only=True):
         """Return the TRAINING row of a leading satellite's step, if there is one."""
         row = self.leader, self.deadline_s - self.step_s, self.deadline_s
         return np.array([row] if self.step_s else [], TRAINING)
+
+    def build_compute_rows(self, is_trained: BoolArray | slice = slice(None)) -> RecordArray:
+        """Return the TRAINING rows of every computation: training[is_trained] and the step."""
+        return np.concatenate((self.training[is_trained], self.build_step_rows()))
 
     def select_tile_hops(self) -> RecordArray:
         """Return a copy of the rows of hops that carry tiles."""

@@ -218,10 +218,15 @@ def budget_job(tmp_path_factory):
 def test_budget_of_an_unreachable_leader_is_not_granted_again(budget_job, monkeypatch):
     faults = [build_fault("partition", (0, 1), 15, 400)]
     cluster = run_job(budget_job, faults)
-    assert "may have spent" in list_records(cluster, Finish)[0].reason
+    assert "unreported leases" in list_records(cluster, Finish)[0].reason
     assert get_violation_codes(cluster) == set()
 
-    monkeypatch.setattr(LeaseManager, "find_stop", lambda self: self._state.stop)
+    @wrap_function(monkeypatch, LeaseManager, "_end_lease")
+    def release_the_reservation(original, self):
+        self._ledger.cancel_lease(self._state.number)
+        yield from self._save_state()
+        yield from original(self)
+
     cluster = run_job(budget_job, faults)
     assert len(list_records(cluster, Lease)) > 2
     assert "budget-exceeded" in get_violation_codes(cluster)

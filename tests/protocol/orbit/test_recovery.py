@@ -238,7 +238,7 @@ def test_satellite_refuses_a_call_from_before_its_last_debit(job):
 def test_lease_counts_from_a_grant_that_arrives_early(job, monkeypatch):
     @wrap_function(monkeypatch, OrbitRole, "_accept_lease")
     def plan_a_late_arrival(original, self, grant):
-        original(self, replace(grant, notice=replace(grant.notice, expiry_s=math.inf)))
+        yield from original(self, replace(grant, notice=replace(grant.notice, expiry_s=math.inf)))
         expiries_s.append(self._replica.notice.expiry_s)
 
     expiries_s, cluster = [], build_cluster(job)
@@ -257,8 +257,11 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
     run_until(cluster, lambda: cluster.leader.committed.lease == 2)
     cluster.restart_job()
     run_until(cluster)
-    assert len(list_records(cluster, Lease)) == 2
-    assert "may have spent" in list_records(cluster, Finish)[0].reason
+    assert "unreported leases" in list_records(cluster, Finish)[0].reason
+    assert get_violation_codes(cluster) == set()
+    expected = run_job(job, [build_fault("partition", (0, 1), 15, 400)]).leader.committed
+    committed = cluster.leader.committed
+    assert (committed.spent_wh, committed.reserved_wh) == (expected.spent_wh, expected.reserved_wh)
 
 
 def test_lease_can_return_to_the_ground_after_every_round(job):

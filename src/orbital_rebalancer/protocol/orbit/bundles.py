@@ -13,12 +13,7 @@ LEASE_ORBIT_COUNT = 4
 MIN_HEARTBEAT_INTERVAL_S = 10.0
 HEARTBEAT_INTERVAL_SHARE = 0.1
 NOTICE_BUDGET_SHARE = 0.01
-
-
-def split_budget_wh(budget_wh: float | None) -> tuple[float, float]:
-    """Return the parts of training.energy_budget_wh for the leaders and the ground's notices."""
-    total_wh = budget_wh or math.inf
-    return (1 - NOTICE_BUDGET_SHARE) * total_wh, NOTICE_BUDGET_SHARE * total_wh
+"""No lease gets this share of training.energy_budget_wh, so that the ground can still answer."""
 
 
 def compute_heartbeat_interval_s(time_s: float) -> float:
@@ -61,6 +56,12 @@ class Notice(Bundle, frozen=True, kw_only=True):
     """Of the last former leader that forwarded it. It only follows later handovers."""
     reassembly_deadline_s: float = 0.0
     """Until then an overdue report is not lost, since fragments are still arriving."""
+    limit_wh: float = math.inf
+    """The lease may take the spent_wh of its chain up to this."""
+    withheld_wh: float = 0.0
+    """No later limit_wh comes closer than this to training.energy_budget_wh."""
+    unsettled_leases: tuple[int, ...] = ()
+    """The ended leases whose Heartbeat.total_wh the ground still awaits."""
 
 
 class Grant(Bundle, frozen=True, kw_only=True):
@@ -79,10 +80,14 @@ class Heartbeat(Bundle, frozen=True, kw_only=True):
     """From a leader to the ground, which revokes the lease if the next one fails to arrive."""
 
     leader: int | None
-    """The satellite to answer. None confirms that training has stopped."""
+    """The satellite to answer. None confirms that the sender no longer leads."""
     next_arrival_s: float
     withdrawn: list[bytes] = []
     """The head_hash of each report that is not to be committed, because its fork has conceded."""
+    required_wh: float = 0.0
+    """The Notice.limit_wh that the leader needs to go on."""
+    total_wh: float | None = None
+    """Without a leader: the spent_wh of the chain with all that the lease has spent, if known."""
 
 
 class Report(Bundle, frozen=True, kw_only=True):
@@ -97,8 +102,12 @@ class Report(Bundle, frozen=True, kw_only=True):
     is_expired: bool = False
     stop: Stop | None = None
     """Why a final report ends the job."""
-    energy_wh: float = 0.0
-    """Of this bundle and the others since the last commit."""
+    stop_limits: tuple[float, float] | None = None
+    """The horizon_s and the highest possible Notice.limit_wh from which stop follows."""
+    total_wh: float | None = None
+    """See Heartbeat. That of a final report holds unless a probe is newer than notice_s."""
+    notice_s: float = 0.0
+    """The time of the newest notice that the leader has."""
 
     @property
     def head_hash(self) -> bytes:
@@ -114,6 +123,9 @@ class Replica(msgspec.Struct, kw_only=True):
     tail: list[tuple[bytes, bytes]] = []
     """(digest, compressed payload) of each entry that is not known to be committed."""
     has_open_plan: bool = False
+    planned_wh: float = 0.0
+    """The newest Plan.lease_energy_wh that the chain or its leader has charged."""
+    open_plan_wh: float = 0.0
 
     @property
     def head_hash(self) -> bytes:
@@ -131,7 +143,8 @@ class DownlinkState(msgspec.Struct, kw_only=True):
     """(digest of its last entry, planned arrival) of each report with entries."""
     checkpoint_round_count: int = 0
     checkpoint_s: float = 0.0
-    checkpoint_wh: float = 0.0
+    checkpoint_size: tuple[int, float] | None = None
+    """The last checkpoint's tensor bytes, and the watt-hours per bit of its routes."""
     has_lost_report: bool = False
     pause_end_s: float = 0.0
     """After a lost or overdue report, the queues get until then to deliver those in flight."""

@@ -42,6 +42,8 @@ class Parcel(msgspec.Struct, frozen=True):
     """When urgent parcels have used its next contact since ready_s."""
     keepers: tuple[int, ...] = ()
     """The relays that have kept a copy of its checkpoint."""
+    energy_wh: float = 0.0
+    """What its origin has charged for its further hops. A budget allows no other energy."""
 
     @property
     def is_urgent(self) -> bool:
@@ -105,6 +107,8 @@ class Acknowledge(msgspec.Struct, frozen=True, tag=True):
     is_accepted: bool
     may_have_arrived: bool
     """Whether a failure leaves it open if target has the parcel."""
+    committed_checkpoint: str = ""
+    """From a station that has taken custody: the bundle of the newest version."""
 
 
 class Status(msgspec.Struct, frozen=True, tag=True):
@@ -118,6 +122,8 @@ class Status(msgspec.Struct, frozen=True, tag=True):
     """Whether the node lacked the energy for a Transmit or an Arrival."""
     is_durable: bool = True
     """False if its disk failed. The call then had no effect."""
+    committed_checkpoint: str = ""
+    """See Acknowledge."""
 
 
 class PlanRequest(msgspec.Struct, frozen=True, tag=True):
@@ -125,7 +131,7 @@ class PlanRequest(msgspec.Struct, frozen=True, tag=True):
 
 
 class PlanResult(msgspec.Struct, frozen=True, tag=True):
-    """Without a schedule, reason is that of the planner's InfeasibleError."""
+    """Without a schedule, reason is the planner's InfeasibleError, or EnergyBudgetError.need."""
 
     schedule: Schedule | None
     wall_s: float = 0.0

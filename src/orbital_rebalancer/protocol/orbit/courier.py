@@ -6,6 +6,7 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import replace
 
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effect, Effects, Record
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
@@ -33,6 +34,11 @@ from orbital_rebalancer.training.cost import compute_nominal_ratio
 HEADER_BYTES = 1024
 """Charged for a parcel's header, besides its route."""
 ROUTE_BYTES_PER_HOP = 5
+MAX_FRAMING_BYTES = 16
+"""What the encoding and the cuts at whole bytes add to a fragment's share of its bundle."""
+RETRY_ENERGY_RATIO = 16
+MAX_RETRY_BUDGET_SHARE = 1e-4
+"""Under a budget, a bundle is charged for retries: this multiple of its route, up to this share."""
 MAX_FAILURE_COUNT = 4
 """A parcel is dropped after more failed hops. Its origin sends again what is still needed."""
 MAX_AVOIDED_NODE_COUNT = 32
@@ -74,8 +80,9 @@ class Courier:
         self._energy = config.energy
         self._ground = len(config.genesis.levels_wh)
         self._nominal_ratio = compute_nominal_ratio(config.model.layout, config.scenario)
-        self.may_retry = config.scenario.training.energy_budget_wh is None
-        """An energy budget covers only the route that a bundle's origin has planned."""
+        self._budget_wh = config.scenario.training.energy_budget_wh
+        self.has_budget = self._budget_wh is not None
+        """A parcel then exists at most once, and spends at most its energy_wh."""
         self.data = {parcel.key: parts[parcel.key] for parcel in mailbox.outbox + mailbox.inbox}
 
     @property
@@ -104,8 +111,19 @@ class Courier:
     def route_bundle(
         self, destination: int, bundle: Bundle, state: CommittedState | None = None
     ) -> Effects[Routing]:
-        routing: Routing = yield AskService(self.build_request(destination, bundle, state))
-        return routing
+        return self.route_request(self.build_request(destination, bundle, state))
+
+    def route_request(self, request: RouteRequest) -> Effects[Routing]:
+        """Return the routing of a bundle, with the most that each of its parcels may spend."""
+        routing: Routing = yield AskService(request)
+        count, energies_wh = len(routing.routes), []
+        for route, energy_wh in zip(routing.routes, routing.energies_wh, strict=True):
+            bits = (request.bits - self.count_bits(0)) / count
+            bits += self.count_bits(MAX_FRAMING_BYTES + ROUTE_BYTES_PER_HOP * len(route), 1)
+            energy_wh *= bits / (request.bits / count)
+            max_retry_wh = MAX_RETRY_BUDGET_SHARE * (self._budget_wh or 0.0) / count
+            energies_wh.append(energy_wh + min(RETRY_ENERGY_RATIO * energy_wh, max_retry_wh))
+        return replace(routing, energies_wh=tuple(energies_wh))
 
     def predict_arrival_s(self, source: int, destination: int, time_s: float) -> Effects[float]:
         """Return when a small bundle arrives that leaves source at time_s."""
@@ -137,6 +155,7 @@ class Courier:
                 ready_s=self.time_s,
                 lease=bundle.lease,
                 confers_leadership=count == 1 and (is_handover or isinstance(bundle, Grant)),
+                energy_wh=routing.energies_wh[index],
             )
             mailbox.outbox.append(parcel)
             self.data[parcel.key] = data
@@ -150,6 +169,20 @@ class Courier:
         self.mailbox.outbox = [
             replace(parcel, ready_s=max(parcel.ready_s, time_s)) for parcel in self.mailbox.outbox
         ]
+
+    def discard_parcels(self, parcels: list[Parcel]) -> None:
+        for parcel in parcels:
+            del self.data[parcel.key]
+        for queue in self.mailbox.outbox, self.mailbox.inbox:
+            queue[:] = [parcel for parcel in queue if parcel.key in self.data]
+
+    def _charge_hop(self, parcel: Parcel, segments: Segments, receiver: int | None) -> Parcel:
+        """Return parcel without the energy that this node and receiver draw during segments."""
+        power_w = self._energy.transmit_w[self.node] if self.node < self._ground else 0.0
+        if receiver is not None and receiver < self._ground:
+            power_w += self._energy.receive_w[receiver]
+        duration_s = sum(end_s - start_s for start_s, end_s in segments)
+        return replace(parcel, energy_wh=parcel.energy_wh - float(power_w) * duration_s / HOUR_S)
 
     def transmit_parcel(self, parcel: Parcel, call: Transmit) -> Iterator[Effect]:
         if call.is_complete:
@@ -170,6 +203,7 @@ class Courier:
             if parcel.is_checkpoint and len(parcel.route) <= KEEPER_COUNT:
                 parcel = replace(parcel, keepers=(self.node, *parcel.keepers)[:KEEPER_COUNT])
             if call.is_delivered:
+                parcel = self._charge_hop(parcel, call.segments, call.target)
                 yield SendArrival(
                     min(call.target, self._ground), Arrival(parcel, data, call.segments)
                 )
@@ -218,10 +252,12 @@ class Courier:
         ]
         if call.is_accepted:
             return []
+        if self.has_budget and call.may_have_arrived:
+            return []  # a second copy would spend its energy, or that of its lease, again
+        parcel = self._charge_hop(parcel, call.segments if call.is_sent else [], None)
         may_open = parcel.confers_leadership and self.node != self._ground
-        may_open &= self.may_retry or not call.may_have_arrived  # a budget allows no second fork
         is_refused_by_destination = call.is_sent and len(parcel.route) == 1
-        may_retry = self.may_retry and parcel.failure_count < MAX_FAILURE_COUNT
+        may_retry = parcel.failure_count < MAX_FAILURE_COUNT
         if may_retry and not (may_open and is_refused_by_destination):
             rerouted = yield from self._reroute_parcel(parcel, call)
             if rerouted is not None:
@@ -246,7 +282,7 @@ class Courier:
                 self.node, parcel.destination, ready_s, parcel.bits, {}, nodes, contacts, False
             )
         )
-        if not routing.routes:
+        if not routing.routes or (self.has_budget and routing.energy_wh > parcel.energy_wh):
             return None
         is_detour = nodes != parcel.avoided_nodes and len(nodes) <= MAX_AVOIDED_NODE_COUNT
         is_detour |= parcel.is_report_fragment and not call.is_sent  # it may wait for many passes

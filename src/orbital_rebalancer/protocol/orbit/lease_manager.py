@@ -7,9 +7,11 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX, describe_exhaustion
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
+from orbital_rebalancer.protocol.orbit.budget_ledger import BudgetLedger, LeaseAccount
 from orbital_rebalancer.protocol.orbit.bundles import (
     Grant,
     Heartbeat,
@@ -18,12 +20,12 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     compute_expiry_s,
     compute_heartbeat_interval_s,
     slice_entries,
-    split_budget_wh,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
     Arrival,
     Call,
+    Parcel,
     Status,
     Transmit,
     Wake,
@@ -64,9 +66,10 @@ class LeaseState(msgspec.Struct):
     """See Heartbeat."""
     keepers: list[tuple[str, int, int]] = []
     """(bundle, satellite, version) for the next leases: relays that have the newest checkpoint."""
-    notice_energy_wh: float = 0.0
-    bundle_energy_wh: float = 0.0
-    """See Lease."""
+    probe_s: float = 0.0
+    """When the last probe was posted. A leader that has returned its lease answers only these."""
+    accounts: dict[int, LeaseAccount] | None = None
+    """See BudgetLedger. None before the first Grant with a limit."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -86,9 +89,14 @@ class LeaseManager:
         self._reports: dict[str, Report] = {
             name: _REPORT_DECODER.decode(parts[name]) for name, _ in self._state.waiting
         }
-        self._leader_budget_wh, self._notice_budget_wh = split_budget_wh(
-            self._training.energy_budget_wh
+        accounts, lease = self._state.accounts, log.committed.lease
+        is_unlimited = accounts is None or (
+            lease in accounts and accounts[lease].limit_wh == math.inf
         )
+        self._state.accounts = accounts = accounts or {}
+        self._ledger = BudgetLedger(self._training.energy_budget_wh, log, accounts)
+        if is_unlimited and self.is_leased and self._state.number == lease:
+            self._ledger.adopt_unlimited_lease(lease)
 
     @property
     def is_leased(self) -> bool:
@@ -96,15 +104,14 @@ class LeaseManager:
 
     def find_stop(self) -> Stop | None:
         """Return why the job ends, if the chain ends with a revocation that implies that."""
-        lease = self._log.head
-        reason = lease.reason if isinstance(lease, Lease) else None
-        if reason == SILENCE_REASON and self._training.energy_budget_wh:
-            return (
-                "infeasible",
-                "the leading satellite is unreachable, and may have spent the rest of "
-                "training.energy_budget_wh",
+        lease, stop, budget_wh = self._log.head, self._state.stop, self._training.energy_budget_wh
+        if not (stop and isinstance(lease, Lease) and lease.reason == RETURN_REASON):
+            return None
+        if budget_wh and stop[1].startswith(EPOCH_NEED_PREFIX):
+            return stop[0], describe_exhaustion(
+                budget_wh, self._log.committed.build_snapshot(), stop[1]
             )
-        return self._state.stop if reason == RETURN_REASON else None
+        return stop
 
     def build_status(self) -> Status:
         state, committed = self._state, self._log.committed
@@ -114,7 +121,8 @@ class LeaseManager:
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
         due_s = state.mailbox.clock_s if state.unanswered else due_s
-        return Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
+        status = Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
+        return replace(status, committed_checkpoint=state.keepers[0][0] if state.keepers else "")
 
     def grant_lease(self, holder: int) -> Effects[None]:
         """The lease goes to a relay that has the model, if one is known."""
@@ -135,6 +143,7 @@ class LeaseManager:
             if call.is_accepted and parcel.key in state.probes:
                 state.is_probed, state.due_s = True, time_s + state.probes[parcel.key]
             yield from courier.acknowledge_parcel(parcel, call)
+            self._cancel_dropped_grant(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
             if fragments := (yield from courier.accept_parcel(call.parcel, call.data)):
@@ -144,12 +153,19 @@ class LeaseManager:
             yield from self._handle_wake()
         return self.build_status()
 
+    def _cancel_dropped_grant(self, parcel: Parcel, call: Acknowledge) -> None:
+        """A Grant of which one parcel has reached no satellite starts no fork."""
+        is_unsent = not (call.is_accepted or call.may_have_arrived)
+        if parcel.kind == "Grant" and is_unsent and not self._courier.find_parcel(parcel.key):
+            self._ledger.cancel_lease(parcel.lease)
+
     def _open_bundle(self, name: str, fragments: list[bytes], keepers: tuple[int, ...]) -> None:
         state, bundle = self._state, join_fragments(fragments)
         assert isinstance(bundle, Heartbeat | Report), "the ground receives no other bundles"
         is_current = self.is_leased and bundle.lease == self._log.committed.lease
         if isinstance(bundle, Heartbeat):
             state.withdrawn += bundle.withdrawn
+            self._ledger.settle_lease(bundle.lease, bundle.total_wh)
         elif bundle.head_hash in state.withdrawn:
             state.withdrawn.remove(bundle.head_hash)
             return
@@ -164,6 +180,7 @@ class LeaseManager:
                     bundle.leader if due_s >= state.due_s or state.probes else state.leader
                 )
                 state.due_s, state.probes, state.is_probed = max(state.due_s, due_s), {}, False
+                self._ledger.raise_limit(bundle.lease, bundle.required_wh)
             else:
                 needs_notice = bool(state.waiting)
                 self._reports[name] = bundle
@@ -184,16 +201,40 @@ class LeaseManager:
                 return name, keepers
         return None
 
+    def _has_outdated_stop(self, report: Report) -> bool:
+        """Whether the horizon or the available budget has risen since the leader stopped."""
+        if not (report.stop and report.stop_limits):
+            return False
+        horizon_s, max_limit_wh = report.stop_limits
+        if report.stop[1].startswith(EPOCH_NEED_PREFIX):
+            return self._ledger.compute_max_limit_wh(report.lease) > max_limit_wh * (1 + 1e-9)
+        return report.stop[0] == "horizon" and self._training.horizon_s > horizon_s
+
+    def _accept_return(self, report: Report, is_outdated: bool) -> None:
+        state = self._state
+        state.is_returned, state.stop = True, None if is_outdated else report.stop
+        if state.probe_s <= report.notice_s:
+            self._ledger.settle_lease(report.lease, report.total_wh)
+        if report.lease in self._ledger.list_unsettled():
+            state.unanswered = sorted({*state.unanswered, report.leader})
+        state.due_s = self._courier.time_s
+        state.keepers = state.keepers if report.is_expired or is_outdated else []
+
     def _save_state(self) -> Effects[None]:
         """Append a Delivery, which also commits a report if one extends the head."""
         log, state, checkpoints = self._log, self._state, []
         head_hash, digests = log.head_hash, set()
         if extension := self._find_extension():
             name, keepers = extension
+            is_outdated = self._has_outdated_stop(self._reports[name])
             report, round_count, loss = self._reports[name], log.committed.round_count, None
             for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
                 record, head_hash = yield from log.journal_entry(decompress_entry(entry))
                 digests.add(head_hash)
+                if isinstance(record, Commit):
+                    self._ledger.add_commit(
+                        report.lease, record.energy_wh + record.bundle_energy_wh
+                    )
                 if isinstance(record, Commit) and record.round is not None:
                     round_count, loss = round_count + 1, record.round.loss
             if round_count > log.committed.round_count:
@@ -208,10 +249,7 @@ class LeaseManager:
                     (name, keeper, model.version) for keeper in keepers * KEEPER_ATTEMPT_COUNT
                 ]
             if report.is_final:
-                state.is_returned, state.stop = True, report.stop
-                state.bundle_energy_wh += report.energy_wh
-                state.due_s = self._courier.time_s
-                state.keepers = state.keepers if report.is_expired else []
+                self._accept_return(report, is_outdated)
         state.waiting = [
             waiting
             for waiting in state.waiting
@@ -235,6 +273,8 @@ class LeaseManager:
                 time_s=self._courier.time_s,
                 checkpoints=tuple(checkpoints),
                 parts=changes,
+                energy_wh=self._ledger.pop_unlogged_wh(),
+                reserved_wh=self._ledger.reserved_wh,
             )
         )
 
@@ -276,12 +316,13 @@ class LeaseManager:
             expiry_s=time_s if holder is None else compute_expiry_s(self._config.energy, time_s),
             levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
             reason=reason,
-            bundle_energy_wh=self._state.bundle_energy_wh if holder is None else 0.0,
         )
         yield from self._log.append_record(lease)
 
     def _build_notice(self) -> Notice:
-        committed, time_s = self._log.committed, self._courier.time_s
+        committed, time_s, state = self._log.committed, self._courier.time_s, self._state
+        is_open = self.is_leased and not (state.is_stopping or state.is_returned)
+        open_lease = committed.lease if is_open else None
         return Notice(
             lease=committed.lease,
             time_s=time_s,
@@ -293,17 +334,20 @@ class LeaseManager:
             accuracies=committed.accuracies,
             version_rounds=committed.version_rounds,
             reassembly_deadline_s=self._state.mailbox.reassembly_deadline_s,
+            limit_wh=self._ledger.get_limit_wh(committed.lease),
+            withheld_wh=self._ledger.compute_withheld_wh(committed.lease),
+            unsettled_leases=tuple(
+                lease for lease in self._ledger.list_unsettled() if lease != open_lease
+            ),
         )
 
     def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:
         """Return the planned arrival, or infinity."""
         notice = replace(self._build_notice(), needs_reply=needs_reply)
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
-        energy_wh = self._state.notice_energy_wh + routing.energy_wh
-        if energy_wh > self._notice_budget_wh:
+        if not (routing.routes and self._ledger.debit_bundle(routing.energy_wh)):
             return math.inf
-        self._state.notice_energy_wh = energy_wh
-        self._state.bundle_energy_wh += routing.energy_wh
+        self._state.probe_s = notice.time_s if needs_reply else self._state.probe_s
         self._courier.post_bundle(leader, notice, routing)
         return routing.arrival_s
 
@@ -327,7 +371,7 @@ class LeaseManager:
     def _send_grant(self) -> Effects[None]:
         committed, courier, previous = self._log.committed, self._courier, self._state
         assert committed.lease_holder is not None
-        keeper = self._find_keeper()
+        keeper, ledger = self._find_keeper(), self._ledger
         weights = (
             b"" if keeper else (yield from self._log.server.publish_weights(committed.round_count))
         )
@@ -341,16 +385,28 @@ class LeaseManager:
             ),
         )
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
-        state.notice_energy_wh, state.keepers = previous.notice_energy_wh, previous.keepers[1:]
+        state.accounts, state.keepers = previous.accounts, previous.keepers[1:]
         routing = yield from courier.route_bundle(state.leader, grant, committed)
-        if not routing.routes or committed.spent_wh + routing.energy_wh > self._leader_budget_wh:
-            cause = "training.energy_budget_wh" if routing.routes else "the contacts"
-            name = self._config.genesis.node_names[state.leader]
-            state.stop = "infeasible", f"{cause} cannot carry the lease and its model to {name}"
-            state.is_returned, state.due_s = True, courier.time_s
+        lease, required_wh = committed.lease, committed.spent_wh + routing.energy_wh
+        ledger.open_account(lease, routing.energy_wh)
+        if not routing.routes or ledger.get_limit_wh(lease) < required_wh:
+            ledger.settle_lease(lease, committed.spent_wh)
+            cargo = f"the lease and its model to {self._config.genesis.node_names[state.leader]}"
+            reason = f"the contacts cannot carry {cargo}"
+            if routing.routes and (budget_wh := self._training.energy_budget_wh):
+                need = f"carrying {cargo} needs {routing.energy_wh:.4g} Wh"
+                reason = describe_exhaustion(budget_wh, committed.build_snapshot(), need)
+            state.stop, state.is_returned, state.due_s = (
+                ("infeasible", reason),
+                True,
+                courier.time_s,
+            )
             return
         notice = replace(
-            grant.notice, expiry_s=compute_expiry_s(self._config.energy, routing.arrival_s)
+            grant.notice,
+            expiry_s=compute_expiry_s(self._config.energy, routing.arrival_s),
+            limit_wh=ledger.get_limit_wh(lease),
+            withheld_wh=ledger.compute_withheld_wh(lease),
         )
         grant = replace(grant, notice=notice, energy_wh=routing.energy_wh)
         courier.post_bundle(state.leader, grant, routing)

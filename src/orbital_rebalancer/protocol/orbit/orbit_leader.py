@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import DivergenceError
+from orbital_rebalancer.planning.spending import EPOCH_NEED_PREFIX, compute_schedule_energy
 from orbital_rebalancer.protocol.attempt import (
     DIVERGENCE_REASON,
     build_header,
@@ -20,7 +21,7 @@ from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import build_plan, predict_commit
 from orbital_rebalancer.protocol.messages import HASH_PREFIX_BYTES, Tag
 from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica, split_budget_wh
+from orbital_rebalancer.protocol.orbit.bundles import Notice, Replica, compute_heartbeat_interval_s
 from orbital_rebalancer.protocol.orbit.calls import (
     AskService,
     AttemptRequest,
@@ -32,8 +33,18 @@ from orbital_rebalancer.protocol.orbit.calls import (
     Wake,
 )
 from orbital_rebalancer.protocol.orbit.courier import Courier
-from orbital_rebalancer.protocol.orbit.replica import append_entry, apply_notice, get_open_plan
-from orbital_rebalancer.protocol.orbit.tenure import MIN_TAKEOVER_DELAY_S, LeaderOutbox, Tenure
+from orbital_rebalancer.protocol.orbit.replica import (
+    advance_planned_energy,
+    append_entry,
+    apply_notice,
+    get_open_plan,
+)
+from orbital_rebalancer.protocol.orbit.tenure import (
+    MIN_TAKEOVER_DELAY_S,
+    LeaderOutbox,
+    LeaseReturn,
+    Tenure,
+)
 from orbital_rebalancer.protocol.plan_parts import build_parts
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.protocol.stopping import Stop
@@ -51,7 +62,7 @@ CONCESSION_DELAY_S = 15.0
 class OrbitLeader:
     """Changes replica, tenure, server and courier in memory. The caller then saves them together.
 
-    A method that returns a bool returns whether this satellite still leads.
+    A method that returns a bool returns whether this satellite keeps its tenure.
     """
 
     def __init__(
@@ -75,15 +86,40 @@ class OrbitLeader:
         """(epoch, successor) once the state is on its way."""
 
     def handle_notice(self, notice: Notice) -> Effects[bool]:
-        is_live = apply_notice(self._replica, notice)
-        if is_live and self._replica.notice.expiry_s > self._replica.notice.time_s:
-            if notice.needs_reply:
-                yield from self._outbox.send_heartbeat(self._satellite, self._tenure.due_s)
+        replica, tenure, outbox = self._replica, self._tenure, self._outbox
+        is_probe = notice.needs_reply
+        if tenure.lease_return:  # its Report.total_wh covers no answer to an earlier probe
+            is_probe &= notice.time_s > tenure.lease_return.notice_s
+        lease, is_live = replica.notice.lease, apply_notice(replica, notice)
+        if is_live and replica.notice.expiry_s > replica.notice.time_s:
+            if tenure.required_wh and not (tenure.lease_return or self._awaits_limit()):
+                tenure.due_s = min(tenure.due_s, self._time_s)
+            if is_probe and tenure.lease_return:
+                yield from outbox.answer_final_probe(tenure.lease_return)
+            elif is_probe:
+                yield from outbox.send_heartbeat(self._satellite, tenure.due_s)
             return True
-        if is_live:
-            yield from self._outbox.confirm_stop()
-        yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
+        if lease in notice.unsettled_leases or (
+            not tenure.lease_return and (is_live or self._budget_wh)
+        ):
+            # A Wake that is due may have been interrupted after it had begun a plan.
+            yield from outbox.confirm_stop(knows_total=tenure.due_s > self._time_s)
+        yield from outbox.dismiss_standbys(replica.state.epoch)
         return False
+
+    def _awaits_limit(self) -> bool:
+        return self._outbox.limit_wh < self._tenure.required_wh <= self._outbox.max_limit_wh
+
+    def _wait_for_limit(self) -> Effects[bool]:
+        """Go on reporting. A notice with a sufficient limit ends the wait earlier."""
+        self._tenure.due_s = self._time_s + compute_heartbeat_interval_s(self._time_s)
+        yield from self._outbox.report_progress(self._tenure.due_s)
+        return True
+
+    def _charge_lost_plans(self, plan: Plan | None) -> None:
+        """Charge the plans up to the journaled plan that a crash or an old disk has undone."""
+        if plan is not None:
+            self._tenure.bundle_energy_wh += advance_planned_energy(self._replica, plan)
 
     def lead_epoch(self, call: Wake, term: int, slot: int) -> Effects[bool]:
         replica, tenure, time_s = self._replica, self._tenure, self._time_s
@@ -96,6 +132,9 @@ class OrbitLeader:
         )
         account = yield from self._member.read_account(time_s)
         if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
+            if self._budget_wh:
+                self._charge_lost_plans(plan)
+                yield from self._outbox.confirm_stop(knows_total=True)
             return False
         epoch, first_s, last_s = tenure.outranked or (0, 0.0, 0.0)
         if epoch == replica.notice.epoch and last_s >= first_s + CONCESSION_DELAY_S:
@@ -105,15 +144,22 @@ class OrbitLeader:
         if plan is not None and not is_rewound:
             if plan.previous_hash == replica.head_hash:
                 append_entry(replica, call.entries[0])
-            elif self._budget_wh and plan.epoch > replica.state.epoch + replica.has_open_plan:
-                return False  # an old disk: its fork would spend the budget a second time
+            self._charge_lost_plans(plan)
         free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
         if replica.has_open_plan:
             free_s = max(free_s, get_open_plan(replica).schedule.deadline_s)
         if time_s < free_s:
             tenure.due_s = free_s
             return True
+        if self._awaits_limit() and time_s < replica.notice.expiry_s:
+            self._charge_lost_plans(plan)
+            return (yield from self._wait_for_limit())
         yield from self._begin_tenure()
+        yield from self._outbox.measure_checkpoint()
+        tenure.required_wh = 0.0
+        is_rewound &= plan is not None and plan.previous_hash == replica.head_hash
+        if not is_rewound:
+            self._charge_lost_plans(plan)
         if tenure.stop is not None:
             return (yield from self._return_lease(tenure.stop))
         if (successor := replica.state.successor) is not None:
@@ -124,11 +170,17 @@ class OrbitLeader:
                 return False
         if successor is not None or time_s >= replica.notice.expiry_s:
             return (yield from self._return_lease(None))
-        if plan is None or not is_rewound or plan.previous_hash != replica.head_hash:
+        if plan is None or not is_rewound:
             result = yield from self._plan_epoch(call.epoch)
             if not isinstance(result, Plan):
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
+            required_wh = self._outbox.spent_wh + plan.lease_energy_wh - replica.planned_wh
+            required_wh += self._outbox.estimate_reserve_wh()
+            if required_wh > self._outbox.limit_wh:
+                tenure.required_wh = min(required_wh, self._outbox.max_limit_wh)
+                tenure.downlink.next_heartbeat = None
+                return (yield from self._wait_for_limit())
         # Encoding a rewound plan again would change its hash if Plan has gained a field since.
         payload, tag = call.entries[0] if journaled else encode(plan), Tag(term, plan.epoch, 0)
         try:
@@ -138,9 +190,13 @@ class OrbitLeader:
         return True
 
     def _return_lease(self, stop: Stop | None) -> Effects[bool]:
+        tenure, notice = self._tenure, self._replica.notice
         yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
-        yield from self._outbox.return_lease(stop)
-        return False
+        tenure.due_s = math.inf
+        limits = self._config.scenario.training.horizon_s, self._outbox.max_limit_wh
+        tenure.lease_return = LeaseReturn(stop, limits, self._time_s >= notice.expiry_s)
+        yield from self._outbox.send_final_report(tenure.lease_return)
+        return True
 
     def _append_record(self, record: Commit | Succession) -> Effects[None]:
         yield AskService(JournalRequest(payload := encode(record)))
@@ -169,35 +225,39 @@ class OrbitLeader:
             yield from self._append_record(succession)
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
-        snapshot, tenure = state.build_snapshot(), self._tenure
-        reserved_wh = 0.0
-        if self._budget_wh:  # for the notices, a checkpoint in this epoch, and the last one
-            reserved_wh = split_budget_wh(self._budget_wh)[1] + 3 * tenure.downlink.checkpoint_wh
+        reserved_wh = self._outbox.estimate_reserve_wh()
+        reserved_wh += self._budget_wh - self._outbox.max_limit_wh if self._budget_wh else 0.0
         return replace(
-            snapshot,
+            replace_fields(state, reserved_wh=reserved_wh).build_snapshot(),
             leader=self._satellite,
-            standbys=tuple(tenure.standbys),
+            standbys=tuple(self._tenure.standbys),
             accuracies=state.accuracies,
             version_rounds=state.version_rounds,
-            spent_wh=snapshot.spent_wh + reserved_wh,
         )
 
     def _plan_epoch(self, epoch: int) -> Effects[Plan | Stop]:
         replica, scenario = self._replica, self._config.scenario
-        spent_wh = replica.state.spent_wh + self._tenure.bundle_energy_wh * bool(self._budget_wh)
+        spent_wh = self._outbox.spent_wh if self._budget_wh else replica.state.spent_wh
         state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
         result: PlanResult = yield AskService(PlanRequest(self._build_snapshot(state)))
         if (schedule := result.schedule) is None:
-            return "infeasible", result.reason
+            reason = result.reason
+            if reason.startswith(EPOCH_NEED_PREFIX):  # the ground adds what is spent in the end
+                reserve_wh = self._outbox.estimate_reserve_wh()
+                reason += f", besides a reserve of {reserve_wh:.4g} Wh for reports"
+            return "infeasible", reason
         if schedule.deadline_s > scenario.training.horizon_s:
             return "horizon", ""
-        if self._budget_wh:  # each fork could spend all of it
+        if self._budget_wh:  # each fork could spend up to the limit
             schedule = replace(schedule, standbys=())
+        energy_wh = compute_schedule_energy(self._config.energy, schedule)
         return replace(
             build_plan(state, schedule, result.wall_s),
             previous_hash=replica.head_hash,
             round=self._server.describe_round(schedule, scenario),
             delivered_epoch=replica.notice.epoch,
+            lease=replica.notice.lease,
+            lease_energy_wh=replica.planned_wh + energy_wh,
         )
 
     def _correct_levels(self) -> CommittedState:
@@ -227,8 +287,7 @@ class OrbitLeader:
         )
         corrected = self._correct_levels()
         predicted = predict_commit(config.energy, corrected, plan)
-        self._outbox.reserve_energy(predicted.energy_wh)
-        yield from self._outbox.report_progress(schedule.deadline_s)
+        yield from self._outbox.report_progress(schedule.deadline_s, predicted.energy_wh)
         append_entry(replica, payload)
         takeovers_s = yield from self._outbox.replicate_plan(plan, self.last_sum)
         tenure.due_s, self.last_sum = schedule.deadline_s, b""

@@ -16,12 +16,14 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Notice,
     Replica,
     Replication,
+    Report,
     compute_expiry_s,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
     Arrival,
     Call,
+    Parcel,
     Poll,
     SaveParts,
     Segments,
@@ -38,6 +40,7 @@ from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import StepRepeated
 from orbital_rebalancer.records.log import Commit, Plan
+from orbital_rebalancer.records.store import Account
 from orbital_rebalancer.records.tensor_files import (
     convert_tensors_to_update,
     decode_tensors,
@@ -61,6 +64,8 @@ class RoleState(msgspec.Struct):
     """(epoch, successor) of this satellite's last handover."""
     checkpoints: list[str] = []
     """The last reports that it relayed. A new lease can start from one of them."""
+    committed_checkpoint: str = ""
+    """The one of them that the ground has last named. It is kept besides the newest."""
 
 
 _ROLE_DECODER = build_decoder(RoleState)
@@ -87,7 +92,7 @@ class OrbitRole:
             self._replica = _REPLICA_DECODER.decode(parts["replica"])
             self._server.state = decode_tensors(parts["server"])
         self._saved_server_state = self._server.state
-        member.has_replica = self._replica is not None and not self._waiting
+        member.has_replica = self._can_take_over()
 
     def handle_call(self, call: Call, term: int, slot: int, time_s: float) -> Effects[Status]:
         """term and slot are those of the coordinator that runs the time service."""
@@ -100,6 +105,8 @@ class OrbitRole:
         is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
         if courier.time_s < account.clock_s and not is_repeated_hop:
             courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited
+            if courier.has_budget and not (yield from self._drop_spent_state(account, time_s)):
+                return Status(is_durable=False)
         parcel = courier.find_parcel(call.key) if isinstance(call, Transmit | Acknowledge) else None
         if isinstance(call, Transmit):
             load = f"send {call.key}", call.segments, energy.transmit_w[satellite], time_s
@@ -113,7 +120,8 @@ class OrbitRole:
             return self._build_status()
         if isinstance(call, Arrival):
             load = f"receive {call.parcel.key}", call.segments, energy.receive_w[satellite], time_s
-            if not (yield from self._debit_load(*load)):
+            is_repeat = self._state.mailbox.last_arrival == (call.parcel.key, time_s)
+            if not (is_repeat or (yield from self._debit_load(*load))):
                 return replace(self._build_status(), is_refused=True)
         self._state.mailbox.clock_s, fragments = time_s, []
         if isinstance(call, Wake):
@@ -123,15 +131,49 @@ class OrbitRole:
             if call.parcel.is_urgent or call.parcel.lease >= account.lease:
                 fragments = yield from courier.accept_parcel(call.parcel, call.data)
         elif parcel is not None:
-            if call.is_accepted and len(parcel.route) <= KEEPER_COUNT and parcel.is_checkpoint:
-                self._parts[parcel.bundle] = courier.data[parcel.key]
-                self._state.checkpoints.append(parcel.bundle)
-                del self._state.checkpoints[:-KEPT_CHECKPOINT_COUNT]
+            self._keep_checkpoint(parcel, call)
             fragments = yield from courier.acknowledge_parcel(parcel, call)
         if fragments:
             yield from self._open_bundle(join_fragments(fragments))
         self._encode_parts(has_replica_changed=isinstance(call, Wake) or bool(fragments))
         return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
+
+    def _drop_spent_state(self, account: Account, time_s: float) -> Effects[bool]:
+        """Durably drop what an unsaved hop may have passed on, since a budget covers it once.
+
+        After a crash, account names that hop. After an old disk, any parcel may have left, and the
+        lease may have passed to another satellite.
+        """
+        courier, mailbox = self._courier, self._state.mailbox
+        hops = (key.partition(" at ") for key in account.load_starts_s)
+        unsaved = [
+            (name, float(end)) for name, _, end in hops if end and float(end) > courier.time_s
+        ]
+        outbox = {f"send {parcel.key}": parcel for parcel in mailbox.outbox}
+        name, end_s = unsaved[0] if len(unsaved) == 1 else ("", 0.0)
+        if end_s != account.clock_s or not (name in outbox or name.startswith("receive")):
+            courier.discard_parcels(mailbox.outbox + mailbox.inbox)
+            self._drop_replica()
+        elif name in outbox:
+            courier.discard_parcels([outbox[name]])
+        mailbox.clock_s = account.clock_s
+        self._encode_parts(has_replica_changed=False)
+        is_durable: bool = yield SaveParts(self._parts, time_s)
+        return is_durable
+
+    def _keep_checkpoint(self, parcel: Parcel, call: Acknowledge) -> None:
+        state = self._state
+        if call.is_accepted and len(parcel.route) <= KEEPER_COUNT and parcel.is_checkpoint:
+            self._parts[parcel.bundle] = self._courier.data[parcel.key]
+            state.checkpoints.append(parcel.bundle)
+        if call.committed_checkpoint in state.checkpoints:
+            state.committed_checkpoint = call.committed_checkpoint
+        kept = {state.committed_checkpoint, *state.checkpoints[-KEPT_CHECKPOINT_COUNT:]}
+        state.checkpoints = [name for name in state.checkpoints if name in kept]
+
+    def _can_take_over(self) -> bool:
+        has_returned = self._state.tenure and self._state.tenure.lease_return
+        return self._replica is not None and not (self._waiting or has_returned)
 
     def _debit_load(
         self, name: str, segments: Segments, power_w: float, time_s: float
@@ -152,7 +194,7 @@ class OrbitRole:
         self._saved_server_state = self._server.state
         kept = {name: parts[name] for name in names if name in parts}
         self._parts = kept | self._courier.data | {"role": encode(self._state)}
-        self._member.has_replica = self._replica is not None and not self._waiting
+        self._member.has_replica = self._can_take_over()
 
     def _get_takeover_s(self) -> float:
         """Return the time that the newest plan or Replication names."""
@@ -197,7 +239,7 @@ class OrbitRole:
             if replica is not None and state.tenure is not None:
                 if not (yield from self._build_leader(replica, state.tenure).handle_notice(bundle)):
                     self._drop_replica()
-            elif epoch > bundle.handover_epoch and self._courier.may_retry:
+            elif epoch > bundle.handover_epoch and not self._courier.has_budget:
                 bundle = replace(bundle, handover_epoch=epoch)
                 routing = yield from self._courier.route_bundle(successor, bundle)
                 self._courier.post_bundle(successor, bundle, routing)
@@ -206,11 +248,11 @@ class OrbitRole:
         if bundle.lease < lease or (bundle.lease == lease and state.tenure is not None):
             return
         if isinstance(bundle, Grant):
-            self._accept_lease(bundle)
+            yield from self._accept_lease(bundle)
         elif isinstance(bundle, Replication):
             yield from self._accept_replication(bundle)
 
-    def _accept_lease(self, grant: Grant) -> None:
+    def _accept_lease(self, grant: Grant) -> Effects[None]:
         committed: CommittedState = _STATE_DECODER.decode(zlib.decompress(grant.state))
         if not grant.checkpoint:
             self._server.restart_from_weights(grant.tensors, committed.round_count)
@@ -218,6 +260,7 @@ class OrbitRole:
             report = join_fragments([self._parts[grant.checkpoint]])
             self._server.restart_from_checkpoint(report.tensors, committed.round_count)
         else:
+            yield from self._decline_lease(grant, committed)
             return
         expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
         notice = replace(grant.notice, expiry_s=min(grant.notice.expiry_s, expiry_s))
@@ -225,6 +268,24 @@ class OrbitRole:
         self._state.tenure = Tenure(
             due_s=self._courier.time_s, cause="lease", bundle_energy_wh=grant.energy_wh
         )
+
+    def _decline_lease(self, grant: Grant, committed: CommittedState) -> Effects[None]:
+        """Return a lease whose checkpoint is not here, so that the ground tries another relay."""
+        report = Report(
+            lease=grant.lease,
+            leader=self._courier.node,
+            parent_hash=grant.notice.head_hash,
+            entries=[],
+            is_final=True,
+            is_expired=True,
+            total_wh=0.0,
+            notice_s=grant.notice.time_s,
+        )
+        ground = len(committed.silent)
+        routing = yield from self._courier.route_bundle(ground, report, committed)
+        total_wh = committed.spent_wh + grant.energy_wh + routing.energy_wh
+        if total_wh <= grant.notice.limit_wh:
+            self._courier.post_bundle(ground, replace(report, total_wh=total_wh), routing)
 
     def _accept_replication(self, bundle: Replication) -> Effects[None]:
         state = self._state

@@ -1,6 +1,7 @@
 """What a satellite keeps while it leads, and the bundles that it sends."""
 
 import math
+from copy import copy
 from typing import Literal
 
 import msgspec
@@ -10,6 +11,7 @@ from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit.bundles import (
+    NOTICE_BUDGET_SHARE,
     Bundle,
     DownlinkState,
     Heartbeat,
@@ -17,13 +19,12 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     Replication,
     Report,
     compute_heartbeat_interval_s,
-    split_budget_wh,
 )
 from orbital_rebalancer.protocol.orbit.calls import AskService
 from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.log import Plan
-from orbital_rebalancer.records.routes import Routing
+from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.records.tensor_files import encode_tensors
 
 CHECKPOINT_SHARE = 0.02
@@ -40,7 +41,21 @@ MIN_TAKEOVER_DELAY_S = 1.5
 TAKEOVER_LATENCY_FACTOR = 3
 """A standby waits for MIN_TAKEOVER_DELAY_S, and for this many times the last bundle's latency."""
 
+FINAL_REPORT_COUNT = 2
+HEARTBEAT_BUDGET_SHARE = 0.002
+"""Plans and checkpoints leave the energy for this many final reports, and this for heartbeats."""
+
 Cause = Literal["lease", "handover", "takeover", "restart"]
+
+
+class LeaseReturn(msgspec.Struct):
+    """A leader that has given its lease back keeps its state until the ground has the report."""
+
+    stop: Stop | None
+    stop_limits: tuple[float, float]
+    is_expired: bool
+    notice_s: float = 0.0
+    """All four are those of its last final Report."""
 
 
 class Tenure(msgspec.Struct, kw_only=True):
@@ -61,7 +76,10 @@ class Tenure(msgspec.Struct, kw_only=True):
     shortfalls_wh: dict[int, float] = {}
     """What the last reports say is missing from the estimated levels."""
     bundle_energy_wh: float = 0.0
-    """The planned energy of the bundles since the last commit."""
+    """See Commit."""
+    required_wh: float = 0.0
+    """The limit that the next plan or the final report waits for."""
+    lease_return: LeaseReturn | None = None
 
 
 class LeaderOutbox:
@@ -77,18 +95,53 @@ class LeaderOutbox:
     ) -> None:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
-        self._allowance_wh, _ = split_budget_wh(config.scenario.training.energy_budget_wh)
+        self._budget_wh = config.scenario.training.energy_budget_wh or math.inf
+        self._next_plan_wh = 0.0
 
-    def reserve_energy(self, energy_wh: float) -> None:
-        """Keep the bundles from using what the open plan needs of the budget."""
-        self._allowance_wh -= energy_wh
+    @property
+    def spent_wh(self) -> float:
+        """The chain's spent_wh, with what no commit has counted yet."""
+        replica = self._replica
+        return replica.state.spent_wh + replica.open_plan_wh + self._tenure.bundle_energy_wh
+
+    @property
+    def max_limit_wh(self) -> float:
+        """The ground will not raise limit_wh beyond this."""
+        budget_wh = self._budget_wh
+        return min(
+            budget_wh - self._replica.notice.withheld_wh, (1 - NOTICE_BUDGET_SHARE) * budget_wh
+        )
+
+    @property
+    def limit_wh(self) -> float:
+        return min(self._replica.notice.limit_wh, (1 - NOTICE_BUDGET_SHARE) * self._budget_wh)
+
+    def estimate_reserve_wh(self, report_count: int = FINAL_REPORT_COUNT) -> float:
+        """Return what a budget must leave for heartbeats, and for reports of the whole tail."""
+        if not self._courier.has_budget:
+            return 0.0
+        tensor_byte_count, wh_per_bit = self._tenure.downlink.checkpoint_size or (0, 0.0)
+        byte_count = tensor_byte_count + sum(len(entry) for _, entry in self._replica.tail)
+        report_wh = wh_per_bit * self._courier.count_bits(byte_count, tensor_byte_count)
+        return report_count * report_wh + HEARTBEAT_BUDGET_SHARE * max(self.max_limit_wh, 0.0)
+
+    def measure_checkpoint(self) -> Effects[None]:
+        """Route a checkpoint without sending it, if a budget needs its cost before the first."""
+        downlink, courier = self._tenure.downlink, self._courier
+        if courier.has_budget and downlink.checkpoint_size is None:
+            bundle = Bundle(lease=self._lease, tensors=self._server.encode_checkpoint())
+            request = courier.build_request(self._ground, bundle, self._replica.state)
+            if (routing := (yield from courier.route_request(request))).routes:
+                downlink.checkpoint_size = len(bundle.tensors), routing.energy_wh / request.bits
+
+    def _can_afford(self, energy_wh: float) -> bool:
+        return self.spent_wh + self._next_plan_wh + energy_wh <= self.limit_wh
 
     def _post_bundle(self, destination: int, bundle: Bundle, routing: Routing) -> float:
         """Return the planned arrival, which is infinite without a route or the energy for it."""
-        energy_wh = self._tenure.bundle_energy_wh + routing.energy_wh
-        if self._replica.state.spent_wh + energy_wh > self._allowance_wh:
+        if not self._can_afford(routing.energy_wh):
             return math.inf
-        self._tenure.bundle_energy_wh = energy_wh
+        self._tenure.bundle_energy_wh += routing.energy_wh
         self._courier.post_bundle(destination, bundle, routing)
         return routing.arrival_s
 
@@ -96,25 +149,44 @@ class LeaderOutbox:
         routing = yield from self._courier.route_bundle(destination, bundle, self._replica.state)
         return self._post_bundle(destination, bundle, routing)
 
+    def _route_heartbeat(
+        self, leader: int, busy_until_s: float
+    ) -> Effects[tuple[Heartbeat, Routing]]:
+        courier = self._courier
+        send_s = busy_until_s + compute_heartbeat_interval_s(courier.time_s)
+        self._tenure.downlink.next_heartbeat = leader, send_s
+        arrival_s = yield from courier.predict_arrival_s(leader, self._ground, send_s)
+        required_wh = max(self.spent_wh + self._next_plan_wh, self._tenure.required_wh)
+        heartbeat = Heartbeat(
+            lease=self._lease,
+            leader=leader,
+            next_arrival_s=arrival_s,
+            required_wh=required_wh + self.estimate_reserve_wh(FINAL_REPORT_COUNT + 1),
+        )
+        routing = yield from courier.route_bundle(self._ground, heartbeat, self._replica.state)
+        return heartbeat, routing
+
     def send_heartbeat(self, leader: int, busy_until_s: float) -> Effects[None]:
         """Promise the next heartbeat from leader, which cannot send one before busy_until_s."""
-        send_s = busy_until_s + compute_heartbeat_interval_s(self._courier.time_s)
-        self._tenure.downlink.next_heartbeat = leader, send_s
-        arrival_s = yield from self._courier.predict_arrival_s(leader, self._ground, send_s)
-        heartbeat = Heartbeat(lease=self._lease, leader=leader, next_arrival_s=arrival_s)
-        yield from self._send_bundle(self._ground, heartbeat)
+        self._post_bundle(self._ground, *(yield from self._route_heartbeat(leader, busy_until_s)))
 
-    def confirm_stop(self) -> Effects[None]:
-        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0)
-        yield from self._send_bundle(self._ground, heartbeat)
+    def confirm_stop(self, knows_total: bool) -> Effects[None]:
+        """Send the last bundle of this fork."""
+        heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, total_wh=0.0)
+        routing = yield from self._courier.route_bundle(
+            self._ground, heartbeat, self._replica.state
+        )
+        total_wh = self.spent_wh + routing.energy_wh if knows_total else None
+        self._post_bundle(self._ground, replace(heartbeat, total_wh=total_wh), routing)
 
     def withdraw_reports(self) -> Effects[None]:
         digests = [digest for digest, _ in self._tenure.downlink.in_flight]
         heartbeat = Heartbeat(lease=self._lease, leader=None, next_arrival_s=0.0, withdrawn=digests)
         yield from self._send_bundle(self._ground, heartbeat)
 
-    def report_progress(self, deadline_s: float) -> Effects[None]:
-        """Send what is due before an epoch that lasts until deadline_s."""
+    def report_progress(self, deadline_s: float, plan_wh: float = 0.0) -> Effects[None]:
+        """Send what is due before an epoch that lasts until deadline_s, and spends plan_wh."""
+        self._next_plan_wh = plan_wh
         downlink, satellite = self._tenure.downlink, self._courier.node
         round_count = self._replica.state.round_count
         sender, send_s = downlink.next_heartbeat or (None, 0.0)
@@ -127,14 +199,61 @@ class LeaderOutbox:
         else:
             is_due = is_heartbeat_due
         if is_due and not (downlink.in_flight and self._courier.time_s < downlink.pause_end_s):
-            yield from self._send_report(False, None)
+            yield from self._send_report()
+        self._next_plan_wh = 0.0
 
-    def return_lease(self, stop: Stop | None) -> Effects[None]:
-        """Send everything that is not known to be committed. With stop, the job ends."""
+    def send_final_report(self, lease_return: LeaseReturn) -> Effects[None]:
+        """Send everything that is not known to be committed, or ask for the limit to do so.
+
+        If no route or limit can carry that, the lease ends after the reports in flight.
+        """
+        tenure, previous = self._tenure, copy(self._tenure.downlink)
         self._forget_reports(is_all=True)
-        yield from self._send_report(True, stop)
-        if in_flight := self._tenure.downlink.in_flight:
-            yield from self.send_heartbeat(self._courier.node, in_flight[-1][1])
+        if (yield from self._post_final_report(self._build_report(), lease_return)):
+            return
+        tenure.downlink = previous
+        if self.limit_wh < tenure.required_wh <= self.max_limit_wh:
+            yield from self.send_heartbeat(self._courier.node, self._courier.time_s)
+        else:
+            self._forget_reports(is_all=False)
+            report = replace(self._build_report(), entries=[], tensors=b"")
+            yield from self._post_final_report(report, lease_return)
+
+    def _post_final_report(self, report: Report, lease_return: LeaseReturn) -> Effects[bool]:
+        """A heartbeat follows it, so that the ground probes if the report is lost."""
+        report = replace(
+            report,
+            is_final=True,
+            is_expired=lease_return.is_expired,
+            stop=lease_return.stop,
+            stop_limits=lease_return.stop_limits,
+            total_wh=0.0,
+        )
+        tenure = self._tenure
+        request, tenure.required_wh = self._build_request(report), 0.0
+        routing = yield from self._courier.route_request(request)
+        if not routing.routes:
+            return False
+        arrivals_s = [routing.arrival_s, *(item[1] for item in tenure.downlink.in_flight)]
+        heartbeat, beat_routing = yield from self._route_heartbeat(report.leader, max(arrivals_s))
+        energy_wh = routing.energy_wh + beat_routing.energy_wh
+        if not self._can_afford(energy_wh):
+            tenure.required_wh = self.spent_wh + energy_wh + beat_routing.energy_wh
+            return False
+        report = replace(report, total_wh=self.spent_wh + energy_wh)
+        lease_return.notice_s = report.notice_s
+        yield from self._post_report(report, request, routing)
+        self._post_bundle(self._ground, heartbeat, beat_routing)
+        return True
+
+    def answer_final_probe(self, lease_return: LeaseReturn) -> Effects[None]:
+        """Send the final report again, unless it may still arrive."""
+        self._forget_reports(is_all=False)
+        in_flight, time_s = self._tenure.downlink.in_flight, self._courier.time_s
+        if in_flight and in_flight[-1][0] == self._replica.head_hash:
+            yield from self.send_heartbeat(self._courier.node, max(in_flight[-1][1], time_s))
+        else:
+            yield from self.send_final_report(lease_return)
 
     def _forget_reports(self, is_all: bool) -> None:
         """Drop the committed reports from in_flight, and all of them if one was lost."""
@@ -152,50 +271,61 @@ class LeaderOutbox:
             downlink.checkpoint_round_count = max(notice.version_rounds, default=0)
         downlink.in_flight = in_flight
 
-    def _send_report(self, is_final: bool, stop: Stop | None) -> Effects[None]:
-        replica, downlink, courier = self._replica, self._tenure.downlink, self._courier
+    def _build_report(self) -> Report:
+        """Return the entries after the reports in flight, and a checkpoint if they have a round."""
+        replica, downlink = self._replica, self._tenure.downlink
         parent_hash = downlink.in_flight[-1][0] if downlink.in_flight else replica.notice.head_hash
-        entries = replica.list_entries_after(parent_hash) or []
-        if not (entries or is_final):
-            return
         has_checkpoint = replica.state.round_count > downlink.checkpoint_round_count
-        report = Report(
+        return Report(
             lease=self._lease,
             tensors=self._server.encode_checkpoint() if has_checkpoint else b"",
-            leader=courier.node,
+            leader=self._courier.node,
             parent_hash=parent_hash,
-            entries=entries,
-            is_final=is_final,
-            is_expired=courier.time_s >= replica.notice.expiry_s,
-            stop=stop,
+            entries=replica.list_entries_after(parent_hash) or [],
+            notice_s=replica.notice.time_s,
         )
+
+    def _build_request(self, report: Report) -> RouteRequest:
+        return self._courier.build_request(self._ground, report, self._replica.state)
+
+    def _send_report(self) -> Effects[None]:
+        replica, downlink, courier = self._replica, self._tenure.downlink, self._courier
+        report = self._build_report()
+        if not report.entries:
+            return
         if downlink.pause_end_s or replica.state.suspects.any():
             # After failures, a report that is not much larger for it depends on no earlier one.
             tensor_bits = courier.count_bits(len(report.tensors), len(report.tensors))
             if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
                 report = replace(report, parent_hash=replica.notice.head_hash, entries=replica.tail)
-        request = courier.build_request(self._ground, report, replica.state)
-        routing: Routing = yield AskService(request)
-        if downlink.in_flight and has_checkpoint:
+        routing = yield from courier.route_request(request := self._build_request(report))
+        if downlink.in_flight and report.tensors:
             unloaded: Routing = yield AskService(replace(request, free_s={}))
             if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
                 return
-        if has_checkpoint and not is_final:
+        if report.tensors:
             interval_s = courier.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
             later_s = courier.time_s + CHECKPOINTS_PER_PASS * interval_s
             if later_s < routing.arrival_s < math.inf:
                 later: Routing = yield AskService(replace(request, ready_s=later_s))
                 if later.arrival_s < routing.arrival_s + interval_s:
                     return
-        report = replace(report, energy_wh=self._tenure.bundle_energy_wh + routing.energy_wh)
-        if self._post_bundle(self._ground, report, routing) < math.inf:
-            downlink.in_flight.append((replica.head_hash, routing.arrival_s))
-            if downlink.has_lost_report:
-                downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
-            if has_checkpoint:
-                yield from self._server.publish_checkpoint(report.tensors)
-                downlink.checkpoint_round_count = replica.state.round_count
-                downlink.checkpoint_s, downlink.checkpoint_wh = courier.time_s, routing.energy_wh
+        if routing.routes and self._can_afford(routing.energy_wh + self.estimate_reserve_wh()):
+            yield from self._post_report(report, request, routing)
+
+    def _post_report(
+        self, report: Report, request: RouteRequest, routing: Routing
+    ) -> Effects[None]:
+        downlink = self._tenure.downlink
+        self._post_bundle(self._ground, report, routing)
+        downlink.in_flight.append((report.head_hash, routing.arrival_s))
+        if downlink.has_lost_report:
+            downlink.has_lost_report, downlink.pause_end_s = False, routing.arrival_s
+        if report.tensors:
+            yield from self._server.publish_checkpoint(report.tensors)
+            downlink.checkpoint_round_count = self._replica.state.round_count
+            downlink.checkpoint_s = self._courier.time_s
+            downlink.checkpoint_size = len(report.tensors), routing.energy_wh / request.bits
 
     def hand_over(self, successor: int) -> Effects[bool]:
         """Send the whole state to successor, and return whether it has a route."""
@@ -208,7 +338,9 @@ class LeaderOutbox:
             downlink=tenure.downlink,
         )
         routing = yield from self._courier.route_bundle(successor, bundle, replica.state)
-        if routing.arrival_s == math.inf:
+        if not (
+            routing.routes and self._can_afford(routing.energy_wh + self.estimate_reserve_wh())
+        ):
             return False
         yield from self.send_heartbeat(successor, routing.arrival_s)
         bundle = replace(bundle, energy_wh=tenure.bundle_energy_wh + routing.energy_wh)

@@ -16,6 +16,7 @@ from functools import partial
 import numpy as np
 
 from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.planning.spending import EnergyBudgetError
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.attempt import ConflictError
 from orbital_rebalancer.protocol.effects import Effects
@@ -261,6 +262,8 @@ class TimeService:
             try:
                 schedule = self._config.planner.schedule_epoch(snapshot)
                 self._prepared = key, calls.PlanResult(schedule, read_clock_s() - started_s)
+            except EnergyBudgetError as error:
+                self._prepared = key, calls.PlanResult(None, reason=error.need)
             except InfeasibleError as error:
                 self._prepared = key, calls.PlanResult(None, reason=str(error))
         return self._prepared[1]
@@ -300,6 +303,7 @@ class TimeService:
             yield from self._note_failure(node)
             return
         is_sent = is_accepted = False
+        reply: Status | None = None
         may_have_arrived = hop.is_complete  # now, or before a failure of node or of the service
         if hop.segments:
             is_open = not state.is_link_cut(hop.source, hop.target, self._time_s)
@@ -327,8 +331,9 @@ class TimeService:
                 is_accepted, is_refused = not reply.is_refused, reply.is_refused
             is_blocked = not is_complete or state.get_recovery_s(target) > hop.due_s
             may_have_arrived = not (is_blocked or (is_refused and self._time_s == hop.due_s))
+        checkpoint = reply.committed_checkpoint if reply else ""
         acknowledge = calls.Acknowledge(
-            parcel.key, target, hop.segments, is_sent, is_accepted, may_have_arrived
+            parcel.key, target, hop.segments, is_sent, is_accepted, may_have_arrived, checkpoint
         )
         yield from self._call_node(node, acknowledge)
 

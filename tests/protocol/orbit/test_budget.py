@@ -1,0 +1,246 @@
+"""training.energy_budget_wh bounds the debits of all leases, and a lost lease costs its limit."""
+
+import dataclasses
+import re
+from itertools import combinations
+
+import pytest
+from msgspec.structs import replace
+from orbit_support import (
+    ScriptedPlanner,
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    run_job,
+    wrap_function,
+)
+
+from orbital_rebalancer.planning.spending import compute_schedule_energy
+from orbital_rebalancer.protocol.orbit.calls import Acknowledge
+from orbital_rebalancer.protocol.orbit.role import OrbitRole
+from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
+from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
+
+AMPLE_BUDGET_WH = 1e5
+STATIONS = (4, 5)
+
+
+def build_budget_job(directory, budget_wh, horizon_s=400, **settings):
+    settings |= {"training.energy_budget_wh": budget_wh, "training.horizon_s": horizon_s}
+    return build_mesh_job(directory, **{"planner.policy": "none"} | settings)
+
+
+def write_contacts(directory, rows, satellites=range(4)):
+    """Return the setting for links between all of satellites, and rows."""
+    mesh = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations(satellites, 2)]
+    path = directory / "custom_contacts.csv"
+    path.write_text("\n".join(["source,target,start_s,end_s,rate_bps", *mesh, *rows]))
+    return {"constellation.contacts": str(path)}
+
+
+def run_until(cluster, is_done=lambda: False):
+    while not is_done() and cluster.run_step():
+        pass
+
+
+def sum_debited_wh(cluster):
+    debits = {
+        (event.satellite, event.key if isinstance(event, LoadDebited) else event.epoch): event.loads
+        for event in cluster.events
+        if isinstance(event, Debited | LoadDebited)
+    }
+    loads = (load for debit in debits.values() for load in debit)
+    return sum((end_s - start_s) * power_w for start_s, end_s, power_w in loads) / 3600
+
+
+def assert_debits_are_counted(cluster):
+    committed = cluster.leader.committed
+    counted_wh = committed.spent_wh + committed.reserved_wh
+    assert sum_debited_wh(cluster) <= counted_wh <= cluster.job.scenario.training.energy_budget_wh
+    assert get_violation_codes(cluster) == set()
+
+
+def count_lost_rounds(cluster):
+    round_count = sum(commit.round is not None for commit in list_records(cluster, Commit))
+    return round_count - cluster.leader.committed.round_count
+
+
+def get_finish(cluster):
+    return list_records(cluster, Finish)[-1]
+
+
+def kill_leader_in_epoch(cluster, plan_count):
+    """Restart sat0 and the coordinator once the satellites have debited that many plans."""
+
+    def has_begun():
+        plans, event = list_records(cluster, Plan)[1:], cluster.events[-1]
+        return len(plans) >= plan_count and (event.satellite, event.epoch) == (3, plans[-1].epoch)
+
+    run_until(cluster, lambda: is_debit(cluster) and has_begun())
+    cluster.satellites[0] = cluster.start_satellite(0)
+    cluster.start_leader()
+
+
+def is_debit(cluster):
+    return isinstance(cluster.events[-1], Debited)
+
+
+@pytest.mark.parametrize("budget_wh", [0.3, 0.9, 1.5, 2.1])
+def test_slow_server_step_counts_against_the_budget(tmp_path, budget_wh):
+    job = build_budget_job(tmp_path, budget_wh, 9000, **{"training.flops": 2e6})
+    cluster = run_job(job)
+    assert_debits_are_counted(cluster)
+    assert "is exhausted" in get_finish(cluster).reason
+    assert count_lost_rounds(cluster) == 0
+    plans = {plan.epoch: plan for plan in list_records(cluster, Plan)}
+    for commit in list_records(cluster, Commit):
+        energy_wh = compute_schedule_energy(job.world.energy, plans[commit.epoch].schedule)
+        assert energy_wh == pytest.approx(commit.energy_wh)
+
+
+@pytest.mark.parametrize("rate_bps", [1e9, 3e5])
+def test_reason_states_the_debited_energy(tmp_path, rate_bps):
+    settings = write_contacts(tmp_path, [f"gs0,sat0,0,9000,{rate_bps}"])
+    cluster = run_job(build_budget_job(tmp_path, 8, 8000, **settings))
+    stated_wh = float(re.search(r"([0-9.]+) Wh are spent", get_finish(cluster).reason)[1])
+    assert cluster.leader.committed.round_count > 1
+    assert count_lost_rounds(cluster) == 0
+    assert_debits_are_counted(cluster)
+    assert stated_wh == pytest.approx(sum_debited_wh(cluster), rel=0.01)
+
+
+def test_surplus_rounds_count_before_a_restoration(tmp_path):
+    rows = ["gs0,sat0,0,50,1e9", "gs0,sat0,150,9000,1e9"]
+    job = build_budget_job(tmp_path, 6, 9000, **write_contacts(tmp_path, rows))
+    faults = [build_fault("wipe_disk", (2,), 45, 46)]
+    cluster = build_cluster(job, faults)
+    run_until(cluster, lambda: cluster.leader.committed.lease)
+    evaluate = cluster.leader_config.evaluate
+    cluster.leader_config = dataclasses.replace(
+        cluster.leader_config, evaluate=lambda parameters: 2 * evaluate(parameters)
+    )
+    cluster.start_leader()
+    run_until(cluster)
+    assert get_finish(cluster).status == "reached"
+    assert count_lost_rounds(cluster) > 0
+    assert_debits_are_counted(cluster)
+
+
+@pytest.mark.parametrize("plan_counts", [(1,), (2, 3), (1, 2, 3, 4)])
+def test_restarted_leader_keeps_its_lease_and_charges_every_plan(tmp_path, plan_counts):
+    cluster = build_cluster(build_budget_job(tmp_path, 3))
+    for plan_count in plan_counts:
+        kill_leader_in_epoch(cluster, plan_count)
+    run_until(cluster)
+    assert [lease.reason for lease in list_records(cluster, Lease)] == [
+        "granted",
+        "the leader gave it back",
+    ]
+    assert "is exhausted" in get_finish(cluster).reason
+    assert_debits_are_counted(cluster)
+
+
+def test_leader_that_crashes_during_a_hop_keeps_its_lease(tmp_path, monkeypatch):
+    @wrap_function(monkeypatch, OrbitRole, "handle_call")
+    def lose_one_acknowledgement(original, self, call, term, slot, time_s):
+        if isinstance(call, Acknowledge) and self._state.tenure and time_s > 20 and not lost_keys:
+            lost_keys.append(call.key)
+            return replace(self._build_status(), is_durable=False)
+        return (yield from original(self, call, term, slot, time_s))
+
+    lost_keys = []
+    cluster = run_job(build_budget_job(tmp_path, AMPLE_BUDGET_WH, 120))
+    assert lost_keys
+    assert [lease.holder for lease in list_records(cluster, Lease)][:2] in ([0], [0, None])
+    assert cluster.leader.committed.time_s > 90
+    assert_debits_are_counted(cluster)
+
+
+@pytest.mark.parametrize("age_s", [40, 70])
+def test_relay_with_an_old_disk_starts_no_second_fork(tmp_path, age_s):
+    rows = ["gs0,sat1,0,10,1e8", "sat0,sat1,50,60,1e9", "gs0,sat0,70,9000,1e8"]
+    job = build_budget_job(tmp_path, 6, **write_contacts(tmp_path, rows, (0, 2, 3)))
+    cluster = run_job(job, [build_fault("stale_disk", (1,), 100, 100 + age_s)])
+    assert {entry.leader for entry in list_records(cluster, Succession)} == {0}
+    assert_debits_are_counted(cluster)
+
+
+def test_former_leader_with_an_old_disk_does_not_lead_again(tmp_path):
+    job = build_budget_job(tmp_path, 4)
+    cluster = run_job(job, [build_fault("stale_disk", (0,), 60, 105)], successors={4: 1})
+    leaders = [plan.schedule.leader for plan in list_records(cluster, Plan)]
+    assert 0 not in leaders[leaders.index(1) :]
+    assert_debits_are_counted(cluster)
+
+
+@pytest.mark.parametrize("outage_end_s", [100, 300])
+def test_final_report_is_sent_again_after_a_station_outage(tmp_path, outage_end_s):
+    job = build_budget_job(tmp_path, None, 1000)
+    planner = ScriptedPlanner(job.planner, successors={7: 4})
+    cluster = build_cluster(job, [build_fault("partition", STATIONS, 15, outage_end_s)], planner)
+    run_until(cluster, lambda: cluster.leader.committed.lease == 2)
+    assert list_records(cluster, Lease)[1].reason == "the leader gave it back"
+    assert count_lost_rounds(cluster) == 0
+
+
+def test_leader_waits_at_its_limit_and_loses_no_round_in_a_station_outage(tmp_path):
+    cluster = run_job(
+        build_budget_job(tmp_path, 3, 2000), [build_fault("partition", STATIONS, 15, 600)]
+    )
+    plans = list_records(cluster, Plan)
+    assert not any(300 < plan.schedule.start_s < 600 for plan in plans)
+    assert plans[-1].schedule.start_s > 600
+    assert count_lost_rounds(cluster) == 0
+    assert sum_debited_wh(cluster) > 2.5
+    assert_debits_are_counted(cluster)
+
+
+def test_grant_is_routed_around_a_relay_that_refuses_it(tmp_path):
+    job = build_budget_job(tmp_path, 30, 60)
+    cluster = build_cluster(job)
+    run_until(cluster, lambda: isinstance(cluster.events[-1], ParcelSent))
+    relay, cluster = cluster.events[-1].target, build_cluster(job)
+    cluster._nodes[relay].gauge = None
+    run_until(cluster)
+    assert list_records(cluster, Succession)[0].time_s < 10
+    assert cluster.leader.committed.round_count > 0
+    assert_debits_are_counted(cluster)
+
+
+def test_lost_leader_costs_its_limit_and_not_the_job(tmp_path):
+    job = build_budget_job(tmp_path, AMPLE_BUDGET_WH, 200)
+    cluster = run_job(job, [build_fault("crash", (0,), 25, 1000)])
+    assert get_finish(cluster).status == "horizon"
+    assert cluster.leader.committed.version_s > 150
+    assert_debits_are_counted(cluster)
+
+
+def test_revoked_leader_that_returns_releases_its_reservation(tmp_path):
+    job = build_budget_job(tmp_path, 10, 2000)
+    cluster = run_job(job, [build_fault("partition", (0, 1), 15, 100)])
+    assert len(list_records(cluster, Lease)) > 2
+    assert sum_debited_wh(cluster) > 9
+    assert_debits_are_counted(cluster)
+
+
+def test_relay_keeps_the_committed_checkpoint_through_a_station_outage(tmp_path):
+    settings = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e9", "gs1,sat3,0,9000,1e9"])
+    faults = [build_fault("partition", STATIONS, 60, 360), build_fault("crash", (0,), 345, 9000)]
+    cluster = run_job(build_budget_job(tmp_path, None, 500, **settings), faults)
+    leases = [lease for lease in list_records(cluster, Lease) if lease.holder is not None]
+    grants = [e for e in cluster.events if isinstance(e, ParcelSent) and e.kind == "Grant"]
+    assert len(leases) == 2
+    assert list_records(cluster, Succession)[-1].leader == leases[1].holder
+    assert not any(grant.tensor_byte_count for grant in grants)
+
+
+def test_relay_without_the_checkpoint_returns_the_lease_at_once(tmp_path):
+    faults = [build_fault("crash", (0,), 45, 9000), build_fault("wipe_disk", (2, 3), 50, 51)]
+    cluster = run_job(build_budget_job(tmp_path, AMPLE_BUDGET_WH, 200), faults)
+    _, revoked, granted, returned, *_ = list_records(cluster, Lease)
+    assert (revoked.holder, returned.reason) == (None, "the leader gave it back")
+    assert returned.time_s < granted.time_s + 1
+    assert cluster.leader.committed.version_s > 150
+    assert_debits_are_counted(cluster)
