@@ -21,7 +21,7 @@ and etcd offers none. Each guess costs one scrypt (N = 2^16, r = 8). The manual'
 bits, so guessing them is infeasible, and a secret below 16 characters is refused.
 
 **Cost.** TLS on loopback, which every benchmark of the etcd log already had. A client of an `http://` or bare endpoint
-loses one failed connection when it opens. `etcdctl` needs the files in `DIRECTORY/tls`. The first start of an old directory
+loses one failed connection when it opens. `etcdctl` needs the files in `DIRECTORY/tls-*`. The first start of an old directory
 takes three rejoins, during which its peer ports still accept plain HTTP.
 
 **Tests.** `tests/runtime/test_etcd_access.py`.

@@ -80,6 +80,21 @@ def test_isolated_host_rejoins_on_new_connections(start_host, host_addresses):
         assert summary["silent_satellites"] == []
 
 
+@pytest.mark.parametrize("index", [0, 2], ids=["leader", "without_coordinator"])
+def test_host_that_is_partitioned_until_the_end_learns_of_it(start_host, host_addresses, index):
+    settings = {"cluster.standby_count": 1, "cluster.failure_timeout_s": 1}
+    settings |= {"cluster.stall_timeout_s": 120}
+    with run_proxied_hosts(start_host, host_addresses, settings) as (launchers, partitioned):
+        isolated = launchers.pop(index)
+        partitioned.update(frozenset({index, other}) for other in {0, 1, 2} - {index})
+        for launcher in launchers:
+            launcher.release()
+        isolated.release()
+        isolated.process.wait()
+        assert isolated.process.returncode in (0, 4), isolated.read_stderr()
+        assert (isolated.directory / "summary.json").exists()
+
+
 def test_standby_replaces_a_leader_that_it_knows_only_through_another_host(
     start_host, host_addresses, tmp_path
 ):

@@ -58,8 +58,13 @@ def test_host_zero_writes_the_results_if_it_returns_after_the_end(start_host):
     contacts_path = RunDirectory(launchers[0].directory).contacts
     known_contacts = contacts_path.read_bytes()
     contacts_path.write_bytes(b"")
-    summary = start_host(0, settings).wait(exit_status=4)
-    assert (summary["verdict"], summary["violations"]) == ("incomplete", [])  # no other history
+    summary = start_host(0, settings).wait()
+    assert (summary["verdict"], summary["violations"]) == ("passed", [])
+    for launcher in launchers[1:]:
+        for path in (launcher.directory / "history").iterdir():
+            assert (
+                launchers[0].directory / "history" / path.name
+            ).read_bytes() == path.read_bytes()
     assert summary["missing_tile_counts"] == {}
     assert summary["reached_target"]
     assert summary["silent_satellites"]

@@ -1,5 +1,6 @@
 """The `etcd` command."""
 
+import re
 import signal
 import tempfile
 import time
@@ -89,7 +90,11 @@ def free_etcd_space(
                 raise InputError(
                     f"--delete: etcd has no log {unknown}, only {sorted(entry_counts)}"
                 )
-            for run_name in set(delete or ()):
+            for run_name in list(entry_counts):
+                # The files that a job leaves for an absent host 0 are of no use without its log.
+                owner = re.sub(r"/(tensors|history-\d+)$", "", run_name)
+                if {run_name, owner}.isdisjoint(delete or ()):
+                    continue
                 with closing(EtcdLog(urls, run_name, credentials)) as log:
                     log.delete_log()
                 del entry_counts[run_name]

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from orbital_rebalancer.cli.etcd import SecretFileOption
 from orbital_rebalancer.cli.options import (
     JsonOption,
     PolicyOption,
@@ -82,6 +83,7 @@ def resume_job(
         bool,
         typer.Option("--finish", help="End the run at its last commit, and write its results."),
     ] = False,
+    secret_file: SecretFileOption = None,
     check: CheckOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -96,7 +98,7 @@ def resume_job(
         redirect_stdout(sys.stderr),
         display_progress(scenario.training.target_accuracy) as on_progress,
     ):
-        summary = resume_run(directory, on_progress, assignments or (), finish)
+        summary = resume_run(directory, on_progress, assignments or (), finish, secret_file)
     finish_run(directory, summary, check, as_json)
 
 

@@ -1,5 +1,6 @@
 """The addresses, directory and etcd command line of one member of a three-member cluster."""
 
+import hashlib
 import re
 import shutil
 import socket
@@ -193,7 +194,9 @@ def configure_cluster(
     if secret is None:
         secret = load_local_secret()
         derive_credentials(secret, get_local_directory())  # for this user's clients
-    credentials = derive_credentials(secret, directory / "tls", hosts)
+    # A running etcd reads its files at each handshake, so another secret must not replace them.
+    secret_digest = hashlib.sha256(secret.encode(errors="surrogateescape")).hexdigest()[:8]
+    credentials = derive_credentials(secret, directory / f"tls-{secret_digest}", hosts)
     config = ClusterConfig(directory, tuple(addresses), credentials, executable, quota_bytes)
     # etcd stores its peers' URLs, so with other ones it would start and never reach a quorum.
     saved_endpoints = read_saved_endpoints(directory)

@@ -23,6 +23,7 @@ def resume_run(
     on_progress: ProgressCallback = None,
     overrides: Overrides = (),
     finish: bool = False,
+    secret_file: Path | None = None,
 ) -> dict[str, Any]:
     """Continue a run from its commit log, and return its summary.
 
@@ -50,7 +51,7 @@ def resume_run(
     mode: LaunchMode = "finish" if finish else "reopen"
     options = read_identity(directory).options
     inputs = load_inputs(scenario)
-    return launch_host(inputs, run_directory, options, read_secret(None), on_progress, mode)
+    return launch_host(inputs, run_directory, options, read_secret(secret_file), on_progress, mode)
 
 
 def _has_remaining_work(

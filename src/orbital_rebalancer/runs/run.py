@@ -24,6 +24,7 @@ from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.copied_run import separate_from_original
 from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
     describe_settings,
@@ -39,6 +40,7 @@ from orbital_rebalancer.runs.identity import (
     read_identity,
 )
 from orbital_rebalancer.runs.inputs import Inputs
+from orbital_rebalancer.runs.late_host import wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import (
@@ -49,11 +51,11 @@ from orbital_rebalancer.runs.outputs import (
     write_json,
 )
 from orbital_rebalancer.runs.results import write_results
-from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
-from orbital_rebalancer.runtime.cluster import bind_host, run_host, wait_for_result
+from orbital_rebalancer.runtime.cluster import bind_host, query_log_state, run_host, wait_for_result
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
@@ -125,6 +127,8 @@ def launch_host(
         with enter_stage("Comparing the inputs with those of the run"):
             require_unchanged_job(directory, identity, job)
         job = dataclasses.replace(job, job_id=read_identity(directory).job_id)
+        if mode == "run" and _has_been_reopened(job, directory, options, secret):
+            mode = "reopen"
         if mode != "reopen" and directory.summary.exists():
             verify_finished_run(directory, job.job_id)
             return read_json(directory.summary)
@@ -136,32 +140,65 @@ def launch_host(
         stack.enter_context(_lock_directory(directory))
         satellites = topology.get_satellites(options.host_index)
         log = StoppedLog(job.scenario, deployment, directory, satellites)
-        log.verify_log(job.job_id)
         if has_started:
-            _prepare_continuation(job, log, mode)
+            log = separate_from_original(log)
+            options = msgspec.structs.replace(options, run_name=log.deployment.run_name)
+
+        def verify_log() -> None:
+            nonlocal job
+            if not has_started:
+                job = dataclasses.replace(job, job_id=log.resolve_job_alias(identity.job_id))
+            log.verify_log(job.job_id)
+
+        verify_log()
+        if options.host_index > 0 and mode != "finish":
+            has_new_limits = has_started and _has_new_limits(job, directory)
+            if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits):
+                return _publish_host_summary(directory, options.host_index)
+        if has_started:
+            _prepare_continuation(job, log, mode, identity.job_id)
         provisioning_wall_s = 0.0
-        with store_settings(log, msgspec.structs.replace(identity, job_id=job.job_id)) as on_accept:
+        identity = msgspec.structs.replace(identity, job_id=job.job_id, options=options)
+        with store_settings(log, identity) as on_accept:
             if mode != "finish":
                 provisioning_wall_s = _run_cluster(
-                    inputs, job, log, topology, on_accept, on_progress, mode == "reopen"
+                    inputs, job, log, topology, on_accept, on_progress
                 )
             elif options.host_index == 0:
                 log.finish_job("stopped", "finished early on request")
         if options.host_index > 0:
-            summary = {"host_index": options.host_index, "reason": "host 0 has the results"}
-            _publish_summary(directory, summary)
-            return summary
+            return _publish_host_summary(directory, options.host_index)
         return _write_summary(job, log, provisioning_wall_s)
 
 
-def _prepare_continuation(job: Job, log: StoppedLog, mode: LaunchMode) -> None:
+def _has_been_reopened(
+    job: Job, directory: RunDirectory, options: HostOptions, secret: str | None
+) -> bool:
+    """Return whether host 0 continues a job that this other host has seen finish."""
+    if options.host_index == 0 or not directory.summary.exists():
+        return False
+    with contextlib.suppress(InfeasibleError), _open_deployment(job, options, secret) as deployment:
+        path = directory.commit_log
+        state = query_log_state(job.scenario, deployment, path, SNAPSHOT_TIMEOUT_S)
+        return state.is_open or state.restored_entry_count > 0
+    return False  # etcd may have been stopped after the job
+
+
+def _has_new_limits(job: Job, directory: RunDirectory) -> bool:
+    settings, accepted = describe_settings(job.scenario), read_accepted_settings(directory)
+    return any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+
+
+def _prepare_continuation(
+    job: Job, log: StoppedLog, mode: LaunchMode, computed_job_id: str
+) -> None:
     """Reopen the log before new stopping settings are stored, so that no stop loses them."""
-    directory, settings = log.directory, describe_settings(job.scenario)
-    accepted = read_accepted_settings(directory)
-    has_new_limits = any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+    directory, has_new_limits = log.directory, _has_new_limits(job, log.directory)
     if has_new_limits:
-        host_index = log.deployment.host_index
+        host_index, accepted = log.deployment.host_index, read_accepted_settings(directory)
         log.inspect_payloads(partial(require_feasible_limits, job, directory, host_index, accepted))
+    log.restore_snapshot()
+    log.write_job_alias(computed_job_id, job.job_id)
     migrate_run(directory)
     if (mode == "reopen" and directory.summary.exists()) or (mode != "finish" and has_new_limits):
         log.reopen_job()
@@ -174,7 +211,6 @@ def _run_cluster(
     topology: ClusterTopology,
     on_accept: Callable[[], None],
     on_progress: ProgressCallback,
-    is_resumed: bool,
 ) -> float:
     """Return the provisioning time. A run that stops still gets its tables and models."""
     directory, provisioning_wall_s = log.directory, 0.0
@@ -212,7 +248,6 @@ def _run_cluster(
                     directory,
                     report_progress,
                     partial(_verify_stores, job, directory, topology.host_index),
-                    is_resumed,
                     tasks,
                 )
         except DivergenceError as error:
@@ -239,6 +274,8 @@ def _verify_stores(job: Job, directory: RunDirectory, host_index: int, satellite
 
 def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
     directory = log.directory
+    if log.deployment.hosts:  # another job may have taken the log's name meanwhile
+        log.verify_log(job.job_id)
     log.copy_from_etcd()
     with enter_stage("Verifying the stored tiles"):
         settings = job.scenario.cluster
@@ -255,6 +292,12 @@ def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dic
     _publish_summary(directory, summary)
     if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
         log.delete_from_etcd()
+    return summary
+
+
+def _publish_host_summary(directory: RunDirectory, host_index: int) -> dict[str, Any]:
+    summary = {"host_index": host_index, "reason": "host 0 has the results"}
+    _publish_summary(directory, summary)
     return summary
 
 

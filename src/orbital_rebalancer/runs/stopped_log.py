@@ -1,6 +1,7 @@
 """Access to the commit log of a run whose cluster is not running."""
 
 import contextlib
+import dataclasses
 import secrets
 import time
 from collections.abc import Callable, Iterator
@@ -22,12 +23,19 @@ from orbital_rebalancer.records.log import (
     LogRecord,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.log_guard import collect_evidence, read_stored_payloads, verify_log
+from orbital_rebalancer.runs.log_guard import (
+    build_violation,
+    collect_evidence,
+    read_stored_payloads,
+    verify_log,
+)
 from orbital_rebalancer.runs.log_summary import read_summary
-from orbital_rebalancer.runtime.cluster import call_in_child
+from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
 from orbital_rebalancer.runtime.election import has_job_finished
+from orbital_rebalancer.runtime.history_handover import collect_history_handovers
 from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.log_state import LogState
 from orbital_rebalancer.runtime.tensor_replication import collect_handover
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
@@ -80,15 +88,66 @@ class StoppedLog:
     def is_empty(self) -> bool:
         return not self._use_log(lambda log: log.get_length() > 0)
 
+    def read_state(self, timeout_s: float | None = None) -> LogState:
+        return query_log_state(self.scenario, self.deployment, self.directory.commit_log, timeout_s)
+
+    def fork_log(self, run_name: str) -> "StoppedLog":
+        """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""
+        if next(read_stored_payloads(self.directory), None) is None:
+            self.save_snapshot(None)
+        deployment = dataclasses.replace(self.deployment, run_name=run_name)
+        return dataclasses.replace(self, deployment=deployment)
+
+    def restore_snapshot(self) -> None:
+        """Fill an empty log in etcd from the copy that host 0 saved when the job stopped or ended.
+
+        Other hosts may have continued after that stop, so their log must have been archived.
+        """
+
+        def restore_log(log: Any) -> None:
+            is_current = len(self.deployment.hosts) <= 1 or self.directory.summary.exists()
+            with contextlib.closing(SqliteLog(self.directory.commit_log)) as copy:
+                if log.get_length() or not copy.get_length():
+                    return
+                if not (is_current or log.is_archived()):
+                    raise build_violation(
+                        f"etcd has no log {self.deployment.run_name!r}, and the other hosts may "
+                        f"have committed more than {self.directory.commit_log} holds"
+                    )
+                log.restore_log(copy)
+
+        if self._has_copy():
+            with enter_stage("Copying the commit log back to etcd"):
+                self._use_log(restore_log)
+
+    def write_job_alias(self, alias: str, job_id: str) -> None:
+        """Let an empty replacement host join, although this release computes another job id."""
+        if len(self.deployment.hosts) > 1 and alias != job_id:
+            self._use_log(lambda log: log.get_length() and log.write_job_alias(alias, job_id))
+
+    def resolve_job_alias(self, alias: str) -> str:
+        """Return the id under which the other hosts know the job whose computed id is alias."""
+
+        def read_job_id() -> bytes:
+            log: Any = self.deployment.open_log(self.scenario, self.directory.commit_log)
+            with contextlib.closing(log):
+                return str(log.resolve_job_alias(alias)).encode()
+
+        if len(self.deployment.hosts) <= 1:
+            return alias
+        return call_in_child(read_job_id, self.scenario.cluster.failure_timeout_s).decode()
+
     def copy_from_etcd(self) -> None:
         def copy_run(log: CommitLog) -> None:
             self._update_copy(log)
             collect_handover(self.deployment, self.scenario, TensorStore(self.directory.tensors))
+            length = log.get_length()
+            collect_history_handovers(self.deployment, self.scenario, self.directory, length)
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_run)
 
-    def save_snapshot(self) -> None:
+    def save_snapshot(self, timeout_s: float | None = SNAPSHOT_TIMEOUT_S) -> None:
         """Copy the entries of an unfinished job from etcd, for its tables, `check` and `report`."""
 
         def copy_entries(log: CommitLog) -> None:
@@ -96,7 +155,7 @@ class StoppedLog:
                 self._update_copy(log)
 
         if self.scenario.cluster.etcd_endpoints:
-            self._use_log(copy_entries, SNAPSHOT_TIMEOUT_S)
+            self._use_log(copy_entries, timeout_s)
 
     def discard_copy(self) -> None:
         """Delete a copy that is about to become stale, if etcd has all its entries."""
@@ -127,9 +186,6 @@ class StoppedLog:
         directory = self.directory
 
         def reopen_log(log: Any) -> None:
-            if self._has_copy() and log.get_length() == 0:
-                with contextlib.closing(SqliteLog(directory.commit_log)) as copy:
-                    log.restore_log(copy)
             if self._has_copy():
                 self._update_copy(log)
             directory.summary.unlink(missing_ok=True)

@@ -4,9 +4,14 @@ import asyncio
 import contextlib
 import resource
 import shutil
+import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING, cast
+
+import msgspec
 
 from orbital_rebalancer.base.errors import (
     DivergenceError,
@@ -25,14 +30,16 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.control import Progress, StopRun
-from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.gauge_file import initialize_gauges
+from orbital_rebalancer.runtime.history_handover import list_handover_names, write_history_handover
 from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
+from orbital_rebalancer.runtime.log_state import LogState, read_log_state
 from orbital_rebalancer.runtime.model_workers import ModelWorkers, count_model_workers
 from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.runtime.tensor_replication import open_handover_log
 from orbital_rebalancer.runtime.topology import (
     ClusterTopology,
     Deployment,
@@ -40,7 +47,11 @@ from orbital_rebalancer.runtime.topology import (
     build_topology,
 )
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
+from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import LogUnavailableError
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 DESCRIPTORS_PER_SATELLITE = 3
 """A listener and both ends of the control socket. Several hosts add a second listener."""
@@ -91,7 +102,7 @@ def call_in_child(function: Callable[[], bytes], failure_timeout_s: float) -> by
 def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> ClusterTopology:
     """Bind this host's ports. Raise InputError if the host cannot hold its satellites.
 
-    The ports refuse every host with another fingerprint.
+    The ports refuse every host with another fingerprint, or with another etcd cluster.
     """
     satellite_count = job.world.satellite_count
     local_count = satellite_count // max(len(deployment.hosts), 1) + 1
@@ -104,23 +115,66 @@ def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> Clu
             f"{hard_limit}"
         )
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, required_count), hard_limit))
+    if len(deployment.hosts) > 1 and job.scenario.cluster.etcd_endpoints:
+        # Bad options are reported before the wait for etcd.
+        build_topology(job.scenario, deployment, fingerprint, satellite_count).close()
+        cluster_id = _query_cluster_id(job.scenario, deployment)
+        fingerprint = fingerprint._replace(etcd_cluster_id=cluster_id)
     return build_topology(job.scenario, deployment, fingerprint, satellite_count)
 
 
-def _read_log_state(host: Host) -> tuple[bool, bool]:
-    """Return whether the log has entries, and whether its job has finished."""
-    scenario, path = host.job.scenario, host.directory.commit_log
+def query_log_state(
+    scenario: Scenario, deployment: Deployment, path: Path, timeout_s: float | None = None
+) -> LogState:
+    """Return the state of the log, whose SQLite file is path."""
 
     def query_log() -> bytes:
-        with contextlib.closing(host.deployment.open_log(scenario, path)) as log:
-            return bytes([log.get_length() > 0, log.is_archived() or has_job_finished(log)])
+        with contextlib.closing(deployment.open_log(scenario, path, timeout_s)) as log:
+            return msgspec.msgpack.encode(read_log_state(log))
 
     if not (scenario.cluster.etcd_endpoints or path.exists()):
-        return False, False
-    has_entries, has_finished = map(
-        bool, call_in_child(query_log, scenario.cluster.failure_timeout_s)
-    )
-    return has_entries, has_finished
+        return LogState()
+    reply = call_in_child(query_log, scenario.cluster.failure_timeout_s)
+    return msgspec.msgpack.decode(reply, type=LogState)
+
+
+def _query_cluster_id(scenario: Scenario, deployment: Deployment) -> int:
+    def query_log() -> bytes:
+        with contextlib.closing(cast("EtcdLog", deployment.open_log(scenario, Path()))) as log:
+            return b"%d" % log.get_cluster_id()
+
+    return int(call_in_child(query_log, scenario.cluster.failure_timeout_s))
+
+
+def _clear_previous_job(host: Host) -> None:
+    """Delete what an earlier job of this name left beside its deleted or archived log."""
+    scenario, deployment = host.job.scenario, host.deployment
+
+    def clear_logs() -> bytes:
+        for name in list_handover_names(host.topology.host_count):
+            with contextlib.closing(open_handover_log(deployment, scenario, name)) as log:
+                if log.get_length():
+                    log.delete_log()
+        with contextlib.closing(cast("EtcdLog", deployment.open_log(scenario, Path()))) as log:
+            log.clear_archive()
+        return b""
+
+    call_in_child(clear_logs, scenario.cluster.failure_timeout_s)
+
+
+def _hand_over_history(host: Host) -> None:
+    def write_handover() -> bytes:
+        write_history_handover(host.deployment, host.job.scenario, host.directory)
+        return b""
+
+    try:
+        with enter_stage("Leaving the history in etcd for host 0"):
+            call_in_child(write_handover, host.job.scenario.cluster.failure_timeout_s)
+    except InfeasibleError as error:
+        print(
+            f"Copy the files in {host.directory.history} to host 0 before it returns: {error}",
+            file=sys.stderr,
+        )
 
 
 def _has_executed_plans(host: Host) -> bool:
@@ -156,13 +210,11 @@ def run_host(
     directory: RunDirectory,
     on_progress: Callable[[Progress], None],
     write_inventory: Callable[[range], None],
-    is_resumed: bool,
     tasks: Sequence[Task] = (),
 ) -> float:
     """Run this host's processes until the job has finished, and return the provisioning time.
 
-    A host other than 0 that returns after the end does nothing, unless is_resumed: then it waits
-    for host 0 to reopen the job. The launcher also supervises tasks.
+    A host other than 0 does nothing if the job has finished. The launcher also supervises tasks.
 
     Must be called in the main thread of a process that has no other threads.
     """
@@ -181,27 +233,31 @@ def run_host(
         reserve_huge_heap()
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
-    has_entries, has_finished = _read_log_state(host)
-    is_fresh = not has_entries
-    is_late = has_finished and topology.host_index > 0 and (is_fresh or not is_resumed)
-    if is_late and _has_executed_plans(host):
+    state = query_log_state(job.scenario, deployment, directory.commit_log)
+    if state.has_finished and topology.host_index > 0:
         return 0.0
+    is_fresh = not state.has_entries
     if is_fresh and _has_executed_plans(host):
         raise ViolationError(
             f"the commit log is empty, but the satellites in {directory.satellites} have executed "
             "plans, so committed model versions are lost (P2). Nothing was changed."
         )
+    if is_fresh and topology.host_index == 0 and job.scenario.cluster.etcd_endpoints:
+        _clear_previous_job(host)
     _prepare_stores(host, is_fresh)
     provisioning_wall_s = time.perf_counter() - started_s
     # What is computed before the forks is shared (journal/satellite-memory.md).
     _ = job.initial_ranges, job.class_offsets, list(map(job.get_energy_model, host.satellites))
 
-    async def run_launcher() -> StopRun | None:
+    async def run_launcher() -> tuple[StopRun | None, bool]:
         launcher = Launcher(host, on_progress, lambda: write_inventory(host.satellites))
-        return await launcher.run(is_fresh, tasks)
+        return await launcher.run(is_fresh, tasks), launcher.is_history_fetched
 
     try:
-        raise_for_stop(asyncio.run(run_launcher()))
+        stop, is_history_fetched = asyncio.run(run_launcher())
     finally:
         shutil.rmtree(host.shared_array_directory, ignore_errors=True)
+    raise_for_stop(stop)
+    if topology.host_index > 0 and not is_history_fetched:
+        _hand_over_history(host)
     return provisioning_wall_s

@@ -37,6 +37,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
 from orbital_rebalancer.runtime.plan_faults import PlanFaults
+from orbital_rebalancer.runtime.quorum import has_majority
 from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
 from orbital_rebalancer.runtime.waits import Wait, WaitTracker
 from orbital_rebalancer.scenario.faults import Fault
@@ -109,6 +110,7 @@ class CoordinatorProcess:
         election = Election(
             self._host, self._log, self._hosts, coordinator_id, self._report_log_failure
         )
+        links = self._hosts.links
         try:
             await election.wait_for_hosts(self._slot, is_first_start)
             while (term := await election.acquire_term()) and not await self._run_term(term):
@@ -116,7 +118,11 @@ class CoordinatorProcess:
             stop = StopRun("finished")
         except Exception as error:
             stop = describe_failure(error)
-        for link in self._hosts.links:
+            is_local = isinstance(error, OSError) or isinstance(error.__cause__, OSError)
+            host_count = topology.host_count
+            if is_local and topology.slot_count > 1 and has_majority(host_count - 1, host_count):
+                links = [links[topology.host_index]]  # A standby on another host takes over.
+        for link in links:
             link.connection.send_frame(encode(stop))
         await monitor
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.files import sync_path
-from orbital_rebalancer.records.log import Finish, decode_log_record
+from orbital_rebalancer.records.log import Continuation, Finish, decode_log_record
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
@@ -20,12 +20,18 @@ from orbital_rebalancer.storage.commit_log import (
 
 RESTART_GRACE_FACTOR = 5
 """Failure timeouts for which a restarted host waits for the others before it may lead."""
+REOPENING_GRACE_FACTOR = 40
+"""Likewise for a reopened job. Its hosts start one by one, and it may end after a few epochs."""
 
 
 def has_job_finished(log: CommitLog) -> bool:
     """Return whether the last entry of log is a Finish."""
+    return _ends_with(log, Finish)
+
+
+def _ends_with(log: CommitLog, record_type: type) -> bool:
     entries = log.read_entries(max(log.get_length() - 1, 0))
-    return any(isinstance(decode_log_record(entry.payload), Finish) for entry in entries)
+    return any(isinstance(decode_log_record(entry.payload), record_type) for entry in entries)
 
 
 class Election:
@@ -63,9 +69,9 @@ class Election:
         grace_s = settings.failure_timeout_s * (RESTART_GRACE_FACTOR if is_first_start else 1)
         started_s = time.monotonic()
         while not await hosts.wait_until(has_all_hosts, grace_s):
-            if self._has_started():
+            if self._may_proceed(waited_s := time.monotonic() - started_s):
                 return
-            if time.monotonic() - started_s > settings.stall_timeout_s:
+            if waited_s > settings.stall_timeout_s:
                 statuses = hosts.get_statuses()
                 absent = set(range(self._topology.host_count)) - statuses.keys()
                 absent.update(*(status.silent_hosts for status in statuses.values()))
@@ -76,8 +82,13 @@ class Election:
         if is_first_start and slot > 0:
             await asyncio.sleep(5 * TICK_S)  # slot 0 goes first
 
-    def _has_started(self) -> bool:
+    def _may_proceed(self, waited_s: float) -> bool:
+        """Return whether the job has started, and may go on without the absent hosts."""
+        settings = self._settings
+        grace_s = min(REOPENING_GRACE_FACTOR * settings.failure_timeout_s, settings.stall_timeout_s)
         try:
+            if waited_s < grace_s and _ends_with(self._log, Continuation):
+                return False
             return self._log.get_length() > 0
         except LogUnavailableError:
             return False

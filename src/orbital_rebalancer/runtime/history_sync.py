@@ -22,7 +22,7 @@ MAX_CHUNK_BYTES = 2**22
 _DECODER = msgspec.msgpack.Decoder(HistoryChunks)
 
 
-def _is_host_file(name: str, host_index: int) -> bool:
+def is_host_file(name: str, host_index: int) -> bool:
     return re.fullmatch(rf"host-{host_index}(-\d+\.jsonl|\.inventory\.json)", name) is not None
 
 
@@ -40,9 +40,7 @@ def remove_inventory(directory: RunDirectory, host_index: int) -> None:
 def get_file_sizes(directory: Path, host_index: int) -> dict[str, int]:
     """Return the sizes of a host's history files in directory."""
     paths = directory.glob(f"host-{host_index}[-.]*")
-    return {
-        path.name: path.stat().st_size for path in paths if _is_host_file(path.name, host_index)
-    }
+    return {path.name: path.stat().st_size for path in paths if is_host_file(path.name, host_index)}
 
 
 def read_chunks(host: Host, request: FetchHistory, has_stopped: bool) -> HistoryChunks:
@@ -99,7 +97,7 @@ class HistoryFetcher:
                     is_first_request = False
                     remove_inventory(self._host.directory, self._host_index)
                 for name, offset, data in reply.chunks:
-                    if _is_host_file(name, self._host_index) and offset == sizes.get(name, 0):
+                    if is_host_file(name, self._host_index) and offset == sizes.get(name, 0):
                         with (directory / name).open("ab") as file:
                             file.write(data)
                 if reply.is_complete:

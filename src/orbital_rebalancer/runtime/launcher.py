@@ -1,6 +1,7 @@
 """The launcher: one per host. It runs the host's processes and reports on them."""
 
 import asyncio
+import contextlib
 import gc
 import os
 import signal
@@ -42,6 +43,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_histor
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.leader_monitor import LeaderMonitor
+from orbital_rebalancer.runtime.log_state import wait_for_job_end
 from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
 from orbital_rebalancer.runtime.tasks import Task
@@ -92,6 +94,8 @@ class Launcher:
         self._begun_plans: set[tuple[int, int]] = set()
         self._stalled_s = 0.0
         self._progress = Progress(0, 0.0, 0, None, 0, 0)
+        self._is_progress_known = False
+        """Whether _progress has been true. A restarted host may have to wait for a leader."""
         self._warnings: list[str] = []
         self._log_failure: str | None = None
         self._stop: asyncio.Future[StopRun | None] = self._loop.create_future()
@@ -106,6 +110,12 @@ class Launcher:
         The caller's tasks are supervised until then.
         """
         topology = self._host.topology
+        self._is_progress_known = is_fresh
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # A power loss can empty the file.
+            if not is_fresh:
+                content = self._host.directory.progress.read_bytes()
+                self._progress = msgspec.json.decode(content, type=Progress)
+                self._is_progress_known = True
         self._loop.set_exception_handler(self._handle_loop_error)
         for number in (signal.SIGINT, signal.SIGTERM):
             self._loop.add_signal_handler(number, self._request_stop, None)
@@ -150,6 +160,11 @@ class Launcher:
             connection.abort()
         return stop
 
+    @property
+    def is_history_fetched(self) -> bool:
+        """Whether host 0 has all of this host's history."""
+        return self._is_fetched.is_set()
+
     def _start_services(self) -> None:
         host, timeout_s = self._host, self._settings.failure_timeout_s
 
@@ -164,8 +179,8 @@ class Launcher:
             self._supervisor.watch_task(service, handle_outcome)
 
         def handle_outcome(outcome: bytes | StopRun) -> None:
-            assert isinstance(outcome, StopRun), "a service does not return"
-            self._request_stop(outcome)
+            """Only wait_for_job_end returns."""
+            self._request_stop(outcome if isinstance(outcome, StopRun) else StopRun("finished"))
 
         function = partial(sync_history_forever, host.directory.history)
         start_service("the history sync", function, (timeout_s, DISK_TIMEOUT_FACTOR * timeout_s))
@@ -175,6 +190,9 @@ class Launcher:
                 function = partial(workers.serve_forever, index, *timeouts_s)
                 start_service(f"model worker {index}", function, timeouts_s, [workers.listener])
         if host.topology.host_count > 1:
+            function = partial(wait_for_job_end, host)
+            timeouts_s = timeout_s, max(self._settings.stall_timeout_s, 10 * timeout_s, 60.0)
+            start_service("the log monitor", function, timeouts_s)
             function = partial(send_heartbeats_forever, host, os.getpid())
             timeout_s *= STOPPED_TIMEOUT_SHARE
             start_service("the heartbeat service", function, (timeout_s, timeout_s))
@@ -266,7 +284,8 @@ class Launcher:
 
     def _report_progress(self) -> None:
         warnings = (*self._warnings, *filter(None, [self._log_failure]))
-        self._on_progress(msgspec.structs.replace(self._progress, warnings=warnings))
+        if self._is_progress_known:
+            self._on_progress(msgspec.structs.replace(self._progress, warnings=warnings))
 
     def _handle_coordinator_change(self) -> None:
         self._send_status()
@@ -357,4 +376,5 @@ class Launcher:
         self._begun_plans.update((epoch, earlier) for earlier in range(attempt + 1))
         connection.send_frame(encode(ready))
         self._progress, self._warnings = begin.progress, list(begin.progress.warnings)
+        self._is_progress_known = True
         self._report_progress()

@@ -136,9 +136,11 @@ class TensorReplicator:
                         byte_count -= len(payload)
 
 
-def open_handover_log(deployment: Deployment, scenario: Scenario) -> "EtcdLog":
-    """Open the log whose entries are (name, content) of tensor files for host 0."""
-    handover = replace(deployment, run_name=f"{deployment.run_name}/tensors")
+def open_handover_log(
+    deployment: Deployment, scenario: Scenario, name: str = "tensors"
+) -> "EtcdLog":
+    """Open a log of files for host 0. The entries of `tensors` are (name, content)."""
+    handover = replace(deployment, run_name=f"{deployment.run_name}/{name}")
     return cast("EtcdLog", handover.open_log(scenario, Path()))
 
 

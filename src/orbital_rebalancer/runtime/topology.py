@@ -33,6 +33,7 @@ class Fingerprint(NamedTuple):
 
     code: str
     job: str
+    etcd_cluster_id: int = 0
 
 
 def describe_token_difference(own_token: bytes, peer_token: bytes) -> str | None:
@@ -41,7 +42,9 @@ def describe_token_difference(own_token: bytes, peer_token: bytes) -> str | None
         return None
     if not peer_token.startswith(own_token[: 2 * _DIGEST_BYTES]):
         return "orbital-rebalancer code or library versions"
-    return "settings, inputs or user modules"
+    if not peer_token.startswith(own_token[: 3 * _DIGEST_BYTES]):
+        return "settings, inputs or user modules"
+    return "etcd clusters behind cluster.etcd_endpoints"
 
 
 @dataclass(frozen=True)
@@ -128,7 +131,12 @@ def _build_security(
     # Without TLS, the token alone keeps other local users from the fixed ports.
     local_secret = load_local_secret() if credentials is None and len(deployment.hosts) > 1 else ""
     run = deployment.run_name, deployment.hosts, local_secret
-    parts = run, fingerprint.code, (fingerprint.job, settings.standby_count)
+    parts = (
+        run,
+        fingerprint.code,
+        (fingerprint.job, settings.standby_count),
+        fingerprint.etcd_cluster_id,
+    )
     return Security(
         b"".join(hashlib.sha256(repr(part).encode()).digest() for part in parts),
         credentials.server_context() if credentials else None,

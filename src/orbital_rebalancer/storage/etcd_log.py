@@ -6,6 +6,7 @@ Keys under the prefix:
     terms/TERM                       the leader id
     entries/INDEX                    the manifest, which makes the entry visible
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
+    job-ids/ID                       the id in the first entry, for a release that computes ID
 
 (index, term, digest) is an append's unique id. A chunk key therefore has only one possible
 value, and no writer can damage the chunks of another.
@@ -174,6 +175,7 @@ class EtcdLog:
             condition = _compare_absent(self._term_key)
             self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
 
+        write_operations(_build_put(self._archived_key, b""))  # The other hosts wait meanwhile.
         for index, term, payload in source.read_entries():
             manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
             prefix = self._build_chunk_prefix(index, manifest)
@@ -192,6 +194,37 @@ class EtcdLog:
             _build_put(self._length_key, b"%d" % source.get_length()),
             _build_delete(self._archived_key, b""),
         )
+
+    def count_stored_entries(self) -> int:
+        """Return the number of entries, including those of an unfinished restore_log."""
+        request = _build_prefix_request(self._root + b"entries/")
+        request.count_only = True
+        return int(self._client.call("Range", request).count)
+
+    def clear_archive(self) -> None:
+        """Free the name of an archived log for a new job. A log with a term is not changed."""
+        operations = [
+            _build_delete(self._archived_key, b""),
+            _build_delete(self._root, prefix_range_end(self._root)),
+        ]
+        condition = _compare_absent(self._term_key)
+        self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
+
+    def write_job_alias(self, alias: str, job_id: str) -> None:
+        """Record that the job job_id of this log is the one for which a later release has alias."""
+        self._client.call(
+            "Put", rpc.PutRequest(key=self._build_alias_key(alias), value=job_id.encode())
+        )
+
+    def resolve_job_alias(self, alias: str) -> str:
+        """Return the job_id of write_job_alias, or else alias."""
+        key_values = self._client.call(
+            "Range", rpc.RangeRequest(key=self._build_alias_key(alias))
+        ).kvs
+        return str(key_values[0].value.decode()) if key_values else alias
+
+    def _build_alias_key(self, alias: str) -> bytes:
+        return self._root + b"job-ids/" + alias.encode()
 
     def get_cluster_id(self) -> int:
         """Return the id of the etcd cluster. It outlives every restart and change of members."""

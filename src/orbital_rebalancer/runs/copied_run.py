@@ -1,0 +1,41 @@
+"""Keeps a copy of a run directory from changing the original's log in etcd."""
+
+import contextlib
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.identity import read_identity
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.scenario.paths import decode_path
+
+
+def separate_from_original(log: StoppedLog) -> StoppedLog:
+    """Return the log that log.directory may append to, finish and delete.
+
+    A directory of `run` that has been copied or moved gets a log of its own. The hosts of `launch`
+    share theirs, so a copy is refused while its original exists.
+    """
+    identity = read_identity(log.directory)
+    if not log.scenario.cluster.etcd_endpoints or identity.directory is None:
+        return log
+    original = RunDirectory(Path(decode_path(identity.directory)))
+    with contextlib.suppress(OSError):
+        if original.root.samefile(log.directory.root):
+            return log
+    if not identity.options.hosts:
+        return log.fork_log(secrets.token_hex(8))
+    try:
+        original_identity = read_identity(original)
+    except (InputError, OSError, msgspec.DecodeError):
+        return log
+    if (original_identity.job_id, original_identity.options) == (identity.job_id, identity.options):
+        raise InputError(
+            f"{log.directory.root} is a copy of {original.root}, and both use the log "
+            f"{identity.options.run_name!r} in etcd. Continue the original, or move it away to "
+            "continue the copy instead."
+        )
+    return log

@@ -1,0 +1,56 @@
+"""Decides whether a host other than 0 joins a job that had finished when the host started."""
+
+import time
+from collections.abc import Callable
+
+from orbital_rebalancer.base.errors import InfeasibleError
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runtime.log_state import LogState
+
+POLL_INTERVAL_S = 0.25
+REOPENING_TIMEOUT_FACTOR = 20
+"""Failure timeouts for which `resume` waits for host 0, if nothing suggests remaining work."""
+
+
+def wait_for_open_job(
+    log: StoppedLog, verify_log: Callable[[], None], is_resumed: bool, has_new_limits: bool
+) -> bool:
+    """Return False if the job is over, and True once this host has a log to join, or a new job.
+
+    Only host 0 can reopen a job, or declare an archived log's name free for a new one. So a
+    host without satellites never takes an archived log for a job that has yet to begin.
+    verify_log is called again after a wait.
+    """
+    directory, settings = log.directory, log.scenario.cluster
+    has_satellites = directory.satellites.exists()
+
+    def has_finished(state: LogState) -> bool:
+        # The log of a finished job may also have been deleted, while host 0 has its copy.
+        return state.has_finished or (not state.has_entries and directory.summary.exists())
+
+    if not has_finished(state := log.read_state()):
+        return True
+    if has_satellites and not (is_resumed or has_new_limits):
+        return False
+    changed_s = time.monotonic()
+    with enter_stage("Waiting for host 0 to start or reopen the job"):
+        while has_finished(state):
+            # Host 0 keeps the log in etcd while tiles are missing, and `resume` restores them.
+            expects_work = has_new_limits or not has_satellites or state.has_entries
+            timeout_s = settings.stall_timeout_s
+            if not (expects_work or state.restored_entry_count):
+                timeout_s = min(timeout_s, REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s)
+            if time.monotonic() - changed_s > timeout_s:
+                if has_satellites and not has_new_limits:
+                    return False
+                raise InfeasibleError(
+                    f"the job {log.deployment.run_name!r} has finished, and host 0 did not reopen "
+                    "it or start a new one within cluster.stall_timeout_s"
+                )
+            time.sleep(POLL_INTERVAL_S)
+            previous_state, state = state, log.read_state()
+            if state != previous_state:
+                changed_s = time.monotonic()
+    verify_log()
+    return True

@@ -1,0 +1,196 @@
+"""A host uses only its own job's log, in the etcd of the other hosts, and provisions only once."""
+
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+from cli_runner import run_command, wait_until
+from cluster_support import HOST_COUNT, get_outcome, list_events, stop_launchers
+from etcd_support import SECRET
+
+from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
+from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_names
+from orbital_rebalancer.transport.credentials import derive_credentials
+
+ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
+SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
+SHORT_JOB = SETTINGS | {"training.horizon_s": 150}
+FAILOVER = {"cluster.failure_timeout_s": 1, "cluster.standby_count": 2}
+WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
+
+
+@pytest.fixture
+def resume_host(start_launcher):
+    return lambda directory, *options: start_launcher(
+        directory, "resume", directory, *options, environment=ENVIRONMENT
+    )
+
+
+@pytest.fixture
+def etcd_access(etcd_settings, tmp_path):
+    """The endpoints and credentials."""
+    endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])
+    return endpoints, derive_credentials(SECRET, tmp_path / "tls")
+
+
+def start_hosts(start_host, settings, **options):
+    return [start_host(index, settings, **options) for index in range(HOST_COUNT)]
+
+
+def wait_for_exits(launchers, *exit_statuses):
+    return [
+        launcher.wait(status) for launcher, status in zip(launchers, exit_statuses, strict=True)
+    ]
+
+
+def wait_for_stage(launcher, text):
+    wait_until(lambda: text in launcher.read_stderr() or launcher.process.poll() is not None)
+
+
+def finish_without_host(start_host, index, settings, exit_statuses):
+    launchers = start_hosts(start_host, settings, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    absent = launchers.pop(index)
+    absent.stop(signal.SIGKILL)
+    for launcher in launchers:
+        launcher.release()
+    wait_for_exits(launchers, *exit_statuses)
+    return absent
+
+
+def test_hosts_with_different_etcd_clusters_refuse_each_other(start_host, tmp_path):
+    settings = SETTINGS | {"cluster.standby_count": 2}
+    with run_local_etcd(tmp_path / "other-etcd", SECRET) as other:
+        launchers = [start_host(index, settings) for index in (0, 1)]
+        endpoints = {"cluster.etcd_endpoints": json.dumps(other.endpoints)}
+        launchers.append(start_host(2, settings | endpoints))
+        wait_for_exits(launchers, 2, 2, 2)
+        assert "different etcd clusters" in launchers[2].read_stderr()
+        assert list_log_names(other.endpoints, other.credentials) == []
+
+
+def test_replacement_after_the_end_regenerates_no_tiles(start_host, resume_host):
+    settings = SHORT_JOB | {"ground.archive": "false", "planner.policy": "none"}
+    launchers = start_hosts(start_host, settings)
+    wait_for_exits(launchers, 3, 0, 0)
+    shutil.rmtree(launchers[2].directory)
+    start_host(2, settings | {"cluster.stall_timeout_s": 2}).wait(exit_status=3)
+    assert not list(launchers[2].directory.glob("satellites/*"))
+    replacement = start_host(2, settings | {"training.horizon_s": 300})
+    wait_for_stage(replacement, WAITING_STAGE)
+    resumed = [
+        resume_host(each.directory, "--set=training.horizon_s=300") for each in launchers[:2]
+    ]
+    wait_for_exits([*resumed, replacement], 3, 0, 0)
+    summary = json.loads((launchers[0].directory / "summary.json").read_text())
+    assert len(summary["missing_tile_counts"]) == 3
+
+
+def test_replacement_that_came_too_late_joins_the_resumed_job(start_host, resume_host, tmp_path):
+    shutil.rmtree(finish_without_host(start_host, 2, {}, (4, 0)).directory)
+    start_host(2, {"cluster.stall_timeout_s": 2}).wait(exit_status=3)
+    launchers = [start_host(2, {})]
+    wait_for_stage(launchers[0], WAITING_STAGE)
+    leader = resume_host(tmp_path / "host-0")
+    wait_for_stage(leader, "Waiting for 3 hosts")
+    launchers.append(start_host(1, {}))  # has a summary, and joins nevertheless
+    summary = leader.wait(exit_status=4)  # The lost host's history has lost its tail.
+    assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
+    assert summary["restored_tile_count"] > 0
+    wait_for_exits(launchers, 0, 0)
+
+
+def test_other_hosts_wait_until_host_zero_has_reopened_the_job(start_host, resume_host):
+    launchers = start_hosts(start_host, SHORT_JOB)
+    wait_for_exits(launchers, 3, 0, 0)
+    option = "--set=training.horizon_s=10000"
+    others = [resume_host(launcher.directory, option) for launcher in launchers[1:]]
+    for launcher in others:
+        wait_for_stage(launcher, WAITING_STAGE)
+        assert launcher.process.poll() is None
+    wait_for_exits([resume_host(launchers[0].directory, option), *others], 0, 0, 0)
+
+
+def test_name_of_an_archived_log_serves_a_new_job(start_host, etcd_access, tmp_path, reference):
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.archive_log()
+    stale_name = f"{tmp_path.name}/tensors"
+    with contextlib.closing(EtcdLog(endpoints, stale_name, credentials)) as log:
+        log.append(log.acquire_term(0, "1"), 0, b"a file of a deleted job")
+    launchers = [start_host(index, SETTINGS) for index in (1, 2)]
+    wait_for_stage(launchers[0], WAITING_STAGE)
+    assert get_outcome(start_host(0, SETTINGS).wait()) == get_outcome(reference)
+    wait_for_exits(launchers, 0, 0)
+
+
+def test_another_jobs_log_is_refused_and_keeps_its_files(start_host, etcd_access, tmp_path):
+    settings = FAILOVER | {"training.aggregator": "ground"}
+    finish_without_host(start_host, 0, settings, (0, 0))
+    names = {name for name in list_log_names(*etcd_access) if name.startswith(tmp_path.name)}
+    assert len(names) == 4  # the log, the tensors and two histories
+    for index in range(HOST_COUNT):
+        shutil.rmtree(tmp_path / f"host-{index}")
+    launchers = start_hosts(start_host, settings | {"seed": 5})
+    wait_for_exits(launchers, 2, 2, 2)
+    assert all("belongs to another job" in launcher.read_stderr() for launcher in launchers)
+    assert names <= set(list_log_names(*etcd_access))
+    (secret_path := tmp_path / "secret").write_text(SECRET)
+    options = "--delete", tmp_path.name, "--secret-file", secret_path
+    run_command("free-etcd", ",".join(etcd_access[0]), *options)
+    assert names.isdisjoint(list_log_names(*etcd_access))
+    launchers = start_hosts(start_host, SHORT_JOB | {"seed": 5})
+    wait_for_exits(launchers, 3, 0, 0)
+
+
+def test_copy_of_a_run_leaves_the_original_its_log(
+    start_run, etcd_settings, resume_host, tmp_path, reference
+):
+    original = start_run(etcd_settings, environment=ENVIRONMENT, is_gated=True)
+    original.wait_for_middle_epoch()
+    original.stop(signal.SIGKILL)
+    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    (secret_path := tmp_path / "secret").write_text(SECRET)
+    run_command("resume", copy, "--finish", "--secret-file", secret_path, exit_status=3)
+    summary = resume_host(original.directory).wait()
+    assert summary["model_sha256"] == reference["model_sha256"]
+
+
+def test_backup_of_a_stopped_run_continues_after_the_run_has_finished(
+    start_run, etcd_settings, resume_host, tmp_path, reference
+):
+    original = start_run(etcd_settings, environment=ENVIRONMENT, is_gated=True)
+    original.wait_for_middle_epoch()
+    original.stop(signal.SIGINT)
+    backup = shutil.copytree(original.directory, tmp_path / "backup")
+    resume_host(original.directory, "--finish").wait(exit_status=3)
+    shutil.rmtree(original.directory)
+    backup.rename(original.directory)
+    assert resume_host(original.directory).wait()["model_sha256"] == reference["model_sha256"]
+
+
+def test_copy_of_a_host_is_refused_and_a_replacement_adopts_the_stored_job_id(
+    start_host, resume_host, tmp_path
+):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGKILL)
+    copy = resume_host(shutil.copytree(launchers[0].directory, tmp_path / "copy"), "--finish")
+    copy.wait(exit_status=2)
+    assert "is a copy of" in copy.read_stderr()
+    # Stands for a release whose job id covers more scenario keys.
+    (tmp_path / "release").mkdir()
+    (tmp_path / "release" / "sitecustomize.py").write_text(
+        "from orbital_rebalancer.runs import identity\n"
+        "identity.compute_job_id = lambda description: 'id of a later release'\n"
+    )
+    environment = {"PYTHONPATH": str(tmp_path / "release")}
+    shutil.rmtree(launchers[0].directory)
+    others = [start_host(index, SETTINGS, environment) for index in (1, 2)]
+    wait_for_stage(others[0], "Waiting for 3 hosts")
+    summary = start_host(0, SETTINGS, environment).wait(exit_status=4)  # host 0's history is lost
+    assert (summary["reached_target"], summary["violations"]) == (True, [])
+    wait_for_exits(others, 0, 0)
+    assert len(list_events(summary, "HostStarted")) == 5
