@@ -18,3 +18,13 @@ def test_command_line_uses_the_flag_that_the_version_defines(tmp_path, version, 
     command = dataclasses.replace(config, executable=str(executable)).build_command(0, None)
     assert f"--{prefix}peer-skip-client-san-verification=true" in command
     assert any(flag.startswith("--experimental") for flag in command) == bool(prefix)
+
+
+def test_another_secret_leaves_the_key_files_of_the_first(tmp_path):
+    require_etcd()
+    addresses = build_loopback_addresses(12379)
+    credentials = configure_cluster(tmp_path, addresses, SECRET).credentials
+    paths = (credentials.ca_path, credentials.certificate_path, credentials.key_path)
+    contents = [path.read_bytes() for path in paths]
+    configure_cluster(tmp_path, addresses, f"not {SECRET}")
+    assert [path.read_bytes() for path in paths] == contents
