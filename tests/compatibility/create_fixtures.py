@@ -2,9 +2,12 @@
 
 From version 3 on, the project has a second pair of runs, which a satellite leads.
 
-Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE
+Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-ion]
+
+With -ion, version-N-ion.tar.xz has one run on an ION plan instead.
 """
 
+import itertools
 import json
 import os
 import signal
@@ -48,6 +51,13 @@ policy = "full"
 [faults]
 schedule = "faults.csv"
 """
+ION_SCENARIO = """\
+constellation = {contacts = "plan.ionrc", period_s = 5700}
+ground.nodes = [9]
+data = {tile_size = 4, tiles_per_satellite = 100}
+training = {model = "mlp", aggregator = "ground", target_accuracy = 0.99, horizon_s = 40}
+planner = {policy = "none", pilot = false}
+"""
 FAULTS = "time_s,kind,target,duration_s\n30,crash,sat4,10\n"
 
 
@@ -79,7 +89,25 @@ def create_project(project, format_version, source_directory):
         create_runs(project, source_directory, "", ["--set", "training.aggregator=ground"], 2)
         options = ["--set", "training.aggregator=orbit", "--set", "training.energy_budget_wh=5000"]
         create_runs(project, source_directory, "orbit-", options, 2)
-    for path in (*project.glob("runs/*/scenario.toml"), *project.glob("runs/*/run.json")):
+    replace_paths(project)
+
+
+def create_ion_project(project, format_version, source_directory):
+    """A run that ends at its horizon, on a plan whose range begins before its first contact."""
+    (project / "scenario.toml").write_text(ION_SCENARIO)
+    day = "2027/03/20"
+    lines = [f"a range {day}-00:00:00 {day}-09:00:00 1 9 0"]
+    for source, target in itertools.permutations((1, 2, 9), 2):
+        lines.append(f"a contact {day}-02:00:00 {day}-04:00:00 {source} {target} 125000000")
+    (project / "plan.ionrc").write_text("\n".join(lines))
+    command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml", "--output=run"]
+    environment = os.environ | {"PYTHONPATH": source_directory}
+    assert subprocess.run(command, cwd=project, env=environment).returncode == 3
+    replace_paths(project)
+
+
+def replace_paths(project):
+    for path in (*project.glob("run*/**/scenario.toml"), *project.glob("run*/**/run.json")):
         text = path.read_text().replace(str(project), "/original/project")
         path.unlink()
         path.write_text(text)
@@ -88,8 +116,10 @@ def create_project(project, format_version, source_directory):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
-        create_project(Path(directory), int(sys.argv[1]), os.path.abspath(sys.argv[2]))
+        suffix = "".join(sys.argv[3:])
+        create = create_ion_project if suffix else create_project
+        create(Path(directory), int(sys.argv[1]), os.path.abspath(sys.argv[2]))
         with tarfile.open(
-            Path(__file__).with_name(f"version-{sys.argv[1]}.tar.xz"), "w:xz"
+            Path(__file__).with_name(f"version-{sys.argv[1]}{suffix}.tar.xz"), "w:xz"
         ) as archive:
             archive.add(directory, "project", filter=clear_owner)

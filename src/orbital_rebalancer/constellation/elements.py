@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -39,6 +39,7 @@ from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES
 PLANE_TOLERANCE_DEG = 2.5
 STALE_AGE_DAYS = 30
 _SGP4_EPOCH_JULIAN_DATE = 2433281.5  # 1949-12-31T00:00
+_Reader = Callable[[Path], list[ElementSet]]
 
 
 @dataclass(frozen=True, eq=False)
@@ -123,25 +124,29 @@ def _initialize_record(elements: ElementSet) -> Satrec:
     return record
 
 
-def _select_reader(path: Path) -> Callable[[Path], list[ElementSet]]:
+def _select_reader(path: Path, notices: list[str]) -> _Reader:
     """Select by content, since a download is often named gp.php or elements.txt."""
+    read_csv = partial(read_omm_csv, notices=notices)
     if path.suffix.lower() in WORKBOOK_SUFFIXES:
-        return read_omm_csv
+        return read_csv
     start = read_text(path).lstrip()[: 2**16]
-    for pattern, read in (
+    readers: tuple[tuple[str, _Reader], ...] = (
         (r"\A<[?!A-Za-z]", read_omm_xml),
         (r"\A(\[\s*)?{", read_omm_json),
         (r"(?m)^[ \t]*(CCSDS_OMM_VERS|MEAN_MOTION)[ \t]*=", read_omm_kvn),
-        (r"MEAN_MOTION\W.*ECCENTRICITY", read_omm_csv),
-    ):
+        (r"(?m)^\s*2 .{5} .{8} .{8} \d{7} ", read_tle),
+        (r"(?im)^(?=.*mean.?motion)(?=.*eccentricity)", read_csv),
+    )
+    for pattern, read in readers:
         if re.search(pattern, start):
             return read
-    return {".json": read_omm_json, ".csv": read_omm_csv}.get(path.suffix.lower(), read_tle)
+    by_suffix: dict[str, _Reader] = {".json": read_omm_json, ".csv": read_csv}
+    return by_suffix.get(path.suffix.lower(), read_tle)
 
 
-def read_element_sets(path: Path) -> list[ElementSet]:
+def read_element_sets(path: Path, notices: list[str] | None = None) -> list[ElementSet]:
     """Read TLE, or OMM as JSON, CSV, XML or KVN."""
-    element_sets = _select_reader(path)(path)
+    element_sets = _select_reader(path, [] if notices is None else notices)(path)
     if not 0 < len(element_sets) <= MAX_SATELLITE_COUNT:
         raise InputError(
             f"{path}: {len(element_sets)} element sets; expected 1 to {MAX_SATELLITE_COUNT}."

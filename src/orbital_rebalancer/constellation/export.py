@@ -1,8 +1,10 @@
 """Writes a world's contact plan as CSV, ION or HDTN."""
 
 import math
+from bisect import bisect_left, bisect_right
+from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -54,9 +56,23 @@ def export_contacts(world: World, path: Path, format: str | None, until_s: float
         raise InputError(f"{path}: cannot write the file: {error.strerror}.") from error
 
 
+def _align_directions(contacts: list[tuple[Any, ...]]) -> list[tuple[Any, ...]]:
+    """Split each contact where one in the opposite direction starts or ends."""
+    time_sets: dict[frozenset[int], set[float]] = {}
+    for contact in contacts:
+        time_sets.setdefault(frozenset(contact[:2]), set()).update(contact[2:4])
+    boundaries_s = {pair: sorted(times_s) for pair, times_s in time_sets.items()}
+    pieces = []
+    for source, target, start_s, end_s, *values in contacts:
+        times_s = boundaries_s[frozenset((source, target))]
+        inner_s = times_s[bisect_left(times_s, start_s) : bisect_right(times_s, end_s)]
+        pieces += [(source, target, *interval, *values) for interval in pairwise(inner_s)]
+    return pieces
+
+
 def _export_table(world: World, path: Path, rows: RecordArray) -> ExportResult:
     names = world.node_names
-    contacts = rows.tolist()
+    contacts = _align_directions(rows.tolist())
     rates_bps = {(*row[:4], row[5]): row[4] for row in contacts}
     lines = []
     for source, target, start_s, end_s, rate_bps, light_s in contacts:

@@ -79,6 +79,7 @@ class OpenLinks:
         ranges_km = extend_column(self._ranges_km, rule.measure_ranges(frame, *added))
         self._ranges_km = extend_column(next_ranges_km, rule.measure_ranges(next_frame, *added))
         self._accumulate_ranges(time_s + STEP_S, ranges_km)
+        self._accumulate_max_ranges(time_s, ranges_km, (frame, next_frame))
         return rows
 
     def _end_rows(self, time_s: float, is_kept: BoolArray) -> RecordArray:
@@ -107,7 +108,23 @@ class OpenLinks:
 
         self._integrals_km_s += integrate_range(self.row_starts_s)
         self._integrals_km_s -= integrate_range(self._expiries_s)
-        peaks_km = np.maximum(start_ranges_km, self._ranges_km) * (self.row_starts_s < end_s)
+
+    def _accumulate_max_ranges(
+        self, time_s: float, start_ranges_km: FloatArray, frames: tuple[Frame, Frame]
+    ) -> None:
+        """Add the ranges at both ends of the part of the step that is inside each row."""
+        is_open = self.row_starts_s < time_s + STEP_S
+        peaks_km = np.maximum(start_ranges_km, self._ranges_km) * is_open
+        is_partial = (self.row_starts_s > time_s) | (self._expiries_s < time_s + STEP_S)
+        if len(links := np.flatnonzero(is_open & is_partial)):
+            start_km, end_km = (
+                frame.positions_km[self._seconds[links]] - frame.positions_km[self._firsts[links]]
+                for frame in frames
+            )
+            bounds_s = np.array([self.row_starts_s[links], self._expiries_s[links]])
+            fractions = ((bounds_s - time_s) / STEP_S).clip(0, 1)[..., None]
+            offsets_km = start_km + fractions * (end_km - start_km)
+            peaks_km[links] = np.linalg.norm(offsets_km, axis=2).max(axis=0)
         self._max_ranges_km = np.maximum(self._max_ranges_km, peaks_km)
 
     def _add_links(

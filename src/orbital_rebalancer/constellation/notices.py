@@ -12,3 +12,7 @@ def format_notice(subject: str, items: Sequence[str]) -> list[str]:
     listed = ", ".join(items[:MAX_LISTED_COUNT])
     rest = f" and {len(items) - MAX_LISTED_COUNT} more" if len(items) > MAX_LISTED_COUNT else ""
     return [f"{subject} ({len(items)}): {listed}{rest}."]
+
+
+def format_column_notice(path: object, column_names: Sequence[str]) -> list[str]:
+    return format_notice(f"{path}: skipped unknown columns", column_names)

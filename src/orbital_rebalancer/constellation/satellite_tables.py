@@ -7,7 +7,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.segments import merge_intervals
-from orbital_rebalancer.constellation.notices import format_notice
+from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
 from orbital_rebalancer.records.arrays import SUNLIGHT
 from orbital_rebalancer.scenario.keys import get_keys, get_values
 from orbital_rebalancer.scenario.schema import Scenario
@@ -30,6 +30,7 @@ _ORDERED_KEYS = (
 def read_sunlight(path: str, names: Sequence[str], notices: list[str]) -> RecordArray:
     """Return disjoint SUNLIGHT rows from time 0 on, ordered by satellite and time."""
     table = read_table(path, ("satellite", "start_s", "end_s"))
+    notices += format_column_notice(path, table.list_unknown_columns())
     rows = np.empty(len(table), SUNLIGHT)
     rows["satellite"] = table.get_indices("satellite", names)
     starts_s, rows["end_s"] = table.get_numbers("start_s"), table.get_numbers("end_s")

@@ -1,12 +1,14 @@
 """Decides which nodes exist and where their orbits and contacts come from."""
 
 import math
+import re
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from sgp4.alpha5 import from_alpha5
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
@@ -65,7 +67,7 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
     start_time = settings.start_time
     orbits: Orbits | None
     if settings.elements is not None:
-        element_sets = read_element_sets(Path(settings.elements))
+        element_sets = read_element_sets(Path(settings.elements), notices)
         start_time = start_time or find_newest_epoch(element_sets)
         orbits = build_sgp4_orbits(Path(settings.elements), element_sets, start_time, notices)
     else:
@@ -104,13 +106,21 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
     return Topology(tuple(nodes.satellites), tuple(nodes.stations), orbits, rows)
 
 
+def _normalize_number(name: str) -> str:
+    """Return a catalogue number without padding or Alpha-5, and "" for any other name."""
+    name = name.strip().upper()
+    if re.fullmatch(r"[A-HJ-NP-Z][0-9]{4}", name):
+        return str(from_alpha5(name))
+    return name.lstrip("0") if name.isdecimal() else ""
+
+
 def _match_orbits(contacts: ContactList, names: list[str], orbits: Orbits) -> IntArray:
     """Return each name's index in orbits, or -1. With elements, every name must match."""
     indices = find_names(names, orbits.names)
     if not isinstance(orbits, Sgp4Orbits):
         return indices
     numbers = [str(elements.norad_cat_id) for elements in orbits.element_sets]
-    indices = np.where(indices >= 0, indices, find_names(names, numbers))
+    indices = np.where(indices >= 0, indices, find_names(names, numbers, _normalize_number))
     seen = set()
     for name, index in zip(names, indices.tolist(), strict=True):
         if index < 0 or index in seen:

@@ -9,7 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.constellation.notices import format_notice
+from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
 from orbital_rebalancer.constellation.world import World, build_world
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
@@ -21,7 +21,7 @@ from orbital_rebalancer.prediction.scope import (
 )
 from orbital_rebalancer.runs.pilot import Pilot, load_pilot, needs_pilot
 from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
-from orbital_rebalancer.scenario.faults import Fault, read_faults
+from orbital_rebalancer.scenario.faults import Fault, list_unknown_fault_columns, read_faults
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
 from orbital_rebalancer.training.rehearsal import build_validated_trainer
@@ -82,8 +82,11 @@ class Inputs:
             f"{self.scenario.training.target_accuracy:g}",
             [self.class_names[index] for index in np.flatnonzero(~is_held)],
         )
+        schedule = self.scenario.faults.schedule
+        unknown_columns = list_unknown_fault_columns(schedule) if schedule else []
         return (
             *self.world.notices,
+            *format_column_notice(schedule, unknown_columns),
             *self.dataset.notices,
             *self.trainer.notices,
             *absent_class_notices,

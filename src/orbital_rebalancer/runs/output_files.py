@@ -18,6 +18,7 @@ from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.datasets.cache import get_cache_directory
 from orbital_rebalancer.runs.fingerprint import hash_file
 from orbital_rebalancer.runs.outputs import prepare_output_file, require_writable_directory
+from orbital_rebalancer.scenario.tables import require_text_suffix
 
 
 def _get_marker_path(path: Path, command: str) -> Path:
@@ -36,6 +37,7 @@ def _is_stream(path: Path) -> bool:
 
 def require_replaceable(path: Path, command: str, input_paths: Iterable[Path | str] = ()) -> None:
     """Raise InputError unless writing path is possible, and loses nothing of the user's."""
+    require_text_suffix(path)
     if path.exists() and any(
         os.path.exists(input_path) and path.samefile(input_path) for input_path in input_paths
     ):
@@ -52,6 +54,7 @@ def require_replaceable(path: Path, command: str, input_paths: Iterable[Path | s
 @contextlib.contextmanager
 def write_output(path: Path, command: str = "") -> Iterator[Path]:
     """Yield the temporary path to write. A symbolic link at path keeps pointing to the output."""
+    require_text_suffix(path)
     if _is_stream(path):
         with tempfile.NamedTemporaryFile() as file, path.open("wb") as stream:
             yield Path(file.name)

@@ -45,6 +45,10 @@ class Fault(msgspec.Struct, frozen=True):
         return self.time_s + (0.0 if self.kind in OLD_COPY_FAULT_KINDS else self.duration_s)
 
 
+def list_unknown_fault_columns(path: Path | str) -> list[str]:
+    return read_table(path, FAULT_COLUMNS).list_unknown_columns()
+
+
 def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: int) -> list[Fault]:
     """Read faults.csv and return its faults in time order."""
     table = read_table(path, FAULT_COLUMNS)

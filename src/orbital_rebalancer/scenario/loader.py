@@ -1,6 +1,5 @@
 """Reading, overriding and writing scenarios."""
 
-import os
 import re
 import tomllib
 from collections.abc import Container, Mapping, Sequence
@@ -20,7 +19,11 @@ from orbital_rebalancer.scenario.keys import (
 )
 from orbital_rebalancer.scenario.paths import encode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.validation import convert_value, validate_scenario
+from orbital_rebalancer.scenario.validation import (
+    convert_value,
+    make_path_absolute,
+    validate_scenario,
+)
 
 Overrides: TypeAlias = Mapping[str, object] | Sequence[str]
 """Values by dotted key, or strings of the form section.key=value."""
@@ -40,7 +43,7 @@ def load_scenario(
     working directory. Both directories are searched for modules named by import paths.
     """
     scenario_path = BUILTIN_SCENARIO_PATH if path is None else Path(path)
-    directory = Path(os.path.abspath(scenario_path)).parent
+    directory = make_path_absolute(scenario_path).parent
     try:
         tables = _read_toml(scenario_path)
         variant_tables = _convert_variants(tables.pop("variants", {}), directory)

@@ -5,6 +5,8 @@ import unicodedata
 from decimal import Decimal
 
 NOTE_COLUMNS = ("comment", "description", "note", "remark")
+MISSING_VALUES = frozenset(("", "na", "n/a", "nan", "<na>", "null", "none"))
+"""In lower case, what R, pandas and databases write for an empty cell."""
 _ALIASES = {
     "satellite": ("sat", "satid", "satelliteid", "satellitename", "rowlabels"),
     "start": ("starttime",),

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.table_headers import (
+    MISSING_VALUES,
     is_note_column,
     is_total_label,
     names_column,
@@ -76,15 +77,31 @@ def find_header(path: Path, text: str, required_columns: Sequence[str]) -> Heade
     )
 
 
-def split_rows(path: Path, text: str, header: Header) -> Rows:
+def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows:
     """Return the data rows below header."""
     lines: Iterator[str] = itertools.islice(io.StringIO(text), header.line_number - 1, None)
     header_line = next(lines)
     comments: dict[str, int] = {}
-    if "#" in text:
-        lines = _blank_comments(lines, header, comments)
+    row_end = 0
+    """The reader's line_num after its last complete row."""
+
+    def blank_comments(lines: Iterable[str]) -> Iterator[str]:
+        """Replace comments with empty lines, and record each one's first cell and line number."""
+        for number, line in enumerate(lines, header.line_number + 1):
+            is_row_start = number == header.line_number + row_end  # and not inside quotes
+            if is_row_start and _is_comment(line, header):
+                first_cell, *others = map(str.strip, line.split(header.delimiter))
+                if is_workbook and any(others) and re.match(r"#\w", first_cell):
+                    raise InputError(
+                        f"{path}, row {number}: ambiguous: {first_cell!r} may be a value or start "
+                        "a comment. Remove the #, or put a space after it for a comment."
+                    )
+                comments.setdefault(first_cell, number)
+                line = "\n"
+            yield line
+
     reader = csv.reader(
-        itertools.chain([header_line], lines),
+        itertools.chain([header_line], blank_comments(lines) if "#" in text else lines),
         delimiter=header.delimiter,
         skipinitialspace=True,
         strict=True,
@@ -92,11 +109,13 @@ def split_rows(path: Path, text: str, header: Header) -> Rows:
     rows, column_count = Rows([], [], {}), len(header.names)
     try:
         header_row = next(reader)
+        row_end = reader.line_num
         for row in reader:
-            if not (content := "".join(row).strip()) or row == header_row:
+            row_end = reader.line_num
+            if row == header_row or all(cell.strip().lower() in MISSING_VALUES for cell in row):
                 continue
-            if content[0] == "#" and not "".join(row[1:]).strip():  # quoted by a spreadsheet
-                continue
+            if _COMMENT_PATTERN.match(row[0]) and not "".join(row[1:]).strip():
+                continue  # quoted by a spreadsheet
             if len(row) != column_count:
                 if "".join(row[column_count:]).strip():
                     raise csv.Error(f"{len(row)} cells, but the header has {column_count}")
@@ -117,18 +136,12 @@ def split_rows(path: Path, text: str, header: Header) -> Rows:
     return rows
 
 
-def _blank_comments(
-    lines: Iterable[str], header: Header, comments: dict[str, int]
-) -> Iterator[str]:
-    """Replace comments with empty lines, and record each one's first cell and line number."""
-    starts_with_note = is_note_column(header.names[0])
-    for number, line in enumerate(lines, header.line_number + 1):
-        if _COMMENT_PATTERN.match(line):
-            first_cell, *others = line.split(header.delimiter)
-            if not (starts_with_note and len(others) + 1 == len(header.names)):
-                comments.setdefault(first_cell.strip(), number)
-                line = "\n"
-        yield line
+def _is_comment(line: str, header: Header) -> bool:
+    """A complete row whose first column has notes is data."""
+    if not _COMMENT_PATTERN.match(line):
+        return False
+    is_complete = line.count(header.delimiter) + 1 == len(header.names)
+    return not (is_complete and is_note_column(header.names[0]))
 
 
 def _is_total_row(row: list[str], header: Header) -> bool:
@@ -136,7 +149,9 @@ def _is_total_row(row: list[str], header: Header) -> bool:
     labels = [
         cell.strip()
         for name, cell in zip(header.names, row, strict=False)
-        if cell.strip()[:1].isalpha() and not is_note_column(name)
+        if cell.strip()[:1].isalpha()
+        and cell.strip().lower() not in MISSING_VALUES
+        and not is_note_column(name)
     ]
     is_pandas_margin = labels == header.names[-1:] == ["All"]
     return is_pandas_margin or (len(labels) == 1 and is_total_label(labels[0]))

@@ -19,6 +19,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.number_formats import find_decimal_mark, parse_numbers
 from orbital_rebalancer.scenario.table_headers import (
+    MISSING_VALUES,
     compute_unit_factor,
     is_note_column,
     is_total_label,
@@ -30,8 +31,8 @@ from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES, describe_cel
 
 MAX_TABLE_BYTES = 256 * 2**20
 MAX_INTEGER = 2**53
-MISSING_VALUES = frozenset(("", "na", "n/a", "nan", "<na>", "null", "none"))
-"""In lower case, what R, pandas and databases write for an empty cell."""
+ID_COLUMNS = ("satellite", "source", "target", "class", "kind", "EPOCH", "OBJECT_NAME")
+"""Their cells are text even if they look like numbers, as the node id 1.1 does."""
 UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite needs a row there."
 _BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
@@ -47,10 +48,15 @@ def escape_text(text: str) -> str:
     return "'" + text if _FORMULA_PATTERN.match(text) else text
 
 
-def write_table(path: Path, column_names: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
-    """Write a CSV in which text stays text. read_table removes the escapes."""
+def require_text_suffix(path: Path) -> None:
+    """Raise InputError if text under this name would be read back as a workbook."""
     if path.suffix.lower() in WORKBOOK_SUFFIXES:
         raise InputError(f"{path}: tables are written as CSV. Choose a name that ends in .csv.")
+
+
+def write_table(path: Path, column_names: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
+    """Write a CSV in which text stays text. read_table removes the escapes."""
+    require_text_suffix(path)
     with path.open("w", encoding="utf-8", errors="backslashreplace", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows(
             [escape_text(cell) if isinstance(cell, str) else cell for cell in row]
@@ -66,8 +72,10 @@ def unescape_text(cell: str) -> str:
 class CsvTable:
     """The cells of a table by column. Column names match as in table_headers.names_column."""
 
-    def __init__(self, path: Path, header: Header, rows: Rows) -> None:
-        self.path = path
+    def __init__(
+        self, path: Path, header: Header, rows: Rows, known_columns: Sequence[str]
+    ) -> None:
+        self.path, self._known_columns = path, known_columns
         self.row_numbers = rows.line_numbers
         """The line of the file on which each data row ends."""
         self._header = header._replace(names=list(map(unescape_text, header.names)))
@@ -115,6 +123,15 @@ class CsvTable:
                 raise InputError(f"{self.path}: column {names[index]!r} appears twice.")
         self._matched_columns = matches  # Keeps apart classes such as "C" and "C++".
         return [name for name in names if name in matches]
+
+    def list_unknown_columns(self) -> list[str]:
+        """Return the names that are neither required nor optional columns, nor notes or totals."""
+        return [
+            name
+            for name in self._columns
+            if not (is_note_column(name) or is_total_label(name))
+            and not any(names_column(name, column) for column in self._known_columns)
+        ]
 
     def has_column(self, column: str) -> bool:
         return any(names_column(name, column) for name in self._columns)
@@ -190,7 +207,14 @@ class CsvTable:
         return matches[0]
 
     def _iterate_values(self) -> Iterable[str]:
-        columns = (cells for name, cells in self._columns.items() if not is_note_column(name))
+        """Yield the cells of the columns that are read as numbers."""
+        known = [column for column in self._known_columns if column not in ID_COLUMNS]
+        matched = [name for column, name in self._matched_columns.items() if column != "satellite"]
+        columns = (
+            cells
+            for name, cells in self._columns.items()
+            if name in matched or any(names_column(name, column) for column in known)
+        )
         return itertools.chain.from_iterable(columns)
 
     @functools.cached_property
@@ -211,6 +235,10 @@ class CsvTable:
     def _list_decimal_marks(self, column: str) -> str:
         """Return the one or two decimal marks that the column may have."""
         text = "".join(self.get_text(column))
+        if column not in (*self._known_columns, *self._matched_columns):
+            self._known_columns = [*self._known_columns, column]
+            for name in ("_has_commas", "_decimal_mark", "_integer_decimal_mark"):
+                vars(self).pop(name, None)
         if "," not in text and "." not in text:
             return "."
         if "," not in text and self._header.delimiter == ",":
@@ -277,15 +305,18 @@ def read_text(path: Path | str, max_bytes: int = MAX_TABLE_BYTES) -> str:
         raise InputError(f"{path}: not UTF-8 text (byte {error.start}). Save as UTF-8.") from error
 
 
-def read_table(path: Path | str, required_columns: Sequence[str]) -> CsvTable:
+def read_table(
+    path: Path | str, required_columns: Sequence[str], optional_columns: Sequence[str] = ()
+) -> CsvTable:
     """Read the table whose header row has required_columns. Rows above that row are titles."""
     path = Path(path)
-    if path.suffix.lower() in WORKBOOK_SUFFIXES:
+    if is_workbook := path.suffix.lower() in WORKBOOK_SUFFIXES:
         text = _select_sheet(path, required_columns)
     else:
-        text = read_text(path)
+        text = read_text(path).replace("\n\ufeff", "\n")  # Concatenated files have several marks.
     header = find_header(path, text, required_columns)
-    return CsvTable(path, header, split_rows(path, text, header))
+    rows = split_rows(path, text, header, is_workbook)
+    return CsvTable(path, header, rows, [*required_columns, *optional_columns])
 
 
 def _select_sheet(path: Path, required_columns: Sequence[str]) -> str:

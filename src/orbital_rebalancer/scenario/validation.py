@@ -46,6 +46,8 @@ def convert_value(name: str, value: Any, base_directory: Path) -> Any:
     except msgspec.ValidationError as error:
         raise InputError(f"{name} = {value!r}: expected {describe_type(key)}.") from error
     if isinstance(converted, datetime):
+        if not re.match(r"\d{4}-", str(value)):  # Lax mode reads a number as a Unix time.
+            raise InputError(f"{name} = {value!r}: expected a date, such as 2027-03-20T12:00:00Z.")
         return converted.astimezone(UTC) if converted.tzinfo else converted.replace(tzinfo=UTC)
     return map_value_paths(name, converted, lambda path: _resolve_path(path, base_directory))
 
@@ -66,8 +68,19 @@ def _normalize_value(key: Key, value: Any) -> Any:
     return value
 
 
+def make_path_absolute(path: Path) -> Path:
+    """Remove each ".." as the operating system does, after following the link before it."""
+    result = Path()
+    for part in path.absolute().parts:
+        if part == "..":
+            result = (Path(os.path.realpath(result)) if os.path.islink(result) else result).parent
+        else:
+            result /= part
+    return result
+
+
 def _resolve_path(path: str, base_directory: Path) -> str:
-    return os.path.abspath(base_directory / os.path.expanduser(decode_path(path)))
+    return str(make_path_absolute(base_directory / os.path.expanduser(decode_path(path))))
 
 
 def validate_scenario(scenario: Scenario) -> None:

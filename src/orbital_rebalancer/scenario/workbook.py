@@ -12,15 +12,28 @@ from typing import Any
 from xml.etree import ElementTree
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario.table_headers import is_total_label
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
 MAX_UNPACKED_WORKBOOK_BYTES = 32 * 2**20
 UNCALCULATED_PREFIX = "#UNCALCULATED!"
 """Starts the text of a formula without a valid saved value. The cell's address follows."""
+MERGED_PREFIX = "#MERGED!"
+"""Starts the text of each cell but the first of a merged range, whose address follows."""
 _OLE_SIGNATURE = b"\xd0\xcf\x11\xe0"
 _TRANSITIONAL_NAMESPACE = rb"http://schemas.openxmlformats.org/\1/2006/\2"
 _STRICT_NAMESPACE = re.compile(rb"http://purl\.oclc\.org/ooxml/(\w+)/(\w+)")
-_ERROR_VALUES = ("#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#SPILL!", "#VALUE!", "#N/A")
+_ERROR_VALUES = (
+    "#DIV/0!",
+    "#NAME?",
+    "#NULL!",
+    "#NUM!",
+    "#REF!",
+    "#SPILL!",
+    "#VALUE!",
+    "#N/A",
+    "#CALC!",
+)
 
 
 def describe_cell_error(text: str) -> str | None:
@@ -30,6 +43,11 @@ def describe_cell_error(text: str) -> str | None:
         return (
             f"{formula!r}: the formula in cell {address} has no calculated value. Recalculate and "
             "save the workbook in Excel or LibreOffice, or write values in place of formulas."
+        )
+    if text.startswith(MERGED_PREFIX):
+        return (
+            f"'': ambiguous: the cells {text.removeprefix(MERGED_PREFIX)} are merged. Unmerge "
+            "them, and give each its value."
         )
     return f"{text!r}: the result of a formula that failed." if text in _ERROR_VALUES else None
 
@@ -90,17 +108,43 @@ def _format_sheet(values: Any, formulas: Any, needs_calculation: bool) -> str:
     if len(rows) * column_count > MAX_UNPACKED_WORKBOOK_BYTES:
         raise ValueError(f"sheet {values.title!r} spans {len(rows)} x {column_count} cells")
     text = io.StringIO()
-    padded_rows = (row + [""] * (column_count - len(row)) for row in rows)
+    padded_rows = [row + [""] * (column_count - len(row)) for row in rows]
+    _mark_merged_cells(values, padded_rows)
     csv.writer(text, lineterminator="\n").writerows(padded_rows)
     return text.getvalue()
+
+
+def _mark_merged_cells(sheet: Any, rows: list[list[str]]) -> None:
+    """Mark the cells that another's value covers, unless that is a comment or a total's label."""
+    from openpyxl.utils.cell import range_boundaries
+
+    with sheet._get_source() as source:  # A read-only sheet does not list its merged ranges.
+        elements = (element for _, element in ElementTree.iterparse(source))
+        addresses = []
+        for element in elements:
+            if element.tag.endswith("}mergeCell"):
+                addresses.append(element.attrib["ref"])
+            element.clear()
+    for address in addresses:
+        left, top, right, bottom = (bound or 1 for bound in range_boundaries(address))
+        covered_rows = rows[top - 1 : bottom]
+        value = "".join(covered_rows[0][left - 1 : left]) if covered_rows else ""
+        is_label = top == bottom and (value.startswith("#") or is_total_label(value))
+        if not value or is_label:
+            continue
+        for row in covered_rows:
+            cells = row[left - 1 : right]
+            if any(cell.startswith(MERGED_PREFIX) for cell in cells):
+                raise ValueError(f"the merged range {address} overlaps another")
+            row[left - 1 : right] = [MERGED_PREFIX + address] * len(cells)
+        covered_rows[0][left - 1] = value
 
 
 def _format_cell(cell: Any, formula_cell: Any, needs_calculation: bool) -> str:
     """Return the value on one line, and a number with the 15 digits that Excel displays."""
     value = cell.value
     is_unsaved = value is None and cell.data_type == "n"
-    is_placeholder = needs_calculation and not value  # XlsxWriter saves 0 for every formula.
-    if formula_cell.data_type == "f" and (is_placeholder or is_unsaved):
+    if formula_cell.data_type == "f" and (needs_calculation or is_unsaved):
         formula = getattr(formula_cell.value, "text", formula_cell.value)  # of an array formula
         value = f"{UNCALCULATED_PREFIX}{formula_cell.coordinate} {formula}"
     elif isinstance(value, float):

@@ -9,8 +9,8 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.constellation.notices import format_notice
-from orbital_rebalancer.scenario.table_headers import is_note_column, names_column
+from orbital_rebalancer.constellation.notices import format_column_notice
+from orbital_rebalancer.scenario.table_headers import MISSING_VALUES, names_column
 from orbital_rebalancer.scenario.tables import CsvTable, fold_name, read_table
 
 CSV_COLUMNS = ("source", "target", "start_s", "end_s", "rate_bps")
@@ -55,15 +55,6 @@ class ContactList:
         )
 
 
-def _list_unknown_columns(table: CsvTable) -> list[str]:
-    return [
-        name
-        for name in table.column_names
-        if not is_note_column(name)
-        and not any(names_column(name, column) for column in CSV_COLUMNS + OPTIONAL_CSV_COLUMNS)
-    ]
-
-
 def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
     """Return the sources and targets. A column of floats has 1.0 for the id 1."""
     sources, targets = table.get_text("source"), table.get_text("target")
@@ -75,15 +66,17 @@ def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
 
 def read_contacts_csv(path: Path) -> ContactList:
     """Read a table of full-duplex contacts."""
-    table = read_table(path, CSV_COLUMNS)
-    for name in _list_unknown_columns(table):
+    table = read_table(path, CSV_COLUMNS, OPTIONAL_CSV_COLUMNS)
+    for name in table.list_unknown_columns():
         for column in OPTIONAL_CSV_COLUMNS:
             if names_column(f"{name} (unit)", column):
                 raise InputError(f"{path}: the column {name!r} has no unit. Name it {column}.")
     sources, targets = _read_node_ids(table)
     starts_s, ends_s = table.get_numbers("start_s"), table.get_numbers("end_s")
     folded = {name: fold_name(name) for name in {*sources, *targets}}
-    valid_names = {name for name, key in folded.items() if key and key.isprintable()}
+    valid_names = {
+        name for name, key in folded.items() if key not in MISSING_VALUES and key.isprintable()
+    }
     for column, names in (("source", sources), ("target", targets)):
         is_valid = np.fromiter(map(valid_names.__contains__, names), bool)
         table.require_valid(is_valid, column, "expected a node id of visible characters.")
@@ -108,7 +101,7 @@ def read_contacts_csv(path: Path) -> ContactList:
         location_unit="row",
         location_numbers=table.row_numbers,
         is_duplex=True,
-        notices=format_notice(f"{path}: skipped unknown columns", _list_unknown_columns(table)),
+        notices=format_column_notice(path, table.list_unknown_columns()),
     )
     is_symmetric = np.isnan(reverse_rates_bps)
     if is_symmetric.all():

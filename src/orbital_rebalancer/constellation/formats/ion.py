@@ -25,7 +25,7 @@ _CONTACT_PATTERN = re.compile(
 )
 _RANGE_PATTERN = re.compile(rf"a range (\S+) (\S+) ({_NODE}) ({_NODE}) ({_DECIMAL})")
 _RELATIVE_PATTERN = re.compile(rf"\+{_DECIMAL}")
-_NEUTRAL_PATTERN = re.compile(r"[1?^ehilmqsvx]( .*)?")
+_NEUTRAL_PATTERN = re.compile(r"[1?^ehilmsvx]( .*)?")
 """Commands that do not change which contacts exist."""
 
 
@@ -70,10 +70,14 @@ def read_ion(path: Path, origin: datetime | None) -> ContactList:
     """Read a plan. origin is mission time 0; if None, it is the earliest absolute time."""
     clock = _Clock()
     contacts, ranges, references, unknown_lines = [], [], [], []
-    for number, line in enumerate(read_text(path).split("\n"), 1):
-        command = " ".join(line.partition("#")[0].split())
+    commands = [" ".join(line.partition("#")[0].split()) for line in read_text(path).split("\n")]
+    end = next((i for i, text in enumerate(commands) if text.split()[:1] == ["q"]), len(commands))
+    ignored_lines = [f"line {n}" for n, text in enumerate(commands[end + 1 :], end + 2) if text]
+    for number, command in enumerate(commands[:end], 1):
         try:
-            if command.startswith("a contact"):
+            if command in ("@ 0", "@0"):  # ionadmin's current time
+                clock = _Clock()
+            elif command.startswith("a contact"):
                 contacts.append(_parse_contact(number, command, clock))
             elif command.startswith("a range"):
                 ranges.append(_parse_range(number, command, clock))
@@ -87,10 +91,8 @@ def read_ion(path: Path, origin: datetime | None) -> ContactList:
         except ValueError as error:
             raise InputError(f"{path}, line {number}: {error}.") from error
 
-    times = references + [time for contact in contacts for time in contact.times]
-    absolute_times_s = [seconds for seconds, is_absolute in times if is_absolute] or [
-        seconds for command in ranges for seconds, is_absolute in command.times if is_absolute
-    ]
+    times = references + [time for command in contacts + ranges for time in command.times]
+    absolute_times_s = [seconds for seconds, is_absolute in times if is_absolute]
     if origin is None and absolute_times_s:
         origin = datetime.fromtimestamp(min(absolute_times_s), UTC)
     origin_s = origin.timestamp() if origin else 0.0
@@ -112,7 +114,8 @@ def read_ion(path: Path, origin: datetime | None) -> ContactList:
         location_unit="line",
         location_numbers=[contact.line_number for contact in contacts],
         origin=origin,
-        notices=format_notice(f"{path}: skipped unknown commands", unknown_lines),
+        notices=format_notice(f"{path}: skipped unknown commands", unknown_lines)
+        + format_notice(f"{path}: skipped commands after q", ignored_lines),
     )
     if ranges:
         contact_list.notices.extend(

@@ -15,10 +15,17 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
 from orbital_rebalancer.constellation.geometry import DAY_S
+from orbital_rebalancer.constellation.notices import format_column_notice
+from orbital_rebalancer.scenario.table_headers import MISSING_VALUES
 from orbital_rebalancer.scenario.tables import normalize_name, read_table, read_text
 
 _FIELDS = msgspec.structs.fields(ElementSet)
 _KEYWORDS = {field.encode_name for field in _FIELDS} | {"SEMI_MAJOR_AXIS", "GM"}
+_UNUSED_KEYWORDS = (
+    "CCSDS_OMM_VERS", "CREATION_DATE", "ORIGINATOR", "OBJECT_ID", "CLASSIFICATION_TYPE",
+    "ELEMENT_SET_NO", "REV_AT_EPOCH", "MEAN_MOTION_DOT", "MEAN_MOTION_DDOT",
+)  # fmt: skip
+"""Standard keywords that SGP4 does not need."""
 _UNITS = {
     "MEAN_MOTION": ("rev/day",),
     "SEMI_MAJOR_AXIS": ("km",),
@@ -55,18 +62,30 @@ def read_omm_json(path: Path) -> list[ElementSet]:
     ]
 
 
-def read_omm_csv(path: Path) -> list[ElementSet]:
+def read_omm_csv(path: Path, notices: list[str]) -> list[ElementSet]:
     """Return the element sets of a table with one row per satellite."""
-    table = read_table(path, [field.encode_name for field in _FIELDS if field.required])
-    present = set(map(normalize_name, table.column_names))
+    required = [field.encode_name for field in _FIELDS if field.required]
+    table = read_table(path, required, ["BSTAR"])
+    known = set(map(normalize_name, _KEYWORDS))
+    unknown = [name for name in table.list_unknown_columns() if normalize_name(name) not in known]
+    for name in unknown:
+        if re.fullmatch(r"b(star)?(1er)?", normalize_name(name)):
+            raise InputError(f"{path}: the column {name!r} may be the drag term. Name it BSTAR.")
+    unused = set(map(normalize_name, _UNUSED_KEYWORDS))
+    unknown = [name for name in unknown if normalize_name(name) not in unused]
+    notices += format_column_notice(path, unknown)
+
+    def read_column(keyword: str) -> list[Any]:
+        if keyword not in (*_UNITS, "ECCENTRICITY"):
+            cells = table.get_text(keyword)
+            return ["" if cell.lower() in MISSING_VALUES else cell for cell in cells]
+        values = table.get_numbers(keyword, allow_empty=keyword not in required)
+        return [None if math.isnan(value) else value for value in values.tolist()]
+
     columns = {
-        field.encode_name: (
-            table.get_numbers(field.encode_name).tolist()
-            if field.encode_name in (*_UNITS, "ECCENTRICITY")
-            else table.get_text(field.encode_name)
-        )
+        field.encode_name: read_column(field.encode_name)
         for field in _FIELDS
-        if normalize_name(field.name) in present
+        if table.has_column(field.encode_name)
     }
     return [
         _convert_record(dict(zip(columns, cells, strict=True)), f"{path}, row {number}")

@@ -1,0 +1,234 @@
+"""Each table or scenario value is read as its author meant it, or refused with the cause."""
+
+import re
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import openpyxl
+import pytest
+from cli_runner import QUICK_OPTIONS, run_command
+from openpyxl.worksheet.formula import ArrayFormula
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.elements import read_element_sets
+from orbital_rebalancer.constellation.export import export_contacts
+from orbital_rebalancer.constellation.formats.contact_list import read_contacts_csv
+from orbital_rebalancer.constellation.formats.ion import read_ion
+from orbital_rebalancer.constellation.geometry import LIGHT_SPEED_KM_S
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.scenario.faults import FAULT_COLUMNS, read_faults
+from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.scenario.tables import read_table
+
+HEADER = "source,target,start_s,end_s,rate_bps"
+OMM = {"EPOCH": "2027-03-20T00:00:00", "MEAN_MOTION": "15.05", "ECCENTRICITY": "0.001"}
+OMM |= {"INCLINATION": "53", "RA_OF_ASC_NODE": "0", "ARG_OF_PERICENTER": "0", "MEAN_ANOMALY": "0"}
+TLE = (
+    "1 {0}U 26001A   27005.50000000  .00000100  00000-0  12345-3 0  999\n"
+    "2 {0}  53.0000 100.0000 0001000  90.0000  10.0000 15.05000000  100\n"
+)
+
+
+@pytest.fixture(autouse=True)
+def enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def write_text(text, name="table.csv"):
+    Path(name).write_text(text, encoding="utf-8")
+    return Path(name).absolute()
+
+
+def write_workbook(rows, merged_ranges=()):
+    workbook = openpyxl.Workbook()
+    for row in rows:
+        workbook.active.append(row)
+    for address in merged_ranges:
+        workbook.active.merge_cells(address)
+    workbook.save("table.xlsx")
+    return Path("table.xlsx")
+
+
+def format_omm(record):
+    return f"{','.join(record)}\n{','.join(record.values())}\n"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "source;target;start_s;end_s;Rate (Gbps)\ngs0;1.1;0;400;1,125",
+        "source;target;version;start_s;end_s;Rate (Gbps)\ngs0;A;2.1;0;400;1,125",
+        'source,target,planes,start_s,end_s,Rate (Mbps)\ngs0,A,"0,1",0,400,"1,125"',
+    ],
+)
+def test_text_columns_do_not_set_the_decimal_mark(text):
+    with pytest.raises(InputError, match="ambiguous"):
+        read_contacts_csv(write_text(text))
+
+
+def test_number_column_sets_the_decimal_mark_beside_ids_with_points():
+    text = "source;target;start_s;end_s;Rate (Gbps);light_s\ngs0;1.1;0;400;1,125;0,5"
+    assert read_contacts_csv(write_text(text)).rates_bps.tolist() == [1.125e9]
+
+
+@pytest.mark.parametrize(
+    "row", [["#SPILL!"], ["#REF!"], [ArrayFormula("A2:D3", "=F1:I2")], ["#1", "crash", "sat0", 5]]
+)
+def test_workbook_row_that_starts_with_a_number_sign_is_no_comment(row):
+    with pytest.raises(InputError, match="row 2"):
+        read_faults(write_workbook([FAULT_COLUMNS, row]), ["sat0"], 1)
+
+
+@pytest.mark.parametrize("address", ["B3:B4", "B3:C3", "A3:A4"])
+def test_merged_cells_are_refused_with_their_range(address):
+    rows = [["Counts"], ["satellite", "a", "b"], ["sat0", 1, 2], ["sat1", 3, 4]]
+    table = read_table(write_workbook(rows, [address]), ["satellite"])
+    with pytest.raises(InputError, match=f"{address} are merged"):
+        [table.get_text(column) for column in table.column_names]
+
+
+def test_merged_title_comment_and_total_are_skipped():
+    rows = [
+        ["Plan"],
+        HEADER.split(","),
+        ["# pass 1"],
+        ["gs0", "A", 0, 9, 5],
+        ["Total", "", 0, 9, 5],
+    ]
+    path = write_workbook(rows, ["A1:E1", "A3:E3", "A5:B5"])
+    assert read_contacts_csv(path).targets == ["A"]
+
+
+def test_saved_value_is_refused_if_the_workbook_asks_for_a_calculation():
+    path = write_workbook([["satellite", "a"], ["sat0", "=2*100"]])
+    with zipfile.ZipFile(path) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()}
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, content in members.items():
+            archive.writestr(name, re.sub(rb"</f><v ?/>|</f><v></v>", b"</f><v>7</v>", content))
+    assert openpyxl.load_workbook(path, data_only=True).active["B2"].value == 7
+    with pytest.raises(InputError, match="cell B2 has no calculated value"):
+        read_table(path, ["satellite"]).get_integers("a")
+
+
+@pytest.mark.parametrize("value", ["20270320", "2027", "61484.5", '"20270320"'])
+def test_start_time_is_no_number(value):
+    with pytest.raises(InputError, match="start_time"):
+        load_scenario(None, [f"constellation.start_time={value}"])
+
+
+@pytest.mark.parametrize("name", ["link/base.toml", "link/../scenarios/base.toml"])
+def test_parent_of_a_link_is_that_of_its_target(name):
+    Path("study/scenarios").mkdir(parents=True)
+    write_text('constellation.contacts = "../plan.csv"', "study/scenarios/base.toml")
+    Path("link").symlink_to("study/scenarios")
+    scenario = load_scenario(name, ["constellation.sunlight=link/../sun.csv"])
+    assert Path(scenario.constellation.contacts) == Path("study/plan.csv").resolve()
+    assert Path(scenario.constellation.sunlight) == Path("study/sun.csv").resolve()
+
+
+@pytest.mark.parametrize("empty", ["NA", "NaN", "NULL"])
+def test_missing_value_is_no_node(empty):
+    text = f"{HEADER}\ngs0,A,0,400,1e9\n"
+    for row in ("Total,{0},100,900,2e9", "Total,{0},{0},{0},1e9", "{0},{0},{0},{0},{0}"):
+        assert read_contacts_csv(write_text(text + row.format(empty))).targets == ["A"]
+    with pytest.raises(InputError, match="row 3: target"):
+        read_contacts_csv(write_text(f"{text}A,{empty},0,9,1e9"))
+
+
+@pytest.mark.parametrize(
+    ("key", "text"),
+    [
+        ("constellation.sunlight", "satellite,start_s,end_s,extra\nsat0,0,900,1"),
+        ("faults.schedule", "time_s,kind,target,duration_s,extra\n10,crash,sat3,20,1"),
+        ("constellation.elements", format_omm(OMM | {"OBJECT_ID": "2027-001A", "extra": "1"})),
+    ],
+)
+def test_skipped_column_is_named(key, text):
+    overrides = [f"{key}={write_text(text)}", "training.horizon_s=600", "planner.pilot=false"]
+    notices = load_inputs(load_scenario(None, overrides)).notices
+    assert any(notice.endswith("skipped unknown columns (1): extra.") for notice in notices)
+
+
+@pytest.mark.parametrize("name", ["B*", "BSTAR (1/ER)"])
+def test_drag_column_under_another_name_is_refused(name):
+    with pytest.raises(InputError, match="Name it BSTAR"):
+        read_element_sets(write_text(format_omm(OMM | {name: "0.002"})))
+
+
+@pytest.mark.parametrize(
+    "record",
+    [
+        OMM | {"BSTAR": ""},
+        OMM | {"BSTAR": "NA", "NORAD_CAT_ID": "NA"},
+        dict(sorted(OMM.items())),
+        {name.lower(): value for name, value in OMM.items()},
+    ],
+)
+def test_omm_table_is_recognized_in_every_form(record):
+    expected = read_element_sets(write_text(format_omm(OMM)))
+    assert read_element_sets(write_text(format_omm(record), "gp.php")) == expected
+
+
+@pytest.mark.parametrize("number", ["07530", "A0001"])
+def test_contacts_name_a_satellite_as_its_tle_does(create_world, number):
+    elements = write_text(TLE.format(number), "elements.txt")
+    contacts = write_text(f"{HEADER}\ngs0,{number},0,90,1e9")
+    assert create_world(elements=elements, contacts=contacts).node_names == (number, "gs0")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (
+            "a range 2027/03/20-00:00:00 2027/03/21-00:00:00 1 2 1\n"
+            "a contact 2027/03/20-02:00:00 2027/03/20-02:10:00 1 2 9",
+            [7200],
+        ),
+        ("a contact +5 +9 1 2 9\nq\na contact +20 +30 1 2 9", [5]),
+        ("@ +100\na contact +5 +9 1 2 9\n@ 0\na contact +5 +9 1 2 9", [105, 5]),
+    ],
+)
+def test_ion_times(text, expected):
+    assert read_ion(write_text(text, "plan.ionrc"), None).starts_s.tolist() == expected
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"\ufeff{HEADER}\ngs0,A,0,400,1e9\n\ufeff{HEADER}\nA,B,0,9,1e9\n",
+        f'{HEADER},notes\ngs0,A,0,400,1e9,"see\n#12"\n# it\'s "open\nA,B,0,9,1e9,\n',
+    ],
+)
+def test_concatenated_tables_and_notes_of_two_lines(text):
+    assert read_contacts_csv(write_text(text)).targets == ["A", "B"]
+
+
+def test_rate_that_changes_in_one_direction_is_exported(create_world):
+    text = f"{HEADER},reverse_rate_bps\nA,gs0,0,100,1e9,1e6\nA,gs0,100,200,2e9,1e6"
+    world = create_world(contacts=write_text(text), period_s=5000)
+    export_contacts(world, Path("export.csv"), None, 600)
+    copy = create_world(contacts=Path("export.csv").absolute(), period_s=5000)
+    assert sorted(copy.contacts.rows.tolist()) == sorted(world.contacts.rows.tolist())
+
+
+@pytest.mark.parametrize("command", [["export-contacts"], ["plan", *QUICK_OPTIONS]])
+def test_text_is_not_written_under_the_name_of_a_workbook(command):
+    assert "ends in .csv" in run_command(*command, "--output=plan.xlsx", exit_status=2).stderr
+    assert not Path("plan.xlsx").exists()
+
+
+@pytest.mark.parametrize("links", [{"links.setup_s": 45}, {"links.max_contact_s": 93}])
+def test_light_time_of_a_contact_that_starts_or_ends_inside_a_step(create_world, links):
+    pattern = {"planes": 6, "satellites_per_plane": 11, "altitude_km": 780, "inclination_deg": 86.4}
+    world = create_world(links | {"links.max_range_km": 5000}, **pattern)
+    indices = world.contacts.get_overlapping(0, 1200)
+    rows = world.contacts.rows[indices]
+    rows = rows[(rows["source"] < rows["target"]) & (rows["target"] < world.satellite_count)]
+    assert len(rows) > 100
+    for source, target, start_s, end_s, _, light_s in rows.tolist():
+        pair = world.orbits.select(np.array([source, target]))
+        tracks_km = pair.compute_tracks(np.linspace(start_s, end_s, 200))
+        range_km = np.linalg.norm(tracks_km[0] - tracks_km[1], axis=1).max()
+        assert 0 <= light_s - range_km / LIGHT_SPEED_KM_S <= 1e-6
