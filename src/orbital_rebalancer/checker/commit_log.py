@@ -21,7 +21,7 @@ from orbital_rebalancer.checker.chain import (
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.models import FileReader, ModelCheck
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.chain import get_author
+from orbital_rebalancer.records.chain import get_author, suspends_lease
 from orbital_rebalancer.records.log import (
     Commit,
     Continuation,
@@ -187,6 +187,8 @@ class LogReplay:
         self.entry_epochs.append(parent.open_epoch or len(self.epochs) + 1)
         if isinstance(record, Delivery):
             self._add_delivery(record, parent)
+        elif suspends_lease(record, parent.lease is not None):
+            self._extend_chain(record, parent)
         else:
             self.states[digest] = state = self._extend_chain(record, parent)
             self.time_s = max(self.time_s, state.time_s)

@@ -51,6 +51,15 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
     )
 
 
+def find_downlink_end_s(world: World) -> float:
+    """Return the time after which no bundle reaches the ground. Only a table has one."""
+    contacts, ground = world.contacts, world.satellite_count
+    if contacts.is_computed:
+        return contacts.end_s
+    rows = contacts.rows[(contacts.rows["source"] < ground) & (contacts.rows["target"] >= ground)]
+    return min(float((rows["end_s"] + rows["light_s"]).max(initial=0)), contacts.end_s)
+
+
 def _count_fragments(world: World, request: RouteRequest) -> int:
     """Return 0 if not even one bit has a route."""
     if not (route := find_route(world, request, 1.0, {})):

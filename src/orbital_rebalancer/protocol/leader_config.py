@@ -33,3 +33,5 @@ class LeaderConfig:
     route_bundle: Callable[[RouteRequest], Routing]
     read_contact: Callable[[int], RecordArray]
     """Returns the CONTACT row with an index."""
+    downlink_end_s: float
+    """The contact or sunlight table lets no report arrive after this time."""

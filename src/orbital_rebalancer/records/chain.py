@@ -8,7 +8,10 @@ import xxhash
 
 from orbital_rebalancer.records.log import (
     Commit,
+    Continuation,
     Delivery,
+    Finish,
+    Lease,
     LogRecord,
     Plan,
     Succession,
@@ -46,6 +49,11 @@ def get_author(record: LogRecord) -> int | None:
     return record.leader if isinstance(record, Commit | Succession) else None
 
 
+def suspends_lease(record: LogRecord, is_leased: bool) -> bool:
+    """Whether record is no link of the chain, so that an open lease can go on after it."""
+    return is_leased and isinstance(record, Finish | Continuation) and record.format_version > 3
+
+
 class ChainResolver:
     """Takes the entries in the order of the log."""
 
@@ -54,6 +62,7 @@ class ChainResolver:
         """By digest and in log order, the entries that no Delivery has committed."""
         self.head_hash = b""
         """The digest of the last link of the committed chain."""
+        self._is_leased = False
 
     def add_entry(self, entry: ChainEntry) -> list[ChainEntry]:
         """Return what entry commits, in chain order. A Delivery follows its entries."""
@@ -61,6 +70,10 @@ class ChainResolver:
         if isinstance(record, Plan | Commit | Succession) and get_author(record) is not None:
             self.provisional[entry.digest] = record
             return []
+        if isinstance(record, Lease):
+            self._is_leased = record.holder is not None
+        elif suspends_lease(record, self._is_leased):
+            entry = ChainEntry(record, self.head_hash)
         entries, self.head_hash = [entry], entry.digest
         if isinstance(record, Delivery):
             digest = self.head_hash = record.previous_hash

@@ -6,6 +6,7 @@ previous_hash is the SHA-256 of the payload of the preceding entry of the same c
 
 After a Lease, satellites lead. The time service records their entries, of every fork, as they are
 written. These are provisional until a Delivery commits them: records/chain.py separates the two.
+A Finish or Continuation during a lease is no link, so the leader's entries still extend the chain.
 
 format_version is the one that wrote the entry: a log that was resumed after an upgrade has several.
 """

@@ -102,6 +102,13 @@ class LeaseManager:
     def is_leased(self) -> bool:
         return self._log.committed.lease_holder is not None
 
+    def is_suspended(self, time_s: float) -> bool:
+        """Whether the job ends with the lease open, so that a later horizon loses no round."""
+        is_ending = self._log.stopping.has_result or self._state.is_returned
+        horizon_s = self._training.horizon_s
+        has_passed = horizon_s <= min(time_s, self._config.downlink_end_s)
+        return self.is_leased and has_passed and not is_ending
+
     def find_stop(self) -> Stop | None:
         """Return why the job ends, if the chain ends with a revocation that implies that."""
         lease, stop, budget_wh = self._log.head, self._state.stop, self._training.energy_budget_wh
@@ -117,7 +124,7 @@ class LeaseManager:
         state, committed = self._state, self._log.committed
         time_s, due_s = max(state.mailbox.clock_s, committed.time_s), math.inf
         if self.is_leased:
-            due_s = min(state.due_s, self._training.horizon_s)
+            due_s = min(state.due_s, self._training.horizon_s, self._config.downlink_end_s)
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
         due_s = state.mailbox.clock_s if state.unanswered else due_s
@@ -282,6 +289,9 @@ class LeaseManager:
         state, time_s = self._state, self._courier.time_s
         if self.is_leased and time_s >= self._training.horizon_s:
             return (yield from self._append_lease(None, time_s, "the horizon has passed"))
+        is_ending = state.is_returned or self._find_extension()
+        if self.is_leased and time_s >= self._config.downlink_end_s and not is_ending:
+            return (yield from self._append_lease(None, time_s, "no report can arrive any more"))
         if self.is_leased and state.number != self._log.committed.lease:
             yield from self._send_grant()
         elif self.is_leased and self._must_stop():

@@ -63,7 +63,7 @@ class TimeService:
         self._is_attempt_running = False
 
     def run_events(self) -> Effects[None]:
-        """Run until the ground leads, and its next epoch is the next event."""
+        """Run until the ground leads, and its next epoch is the next event, or to the horizon."""
         self._time_s = max(self._time_s, self._journal.time_s)
         if self._needs_poll:
             self._needs_poll = False
@@ -80,6 +80,8 @@ class TimeService:
                 return
             assert due_s < math.inf, "a lease ends at the horizon"
             self._time_s = max(self._time_s, self._journal.time_s, due_s)
+            if (kind, node) == (WAKE, self._ground) and self.manager.is_suspended(self._time_s):
+                return
             if kind == FAULT:
                 yield from self._inspect_nodes([])
             elif kind == POLL:
