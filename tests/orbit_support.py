@@ -39,6 +39,14 @@ def build_mesh_job(directory, **settings):
     return build_custom_job(defaults | settings)
 
 
+def write_contacts(directory, rows, satellites=range(4)):
+    """Return the setting for links between all of satellites, and rows."""
+    mesh = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations(satellites, 2)]
+    path = directory / "custom_contacts.csv"
+    path.write_text("\n".join(["source,target,start_s,end_s,rate_bps", *mesh, *rows]))
+    return {"constellation.contacts": str(path)}
+
+
 class ScriptedPlanner:
     """sat0 gets the first lease. successors maps an epoch to the node that leads after it."""
 

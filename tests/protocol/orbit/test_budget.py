@@ -2,7 +2,6 @@
 
 import dataclasses
 import re
-from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +14,7 @@ from orbit_support import (
     list_records,
     run_job,
     wrap_function,
+    write_contacts,
 )
 
 from orbital_rebalancer.planning.spending import compute_schedule_energy
@@ -30,14 +30,6 @@ STATIONS = (4, 5)
 def build_budget_job(directory, budget_wh, horizon_s=400, **settings):
     settings |= {"training.energy_budget_wh": budget_wh, "training.horizon_s": horizon_s}
     return build_mesh_job(directory, **{"planner.policy": "none"} | settings)
-
-
-def write_contacts(directory, rows, satellites=range(4)):
-    """Return the setting for links between all of satellites, and rows."""
-    mesh = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations(satellites, 2)]
-    path = directory / "custom_contacts.csv"
-    path.write_text("\n".join(["source,target,start_s,end_s,rate_bps", *mesh, *rows]))
-    return {"constellation.contacts": str(path)}
 
 
 def run_until(cluster, is_done=lambda: False):
@@ -243,4 +235,14 @@ def test_relay_without_the_checkpoint_returns_the_lease_at_once(tmp_path):
     assert (revoked.holder, returned.reason) == (None, "the leader gave it back")
     assert returned.time_s < granted.time_s + 1
     assert cluster.leader.committed.version_s > 150
+    assert_debits_are_counted(cluster)
+
+
+def test_leader_that_restarts_before_it_publishes_its_plan_does_not_block_the_deadline(tmp_path):
+    faults = [build_fault("pause", (1,), 500, 501)]  # with any fault, deadlines await every node
+    cluster = build_cluster(build_budget_job(tmp_path, AMPLE_BUDGET_WH, 60), faults)
+    run_until(cluster, lambda: len(list_records(cluster, Plan)) == 3)
+    cluster.satellites[0] = cluster.start_satellite(0)
+    run_until(cluster)
+    assert cluster.leader.committed.version_s > 40
     assert_debits_are_counted(cluster)

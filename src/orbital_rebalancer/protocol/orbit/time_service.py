@@ -231,7 +231,8 @@ class TimeService:
             if isinstance(reply, calls.AttemptRequest) and reply.next_snapshot is not None:
                 yield effects.RunInBackground(partial(self._prepare_plan, reply.next_snapshot))
             reply = yield from self._receive_reply(tag, node, node)
-        if self._is_attempt_running and reply is None:
+        # A process that has restarted since its request answers without having begun the plan.
+        if self._is_attempt_running and not (isinstance(reply, Status) and reply.is_durable):
             yield effects.AbandonAttempt(node)
         yield from self._await_deadline()
         return (yield from self._note_status(node, reply))
