@@ -1,9 +1,15 @@
 import contextlib
+import os
 
 import pytest
 
 from orbital_rebalancer.records.store import Account
-from orbital_rebalancer.runtime.disk_faults import copy_or_restore_directory, corrupt_directory
+from orbital_rebalancer.runtime.disk_faults import (
+    copy_directory,
+    copy_or_restore_directory,
+    corrupt_directory,
+    replace_directory,
+)
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
 from orbital_rebalancer.storage.part_store import PartStore
@@ -56,3 +62,36 @@ def test_corruption_that_a_resume_repeats_does_not_cancel_itself(tmp_path):
         corrupt_directory(directory, 16, "row-0")
         contents.append(path.read_bytes())
     assert contents[0] == contents[1] != bytes(range(256))
+
+
+@pytest.mark.parametrize("kind", ["corrupt_disk", "stale_disk"])
+def test_scheduled_fault_leaves_only_durable_files(tmp_path, monkeypatch, kind):
+    (directory := tmp_path / "satellites" / "0").mkdir(parents=True)
+    (directory / "lost+found").mkdir()
+    for segment in (1, 2):
+        (directory / f"segment-{segment}.tiles").write_bytes(bytes(range(256)))
+    synced = {}
+
+    def record_sync(descriptor):
+        path = f"/proc/self/fd/{descriptor}"
+        synced[os.fstat(descriptor).st_ino] = read_contents(path)
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    if kind == "corrupt_disk":
+        corrupt_directory(directory, 16, "row-0")
+        paths = [directory]
+    else:
+        copy_directory(directory, old_copy := tmp_path / "faults" / "copy")
+        replace_directory(directory, old_copy)
+        paths = [directory, directory.parent]
+    segments = list(directory.glob("*.tiles"))
+    assert len(segments) == 2
+    for path in paths + segments:
+        assert synced.get(path.stat().st_ino) == read_contents(path), path
+
+
+def read_contents(path):
+    if os.path.isdir(path):
+        return {entry.name: entry.inode() for entry in os.scandir(path)}
+    with open(path, "rb") as file:
+        return file.read()

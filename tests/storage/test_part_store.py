@@ -52,3 +52,18 @@ def test_corrupt_parts_are_not_returned():
     PartStore(disk).save_parts(build_parts(1))
     disk.corrupt_files()
     assert PartStore(disk).load_parts() == {}
+
+
+def test_any_changed_bit_of_a_manifest_is_reported_but_an_interrupted_append_is_not():
+    disk = MemoryDisk(Random(0))
+    store = PartStore(disk)
+    for data in (b"first", b"second"):
+        store.save_parts({"role": data})
+    ((name, data),) = disk.copy_files().items()
+    for position in range(len(data)):
+        flipped = data[:position] + bytes([data[position] ^ 1]) + data[position + 1 :]
+        for contents, expected in ((flipped, [name]), (data[:position], [])):
+            disk.replace_files({name: contents})
+            damaged_names = []
+            PartStore(disk, damaged_names.append).load_parts()
+            assert damaged_names == expected, position

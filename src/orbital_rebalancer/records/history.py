@@ -216,9 +216,10 @@ class DiskDamaged(SatelliteEvent, frozen=True):
 
 
 class FileDamaged(SatelliteEvent, frozen=True):
-    """A file without indexed tiles was corrupt or absent. That explains no loss of tiles."""
+    """A file was corrupt or absent, or the disk returned error. That explains no loss of tiles."""
 
     name: str
+    error: str | None = None
 
 
 class Elected(HistoryEvent, frozen=True):

@@ -95,9 +95,10 @@ def read_parcel_hops(directory: RunDirectory) -> RecordArray:
 
 
 def count_unscheduled_faults(directory: RunDirectory) -> int:
-    """Count the failed processes and hosts, and the damaged stores without a scheduled fault."""
+    """Count the failed processes, hosts and disks, and the stores with unscheduled damage."""
     fault_count, damaged = 0, set()
     scheduled: set[int] = set()
+    failing: set[int] = set()
     journal_byte_counts: dict[int, int] = {}
     types = (UnscheduledFault, FaultInjected, DiskDamaged, FileDamaged, Recovered, Stored)
     events = _find_events(directory, "host-*.jsonl", *types)
@@ -107,10 +108,12 @@ def count_unscheduled_faults(directory: RunDirectory) -> int:
                 fault_count += 1
             case FaultInjected() if "disk" in event.kind:
                 scheduled.update(event.targets)
+            case FileDamaged(error=str()):
+                failing.add(event.satellite)
             case DiskDamaged() | FileDamaged() | Recovered(has_bad_tiles=True):
                 damaged.add(event.satellite)
             case Recovered() | Stored() if event.journal_byte_count is not None:
                 if event.journal_byte_count < journal_byte_counts.get(event.satellite, 0):
                     damaged.add(event.satellite)
                 journal_byte_counts[event.satellite] = event.journal_byte_count
-    return fault_count + len(damaged - scheduled)
+    return fault_count + len(damaged - scheduled | failing)

@@ -29,7 +29,7 @@ from orbital_rebalancer.protocol.messages import (
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import DiskDamaged, UnscheduledFault
+from orbital_rebalancer.records.history import DiskDamaged, FileDamaged, UnscheduledFault
 from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.children import enter_batch_scheduling
 from orbital_rebalancer.runtime.control import CHILD_MESSAGE_BYTES, ArmedFaults, Probe
@@ -67,7 +67,7 @@ class SatelliteProcess:
         self._progress = SatelliteProgress(host.counters, satellite)
         self._history = HistoryWriter(host.history_path)
         self.record_event = self._history.record
-        self._has_reported_fault = False
+        self._has_disk_error = False
         self._disk, self._store = self._recover_store(is_fresh)
         contacts = os.open(host.directory.contacts, os.O_RDONLY)
         config = job.build_satellite_config(
@@ -104,10 +104,7 @@ class SatelliteProcess:
         directory = self._host.directory.get_satellite_directory(satellite)
         if not directory.exists():
             self._history.write(DiskDamaged(satellite, "replaced"))
-        disk = DirectoryDisk(
-            directory,
-            lambda name, error: self._report_fault(f"{directory / name}: {error.strerror}"),
-        )
+        disk = DirectoryDisk(directory, self._report_disk_error)
         record_byte_count = job.dataset.spec.record_byte_count
         store = TileStore(
             disk, satellite, record_byte_count, self.record_event, reports_damage=True
@@ -116,24 +113,24 @@ class SatelliteProcess:
             store.recover(job.initial_ranges[satellite], must_verify=not is_fresh)
         except OSError as error:
             name = self._host.get_endpoint_name(satellite)
-            if not self._has_reported_fault:
-                self._record_fault(f"cannot open its store: {error}")
+            if not self._has_disk_error:
+                self._history.record(UnscheduledFault(name, f"cannot open its store: {error}"))
             print(
                 f"{name} refuses plans until its store opens: {error}", file=sys.stderr, flush=True
             )
         self._history.flush()
         return disk, store
 
-    def _record_fault(self, cause: str) -> None:
-        self._has_reported_fault = True
-        self._history.write(UnscheduledFault(self._host.get_endpoint_name(self._satellite), cause))
-
-    def _report_fault(self, cause: str) -> None:
-        """Count and print the first error of the disk, since a failing one repeats it."""
-        if not self._has_reported_fault:
-            self._record_fault(cause)
-            name = self._host.get_endpoint_name(self._satellite)
-            print(f"{name} had a disk error: {cause}", file=sys.stderr, flush=True)
+    def _report_disk_error(self, name: str, error: OSError) -> None:
+        """Record and print only the first error, since a failing disk repeats it."""
+        if not self._has_disk_error:
+            self._has_disk_error, host, satellite = True, self._host, self._satellite
+            self._history.write(FileDamaged(satellite, name, str(error.strerror)))
+            path = host.directory.get_satellite_directory(satellite) / name
+            message = (
+                f"{host.get_endpoint_name(satellite)} had a disk error: {path}: {error.strerror}"
+            )
+            print(message, file=sys.stderr, flush=True)
 
     def serve_events(self) -> None:
         """Process events until the process is killed."""

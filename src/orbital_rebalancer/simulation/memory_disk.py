@@ -150,6 +150,11 @@ class MemoryDisk:
         for name, file in self._files.items():
             file.bad_sectors = bad_sectors[name]
 
+    def get_synced_bytes(self, name: str) -> bytes:
+        """Return the present contents of a file, as far as it has been synced."""
+        file = self._get_file(name)
+        return bytes(file.data[: len(file.synced)])
+
     def copy_files(self) -> dict[str, bytes]:
         """Return the present contents."""
         return {name: bytes(file.data) for name, file in self._files.items()}

@@ -18,9 +18,10 @@ from orbital_rebalancer.protocol.messages import (
     Timeout,
 )
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
-from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent
+from orbital_rebalancer.records.history import DiskDamaged, HistoryEvent, SegmentSynced
 from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 from orbital_rebalancer.simulation.memory_gauge import MemoryGauge
+from orbital_rebalancer.simulation.removal_audit import RemovalAudit
 from orbital_rebalancer.storage.commit_log import FencedError, read_payloads
 from orbital_rebalancer.storage.tile_store import TileStore
 
@@ -69,12 +70,29 @@ class SimulatedSatellite(SimulatedNode):
 
     def __init__(self, simulation: "Simulation", satellite: int) -> None:
         super().__init__(simulation, satellite)
-        self.disk = MemoryDisk(simulation.rng, self.reach_crash_point, self._draw_disk_fault)
+        self.disk: MemoryDisk = MemoryDisk(
+            simulation.rng,
+            self.reach_crash_point,
+            self._draw_disk_fault,
+            lambda: self.record_event(DiskDamaged(satellite, "unreadable")),
+            lambda name: self._audit.check_removal(name),
+        )
+        self._audit: RemovalAudit = RemovalAudit(
+            self.disk,
+            lambda: (node.disk for node in simulation.satellites),
+            simulation.job.class_offsets[-1],
+            simulation.job.dataset.spec.record_byte_count,
+        )
         self.old_copies: list[dict[str, bytes]] = []
         self.is_disk_full = False
         gauge = self.gauge = MemoryGauge(simulation.job.build_initial_gauge(satellite))
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(simulation.build_leader_config, 0)
+
+    def record_event(self, event: HistoryEvent) -> None:
+        if isinstance(event, SegmentSynced):
+            self._audit.add_copy(event.segment, event.ranges)
+        super().record_event(event)
 
     def _draw_disk_fault(self, kind: str) -> bool:
         if kind == "short_write":
@@ -111,6 +129,8 @@ class SimulatedSatellite(SimulatedNode):
 
     def admit_effect(self, effect: effects.Effect) -> bool:
         self.reach_crash_point()
+        if isinstance(effect, effects.ReconcileStore):
+            self._audit.add_plan(effect.owned)
         return self.simulation.build_gate(self._executor.machine.tag, self.endpoint).admit_effect(
             effect
         )
