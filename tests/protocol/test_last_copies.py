@@ -18,7 +18,7 @@ from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import Deleted, DiskDamaged
+from orbital_rebalancer.records.history import Deleted, DiskDamaged, Stored
 from orbital_rebalancer.records.log import Commit, Continuation, Finish, Plan
 from orbital_rebalancer.records.store import get_segment_name
 
@@ -116,7 +116,8 @@ def test_new_owner_finds_corruption_while_the_release_is_pending(gap_move):
     machine = cluster.satellites[RECEIVER].machine
     machine.train = lambda: skip_training(machine)
     cluster.record_event(DiskDamaged(RECEIVER, "bit_rot"))
-    file = cluster.disks[RECEIVER]._files[get_segment_name(1)]
+    stored = next(event for event in cluster.events if type(event) is Stored)
+    file = cluster.disks[RECEIVER]._files[get_segment_name(stored.segment)]
     file.data[:] = file.synced = bytes(len(file.data))
     gap_move.assert_tiles_survive(run_until(cluster), SENDER)
 

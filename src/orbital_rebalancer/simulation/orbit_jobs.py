@@ -114,10 +114,10 @@ def _skip_searches(snapshot: PlannerInput, leader: int) -> PlannerInput:
 class RotatingPlanner:
     """Adds standbys, handovers and ground-led epochs to the production planner's schedules."""
 
-    def __init__(self, job_index: int, rng: Random) -> None:
+    def __init__(self, job_index: int, rng: Random, is_led_by_ground: bool = False) -> None:
         self._job_index, self._seed = job_index, rng.getrandbits(32)
         self._handover_probability = rng.choice([0, 0.15, 0.4])
-        self._ground_probability = rng.choice([0, 0.5])
+        self._ground_probability = 1 if is_led_by_ground else rng.choice([0, 0.5])
         self._reviews_strategy = rng.random() < 0.2
         self.is_settling = False
         """Once set, the leader changes only when it has to."""

@@ -12,6 +12,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.transfers import get_spans
+from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
 from orbital_rebalancer.simulation.driver import split_history
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
 from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
@@ -44,9 +45,15 @@ class SeedResult:
         ]
 
 
+def _build_simulation(seed: int) -> Simulation:
+    if seed >= FIRST_CUSTODY_SEED:
+        return CustodySimulation(seed)
+    return OrbitSimulation(seed) if seed >= FIRST_ORBIT_SEED else Simulation(seed)
+
+
 def run_seed(seed: int) -> SeedResult:
     """Simulate seed. The checker examines the history even if the run ends in an error."""
-    simulation, error = (Simulation if seed < FIRST_ORBIT_SEED else OrbitSimulation)(seed), None
+    simulation, error = _build_simulation(seed), None
     try:
         simulation.run()
     except Exception:
