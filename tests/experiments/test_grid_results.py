@@ -180,3 +180,18 @@ def test_each_scenario_uses_the_module_beside_it(is_in_first_project, tmp_path, 
     assert orbital.plan(second).moved_tile_count > orbital.plan(first).moved_tile_count == 0
     axes = {"import_directories": [[str(tmp_path / name)] for name in ("first", "second")]}
     assert (orbital.sweep(second, axes).runs["moved_tile_count"] > 0).tolist() == [False, True]
+
+
+def test_seed_axis_gives_the_runs_of_the_seed_list():
+    scenario = orbital.load_scenario(None, QUICK_OVERRIDES)
+    listed = orbital.sweep(scenario, {}, [1], output="grid").runs
+    varied = orbital.sweep(scenario, {"seed": [1]}, output="grid").runs
+    assert varied["run_id"].tolist() == listed["run_id"].tolist()
+
+
+def test_calibration_for_another_accuracy_is_refused_and_no_miss():
+    options = [*QUICK_OPTIONS, "--set=training.model=mlp"]
+    run_json_command("calibrate", *options, "--output=calibration.json")
+    overrides = [*QUICK_OVERRIDES, "training.model=mlp", "planner.calibration=calibration.json"]
+    with pytest.raises(orbital.InputError, match=r"target_accuracy is 0\.4, but the file"):
+        orbital.compare(orbital.load_scenario(None, overrides), ["none"], [1], accuracies=[0.4])

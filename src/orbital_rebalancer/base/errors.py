@@ -12,6 +12,10 @@ class UserCodeError(InputError):
     """The user's code raised or exited. In a grid, this fails only the runs that call it."""
 
 
+class UnusableFileError(InputError):
+    """An input file does not fit the scenario. In a grid, this is never an infeasible setting."""
+
+
 class ResourceError(InputError):
     """The machine refused, as with a full disk. This says nothing about the scenario."""
 

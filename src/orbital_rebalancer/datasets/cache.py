@@ -10,17 +10,22 @@ import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
+import msgspec
 import platformdirs
+from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.errors import InputError, ResourceError
 from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.base.files import publish_file
 
 DIRECTORY_VARIABLE = "ORBITAL_REBALANCER_CACHE"
 LIMIT_VARIABLE = "ORBITAL_REBALANCER_CACHE_GB"
 MAX_DEFAULT_LIMIT_BYTES = 20 * 10**9
 FREE_SPACE_MARGIN_BYTES = 200 * 10**6
 _ENTRY_PATTERN = "entries/" + "[0-9a-f]" * 32
+_Record = TypeVar("_Record")
 
 
 def get_cache_directory() -> Path:
@@ -64,6 +69,21 @@ def lock_entry(key: str) -> Iterator[Path]:
             f"cannot write {error.filename or entry}: {error.strerror}. "
             f"{DIRECTORY_VARIABLE} sets the cache directory"
         ) from error
+
+
+def write_record(path: Path, value: object) -> None:
+    """Write value as JSON, after a line with its hash."""
+    content = msgspec.json.encode(value)
+    publish_file(path, [xxh3_128_hexdigest(content).encode(), b"\n", content])
+
+
+def read_record(path: Path, record_type: type[_Record]) -> _Record | None:
+    """Return what write_record wrote, or None if the file is absent or damaged."""
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        digest, _, content = path.read_bytes().partition(b"\n")
+        if digest == xxh3_128_hexdigest(content).encode():
+            return msgspec.json.decode(content, type=record_type)
+    return None
 
 
 def reserve_space(entry: Path, byte_count: int) -> None:

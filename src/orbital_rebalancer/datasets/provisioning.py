@@ -17,7 +17,13 @@ from orbital_rebalancer.base.arrays import IntArray, RecordArray
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.archive import TileArchive as TileArchive
-from orbital_rebalancer.datasets.cache import check_free_space, lock_entry, reserve_space
+from orbital_rebalancer.datasets.cache import (
+    check_free_space,
+    lock_entry,
+    read_record,
+    reserve_space,
+    write_record,
+)
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
@@ -61,7 +67,7 @@ def provision_segments(
     start_s = time.perf_counter()
     satellites = [int(satellite) for satellite in satellites]
     with lock_entry(archive.fingerprint) as entry:
-        manifest = _read_manifest(entry)
+        manifest = read_record(entry / "manifest.json", dict[int, _Segment]) or {}
         missing = _find_missing_segments(entry, manifest, list(dict.fromkeys(satellites)))
         if missing:
             byte_count = estimate_provisioning_bytes(archive.spec, archive.label_counts[missing])
@@ -71,7 +77,7 @@ def provision_segments(
             )
             manifest.update(zip(missing, segments, strict=True))
             sync_path(entry)
-            publish_file(entry / "manifest.json", [msgspec.json.encode(manifest)])
+            write_record(entry / "manifest.json", manifest)
         _link_segments([_get_segment_path(entry, index) for index in satellites], destinations)
     sums = np.array([manifest[satellite].checksum_sums for satellite in satellites], np.uint64)
     return ProvisioningResult(
@@ -81,12 +87,6 @@ def provision_segments(
 
 def _get_segment_path(entry: Path, satellite: int) -> Path:
     return entry / f"{satellite}.tiles"
-
-
-def _read_manifest(entry: Path) -> dict[int, _Segment]:
-    with suppress(FileNotFoundError, msgspec.DecodeError):
-        return msgspec.json.decode((entry / "manifest.json").read_bytes(), type=dict[int, _Segment])
-    return {}
 
 
 def _find_missing_segments(

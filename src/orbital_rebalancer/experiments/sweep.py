@@ -70,7 +70,11 @@ def run_sweep(
         )
         setting = apply_overrides(scenario, variant | overrides, validate=False)
         for seed in seed_values:
-            seeded = setting if seed is None else apply_seed(setting, seed, vary_start_time)
+            seeded = setting
+            if seed is not None or "seed" in axes:
+                seeded = apply_seed(
+                    setting, setting.seed if seed is None else seed, vary_start_time
+                )
             cells.append(Cell(labels | {"seed": seeded.seed}, seeded))
     directory, results = run_grid("sweep", cells, options or GridOptions(), [RESULTS_FILE])
     rows = [build_result_row(result) for result in results]

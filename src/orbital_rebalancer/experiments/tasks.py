@@ -11,6 +11,7 @@ from orbital_rebalancer.base.errors import (
     InfeasibleError,
     InputError,
     ResourceError,
+    UnusableFileError,
     UserCodeError,
     translate_file_errors,
 )
@@ -51,7 +52,7 @@ def _validate_setting(scenario: Scenario, directory: Path) -> dict[str, Any]:
         return validate_inputs(load_inputs(scenario), directory)
     except UserCodeError:
         return {"valid": False}
-    except ResourceError as error:
+    except (ResourceError, UnusableFileError) as error:
         return {"valid": False, "shortfall": str(error)}
     except (InputError, InfeasibleError) as error:
         return {

@@ -5,7 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, UnusableFileError
 from orbital_rebalancer.prediction.defaults import (
     SHARED_TABLE,
     ErrorModel,
@@ -87,7 +87,7 @@ def read_calibration(path: Path, scenario: Scenario, class_count: int) -> Calibr
         ("the class count", calibration.class_count, class_count),
     ):
         if fitted != actual:
-            raise InputError(
+            raise UnusableFileError(
                 f"{origin}: {key} is {actual!r}, but the file was fitted with {fitted!r}; "
                 "run `calibrate` again"
             )

@@ -2,7 +2,6 @@
 
 import gc
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -10,10 +9,9 @@ import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from orbital_rebalancer.base.arrays import IntArray
-from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.datasets.cache import lock_entry
+from orbital_rebalancer.datasets.cache import lock_entry, read_record, write_record
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile
 from orbital_rebalancer.runs.fingerprint import describe_settings, hash_file, hash_product_code
@@ -82,9 +80,9 @@ def load_forecast(
     )
     with lock_entry(key) as entry:
         path = entry / "forecast.json"
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(path.read_bytes(), type=ForecastSummary)
+        if cached := read_record(path, ForecastSummary):
+            return cached
     summary = compute_summary()  # Without the lock, a stopped process blocks no other.
     with lock_entry(key):
-        publish_file(path, [msgspec.json.encode(summary)])
+        write_record(path, summary)
     return summary

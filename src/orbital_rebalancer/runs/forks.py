@@ -27,6 +27,7 @@ class UncommittedEpoch(NamedTuple):
 def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[UncommittedEpoch]:
     """Return the epochs in order. reader must have read the whole log."""
     rows: dict[int, UncommittedEpoch] = {}
+    planned_epochs = {r.epoch for r in reader.provisional.values() if isinstance(r, Plan)}
     live_digests = _find_longest_chain(reader.provisional, reader.orbit_head_hash)
     for digest, record in reader.provisional.items():
         is_abandoned = digest not in live_digests
@@ -48,11 +49,12 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
                 name, time_s = reader.get_leader_name(record.leader), record.time_s
                 row = UncommittedEpoch(record.epoch, name, time_s, time_s, has_round, True, 0, 0)
             elif not row.has_round:  # After a takeover, a plan has a commit on each fork.
+                has_plan = record.epoch in planned_epochs
                 row = row._replace(
                     has_round=has_round,
                     is_abandoned=is_abandoned,
-                    energy_wh=row.energy_wh and record.energy_wh,
-                    transfer_energy_wh=row.energy_wh and record.transfer_energy_wh,
+                    energy_wh=has_plan * record.energy_wh,
+                    transfer_energy_wh=has_plan * record.transfer_energy_wh,
                 )
             rows[record.epoch] = row
     return sorted(rows.values())

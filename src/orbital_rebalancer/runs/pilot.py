@@ -1,16 +1,14 @@
 """Calibrates the predictor for a job that its default constants were not fitted to."""
 
 import time
-from contextlib import suppress
 from typing import TYPE_CHECKING
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
-from orbital_rebalancer.base.files import publish_file
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.datasets.cache import lock_entry
+from orbital_rebalancer.datasets.cache import lock_entry, read_record, write_record
 from orbital_rebalancer.prediction.calibration import Calibration
 from orbital_rebalancer.prediction.scope import list_job_differences
 from orbital_rebalancer.runs.fingerprint import Fingerprinter, hash_value
@@ -70,10 +68,8 @@ def load_pilot(inputs: "Inputs") -> Pilot:
         key = hash_value(["pilot", description, fingerprinter.product_hash])
         with lock_entry(xxh3_128_hexdigest(key.encode())) as entry:
             path = entry / "pilot.json"
-            with suppress(FileNotFoundError, msgspec.DecodeError):
-                return msgspec.json.decode(path.read_bytes(), type=Pilot)
-            pilot = _train_pilot(scenario, inputs)
-            publish_file(path, [msgspec.json.encode(pilot)])
+            if (pilot := read_record(path, Pilot)) is None:
+                write_record(path, pilot := _train_pilot(scenario, inputs))
             return pilot
 
 
