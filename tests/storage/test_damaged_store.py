@@ -133,6 +133,14 @@ def test_tile_returns_when_its_checksum_matches_again(disk, tmp_path):
     assert_holds(store, [(0, 300), (340, 341)])
 
 
+def test_damage_is_set_aside_whatever_the_order_of_the_ranges(disk, tmp_path):
+    store = receive_tiles(disk)
+    for tile_id in (1, 100, 200):
+        invert_byte(tmp_path / "segment-0.tiles", tile_id * RECORD_BYTE_COUNT)
+    assert store.read_tiles([(200, 210), (100, 110), (0, 10)]) is None
+    assert_holds(store, subtract_ranges(OWNED, [(1, 2), (100, 101), (200, 201)]))
+
+
 def test_release_removes_tiles_that_are_set_aside(disk, tmp_path):
     store = receive_tiles(disk)
     invert_byte(find_received_segment(tmp_path), 0)

@@ -419,4 +419,5 @@ class TileStore:
                 is_read[start : start + count] = True
             row += stop - first
         tile_ids = list_tile_ids(ranges)
-        return records, list_id_runs(tile_ids[~(verify_records(records, tile_ids) & is_read)])
+        is_intact = verify_records(records, tile_ids) & is_read
+        return records, merge_ranges(list_id_runs(tile_ids[~is_intact]))
