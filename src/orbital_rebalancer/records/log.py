@@ -93,8 +93,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, tag="plan"):
     delivered_epoch: int | None = None
     """Set by a leader in orbit. Read it with get_delivered_epoch."""
     lease: int = 0
-    lease_energy_wh: float = 0.0
-    """Set by a leader in orbit: its lease, and the energy of all its plans so far, with this one.
+    lease_energy_wh: tuple[float, float] = (0.0, 0.0)
+    """Set by a leader in orbit: its lease, and the energy of all its plans before and with this.
 
     A leader whose disk lacks some of those plans charges them from the difference.
     """

@@ -246,3 +246,15 @@ def test_leader_that_restarts_before_it_publishes_its_plan_does_not_block_the_de
     run_until(cluster)
     assert cluster.leader.committed.version_s > 40
     assert_debits_are_counted(cluster)
+
+
+def test_rewound_plan_charges_the_plans_that_an_old_disk_has_undone(tmp_path):
+    job, faults = build_budget_job(tmp_path, None, 80), [build_fault("stale_disk", (0,), 35, 55)]
+    expected = run_job(job, faults)
+    commit = max(list_records(expected, Commit), key=lambda commit: commit.bundle_energy_wh)
+    assert commit.bundle_energy_wh > commit.energy_wh
+    cluster = build_cluster(job, faults)
+    run_until(cluster, lambda: len(list_records(cluster, Plan)) == commit.epoch)
+    cluster.restart_job()
+    run_until(cluster)
+    assert cluster.leader.committed.spent_wh == expected.leader.committed.spent_wh

@@ -124,7 +124,7 @@ class Replica(msgspec.Struct, kw_only=True):
     """(digest, compressed payload) of each entry that is not known to be committed."""
     has_open_plan: bool = False
     planned_wh: float = 0.0
-    """The newest Plan.lease_energy_wh that the chain or its leader has charged."""
+    """The energy of the lease's plans that are charged. See Plan.lease_energy_wh."""
     open_plan_wh: float = 0.0
 
     @property

@@ -34,7 +34,6 @@ from orbital_rebalancer.protocol.orbit.calls import (
 )
 from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.orbit.replica import (
-    advance_planned_energy,
     append_entry,
     apply_notice,
     get_open_plan,
@@ -116,10 +115,16 @@ class OrbitLeader:
         yield from self._outbox.report_progress(self._tenure.due_s)
         return True
 
-    def _charge_lost_plans(self, plan: Plan | None) -> None:
-        """Charge the plans up to the journaled plan that a crash or an old disk has undone."""
-        if plan is not None:
-            self._tenure.bundle_energy_wh += advance_planned_energy(self._replica, plan)
+    def _charge_lost_plans(self, plan: Plan | None, is_kept: bool = False) -> None:
+        """Charge the plans up to the journaled plan that a crash or an old disk has undone.
+
+        is_kept means that plan itself extends the replica.
+        """
+        replica = self._replica
+        if plan is not None and plan.lease == replica.notice.lease:
+            total_wh = max(plan.lease_energy_wh[0 if is_kept else 1], replica.planned_wh)
+            self._tenure.bundle_energy_wh += total_wh - replica.planned_wh
+            replica.planned_wh = total_wh
 
     def lead_epoch(self, call: Wake, term: int, slot: int) -> Effects[bool]:
         replica, tenure, time_s = self._replica, self._tenure, self._time_s
@@ -141,14 +146,14 @@ class OrbitLeader:
             yield from self._outbox.dismiss_standbys(replica.state.epoch)
             yield from self._outbox.withdraw_reports()
             return False
-        if plan is not None and not is_rewound:
-            if plan.previous_hash == replica.head_hash:
-                append_entry(replica, call.entries[0])
-            self._charge_lost_plans(plan)
+        if plan is not None and not is_rewound and plan.previous_hash == replica.head_hash:
+            self._charge_lost_plans(plan, is_kept=True)
+            append_entry(replica, call.entries[0])
         free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
         if replica.has_open_plan:
             free_s = max(free_s, get_open_plan(replica).schedule.deadline_s)
         if time_s < free_s:
+            self._charge_lost_plans(plan)
             tenure.due_s = free_s
             return True
         if self._awaits_limit() and time_s < replica.notice.expiry_s:
@@ -158,8 +163,7 @@ class OrbitLeader:
         yield from self._outbox.measure_checkpoint()
         tenure.required_wh = 0.0
         is_rewound &= plan is not None and plan.previous_hash == replica.head_hash
-        if not is_rewound:
-            self._charge_lost_plans(plan)
+        self._charge_lost_plans(plan, is_kept=is_rewound)
         if tenure.stop is not None:
             return (yield from self._return_lease(tenure.stop))
         if (successor := replica.state.successor) is not None:
@@ -175,7 +179,7 @@ class OrbitLeader:
             if not isinstance(result, Plan):
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
-            required_wh = self._outbox.spent_wh + plan.lease_energy_wh - replica.planned_wh
+            required_wh = self._outbox.spent_wh + plan.lease_energy_wh[1] - replica.planned_wh
             required_wh += self._outbox.estimate_reserve_wh()
             if required_wh > self._outbox.limit_wh:
                 tenure.required_wh = min(required_wh, self._outbox.max_limit_wh)
@@ -257,7 +261,7 @@ class OrbitLeader:
             round=self._server.describe_round(schedule, scenario),
             delivered_epoch=replica.notice.epoch,
             lease=replica.notice.lease,
-            lease_energy_wh=replica.planned_wh + energy_wh,
+            lease_energy_wh=(replica.planned_wh, replica.planned_wh + energy_wh),
         )
 
     def _correct_levels(self) -> CommittedState:

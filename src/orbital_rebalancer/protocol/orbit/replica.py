@@ -12,15 +12,6 @@ def get_open_plan(replica: Replica) -> Plan:
     return plan
 
 
-def advance_planned_energy(replica: Replica, plan: Plan) -> float:
-    """Return the energy of the lease's plans up to plan that replica has not counted yet."""
-    if plan.lease != replica.notice.lease:
-        return 0.0
-    energy_wh = max(plan.lease_energy_wh - replica.planned_wh, 0.0)
-    replica.planned_wh = max(plan.lease_energy_wh, replica.planned_wh)
-    return energy_wh
-
-
 def append_entry(replica: Replica, payload: bytes) -> LogRecord:
     """Extend replica by the entry in payload, and return it."""
     record, digest = decode_entry(payload)
@@ -32,7 +23,9 @@ def append_entry(replica: Replica, payload: bytes) -> LogRecord:
         replica.state = replica.state.apply_change_of_leader(record)
     replica.has_open_plan, replica.open_plan_wh = isinstance(record, Plan), 0.0
     if isinstance(record, Plan):
-        replica.open_plan_wh = advance_planned_energy(replica, record)
+        earlier_wh, total_wh = record.lease_energy_wh
+        replica.open_plan_wh = total_wh - earlier_wh
+        replica.planned_wh = max(replica.planned_wh, total_wh)
     replica.tail.append((digest, compress_entry(payload)))
     return record
 
