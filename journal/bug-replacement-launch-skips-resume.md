@@ -8,11 +8,14 @@ summary. The second returned on that file while the job was open, and 1,799 tile
 **Fix.** An empty host writes no summary for a finished job: it waits for a `resume`, and then exits 3. A `launch` on a
 host with a summary asks etcd for 3 s, and joins if the job is open.
 
-**A failed first version.** With only that, the test failed on a loaded machine. Host 0 waited 5 failure timeouts for the
-others, went on with host 1, found host 2 silent and finished again within seconds. After a `Continuation`, a
-coordinator now waits 40 failure timeouts for all hosts.
+Host 0 waited only 5 failure timeouts for the others, and a waiting replacement needed 6 s to start on a loaded machine. A job
+that only restores tiles would then end again without it. After a `Continuation`, a coordinator now waits 40 failure timeouts for all hosts.
+
+**A wrong guess.** That race was first blamed for a failure of the test. The log showed another cause: polling for the absent host had
+used up the horizon, so the reopened job finished at once.
 
 **Cost.** Resuming a finished job while a host is still absent starts after 60 s instead of 7.5 s. The exit 3 of a
 replacement takes `cluster.stall_timeout_s`.
 
-**Test.** `test_replacement_that_came_too_late_joins_the_resumed_job` in `tests/cluster/test_log_identity.py`.
+**Tests.** `test_replacement_that_came_too_late_joins_the_resumed_job` in `tests/cluster/test_log_identity.py`, and
+`test_reopened_job_waits_longer_for_an_absent_host` in `tests/runtime/test_election.py`.

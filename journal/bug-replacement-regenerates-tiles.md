@@ -12,8 +12,11 @@ has either reopened the log or cleared the archive marker for a new job.
 **Rejected.** A job id in the marker: a repeated job has the same id. Removing the tiles when a fresh launcher exits: the
 job may begin at that very moment, and without an archive they would be lost.
 
-**Cost.** When a run name is reused, the other hosts provision only after host 0 has started. If a finished job's log
-and marker vanish (`free-etcd --delete`, or three empty disks), etcd holds no trace of the job, and an empty replacement
-that starts before host 0's `resume` still takes it for new. The manual says that such a job cannot be resumed.
+**The same mistake elsewhere.** After `free-etcd --delete`, or in a new etcd, no marker exists, and a replacement that starts
+before host 0 does provision. It first records that in etcd, and host 0 refuses to restore the log until that host has been emptied.
 
-**Tests.** `test_replacement_after_the_end_regenerates_no_tiles` and `test_name_of_an_archived_log_serves_a_new_job` in `tests/cluster/test_log_identity.py`.
+**Cost.** When a run name is reused, the other hosts provision only after host 0 has started. A new job's hosts make two
+more requests to etcd.
+
+**Tests.** `test_replacement_after_the_end_regenerates_no_tiles`, `test_tiles_that_were_generated_for_a_lost_log_never_join_the_job` and
+`test_name_of_an_archived_log_serves_a_new_job` in `tests/cluster/test_log_identity.py`.

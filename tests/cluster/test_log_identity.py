@@ -11,7 +11,7 @@ from cluster_support import HOST_COUNT, get_outcome, list_events, stop_launchers
 from etcd_support import SECRET
 
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
-from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_names
+from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, list_log_names
 from orbital_rebalancer.transport.credentials import derive_credentials
 
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
@@ -68,7 +68,7 @@ def test_hosts_with_different_etcd_clusters_refuse_each_other(start_host, tmp_pa
         launchers.append(start_host(2, settings | endpoints))
         wait_for_exits(launchers, 2, 2, 2)
         assert "different etcd clusters" in launchers[2].read_stderr()
-        assert list_log_names(other.endpoints, other.credentials) == []
+        assert not any(count_log_entries(other.endpoints, other.credentials).values())
 
 
 def test_replacement_after_the_end_regenerates_no_tiles(start_host, resume_host):
@@ -83,6 +83,32 @@ def test_replacement_after_the_end_regenerates_no_tiles(start_host, resume_host)
     resumed = [
         resume_host(each.directory, "--set=training.horizon_s=300") for each in launchers[:2]
     ]
+    wait_for_exits([*resumed, replacement], 3, 0, 0)
+    summary = json.loads((launchers[0].directory / "summary.json").read_text())
+    assert len(summary["missing_tile_counts"]) == 3
+
+
+def test_tiles_that_were_generated_for_a_lost_log_never_join_the_job(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    settings = SHORT_JOB | {"ground.archive": "false", "planner.policy": "none"}
+    launchers = start_hosts(start_host, settings)
+    wait_for_exits(launchers, 3, 0, 0)
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.clear_archive()  # as in a new etcd
+    shutil.rmtree(launchers[2].directory)
+    replacement = start_host(2, settings | {"training.horizon_s": 300})
+    wait_until(lambda: (replacement.directory / "satellites").exists())
+    option = "--set=training.horizon_s=300"
+    refused = resume_host(launchers[0].directory, option)
+    refused.wait(exit_status=2)
+    assert "hosts [2] found no trace" in refused.read_stderr()
+    replacement.close()
+    shutil.rmtree(replacement.directory)
+    replacement = start_host(2, settings | {"training.horizon_s": 300})
+    wait_for_stage(replacement, WAITING_STAGE)
+    resumed = [resume_host(launcher.directory, option) for launcher in launchers[:2]]
     wait_for_exits([*resumed, replacement], 3, 0, 0)
     summary = json.loads((launchers[0].directory / "summary.json").read_text())
     assert len(summary["missing_tile_counts"]) == 3

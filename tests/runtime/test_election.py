@@ -2,10 +2,15 @@ import asyncio
 import threading
 from unittest import mock
 
+import pytest
+
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import Continuation, Finish
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import Leadership
+from orbital_rebalancer.storage.memory_log import MemoryLog
 
 
 def test_failure_detector_runs_while_the_log_does_not_answer():
@@ -25,3 +30,19 @@ def test_failure_detector_runs_while_the_log_does_not_answer():
 
     assert asyncio.run(acquire_term()) == 2
     log.acquire_term.assert_called_once_with(1, "standby")
+
+
+@pytest.mark.parametrize(
+    ("record", "expected_wait_count"),
+    [
+        (Continuation(previous_hash=b""), 3),
+        (Finish(previous_hash=b"", status="stopped", reason=""), 1),
+    ],
+    ids=["reopened", "not_reopened"],
+)
+def test_reopened_job_waits_longer_for_an_absent_host(record, expected_wait_count):
+    log, hosts = MemoryLog(), mock.Mock(wait_until=mock.AsyncMock(side_effect=[False, False, True]))
+    log.append(log.acquire_term(0, "0"), 0, encode(record))
+    host = mock.Mock(**{"topology.host_count": 3, "job.scenario": Scenario()})
+    asyncio.run(Election(host, log, hosts, "leader", mock.Mock()).wait_for_hosts(0, True))
+    assert hosts.wait_until.await_count == expected_wait_count

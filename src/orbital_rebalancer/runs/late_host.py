@@ -6,6 +6,7 @@ from collections.abc import Callable
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runtime.cluster import mark_provisioned
 from orbital_rebalancer.runtime.log_state import LogState
 
 POLL_INTERVAL_S = 0.25
@@ -33,6 +34,8 @@ def wait_for_open_job(
         return True
     if has_satellites and not (is_resumed or has_new_limits):
         return False
+    if not has_satellites:
+        mark_provisioned(log.scenario, log.deployment, False)
     changed_s = time.monotonic()
     with enter_stage("Waiting for host 0 to start or reopen the job"):
         while has_finished(state):

@@ -146,6 +146,17 @@ def _query_cluster_id(scenario: Scenario, deployment: Deployment) -> int:
     return int(call_in_child(query_log, scenario.cluster.failure_timeout_s))
 
 
+def mark_provisioned(scenario: Scenario, deployment: Deployment, is_provisioned: bool) -> None:
+    """Record in etcd whether this host has provisioned its stores for a log without entries."""
+
+    def write_mark() -> bytes:
+        with contextlib.closing(cast("EtcdLog", deployment.open_log(scenario, Path()))) as log:
+            log.mark_provisioned(deployment.host_index, is_provisioned)
+        return b""
+
+    call_in_child(write_mark, scenario.cluster.failure_timeout_s)
+
+
 def _clear_previous_job(host: Host) -> None:
     """Delete what an earlier job of this name left beside its deleted or archived log."""
     scenario, deployment = host.job.scenario, host.deployment
@@ -234,6 +245,11 @@ def run_host(
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
     state = query_log_state(job.scenario, deployment, directory.commit_log)
+    if state == LogState() and topology.host_index > 0 and not _has_executed_plans(host):
+        # Host 0 may be about to restore the log. Either it sees the mark, or this host its marker.
+        mark_provisioned(job.scenario, deployment, True)
+        if (state := query_log_state(job.scenario, deployment, directory.commit_log)) != LogState():
+            mark_provisioned(job.scenario, deployment, directory.satellites.exists())
     if state.has_finished and topology.host_index > 0:
         return 0.0
     is_fresh = not state.has_entries

@@ -6,6 +6,7 @@ Keys under the prefix:
     terms/TERM                       the leader id
     entries/INDEX                    the manifest, which makes the entry visible
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
+    provisioned/HOST                 the host has generated its tiles for a log without entries
     job-ids/ID                       the id in the first entry, for a release that computes ID
 
 (index, term, digest) is an append's unique id. A chunk key therefore has only one possible
@@ -23,6 +24,7 @@ import msgspec
 import xxhash
 from aetcd.utils import prefix_range_end
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.storage.commit_log import (
     CommitLog,
     FencedError,
@@ -176,6 +178,14 @@ class EtcdLog:
             self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
 
         write_operations(_build_put(self._archived_key, b""))  # The other hosts wait meanwhile.
+        prefix = self._root + b"provisioned/"
+        if key_values := self._client.call("Range", _build_prefix_request(prefix)).kvs:
+            indices = [int(key_value.key.removeprefix(prefix)) for key_value in key_values]
+            raise InputError(
+                f"hosts {indices} found no trace of this job in etcd, took it for a new one and "
+                "generated their tiles again. Stop them, delete their directories and launch them "
+                "again. Then repeat this command."
+            )
         for index, term, payload in source.read_entries():
             manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
             prefix = self._build_chunk_prefix(index, manifest)
@@ -209,6 +219,12 @@ class EtcdLog:
         ]
         condition = _compare_absent(self._term_key)
         self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
+
+    def mark_provisioned(self, host_index: int, is_provisioned: bool) -> None:
+        """restore_log refuses while a host has the tiles of a job that has yet to begin."""
+        key = self._build_key(b"provisioned", host_index)
+        operation = _build_put(key, b"") if is_provisioned else _build_delete(key, b"")
+        self._client.call("Txn", rpc.TxnRequest(success=[operation]))
 
     def write_job_alias(self, alias: str, job_id: str) -> None:
         """Record that the job job_id of this log is the one for which a later release has alias."""
