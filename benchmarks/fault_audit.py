@@ -58,6 +58,7 @@ class Link(NamedTuple):
     round_count: int = 0
     checksum: int | None = None
     """Of the last round's sum, unless the optimizer has restarted since."""
+    silent: Any = None
 
 
 def read_payloads(directory: Path, first_index: int = 0) -> list[bytes]:
@@ -108,7 +109,7 @@ class Audit:
             satellites = np.tile(np.arange(len(counts), dtype=np.int16), counts.shape[1])
             self._initial_owners = owners = satellites.repeat(counts.T.ravel())
             self._links[digest] = Link(record, owners, np.zeros(len(owners), bool))
-            self._head_hash = digest
+            self._head_hash, self._has_archive = digest, record.has_archive
         elif isinstance(record, Delivery):
             self._advance_head(record.previous_hash)
             for checkpoint in record.checkpoints:
@@ -140,6 +141,7 @@ class Audit:
 
     def _apply_commit(self, commit: Commit, link: Link) -> Link:
         self.commits.append(commit)
+        link = link._replace(silent=commit.silent & ~commit.reported)
         self._versions += [commit.model] if commit.model else []
         if outcome := commit.get_round():
             checksum = int(outcome.contributions["checksum"].sum())
@@ -233,9 +235,14 @@ class Audit:
         paths = {
             path.name: path for host in self._directories for path in host.glob("history/*.jsonl")
         }
+        plan_epochs: dict[int, int] = {}
         for name in sorted(paths):
             for event in decode_events(paths[name].read_bytes()):
                 events[event["event"]].append(event)
+                if event["event"] == "Debited":
+                    plan_epochs[event["satellite"]] = event["epoch"]
+                elif event["event"] == "Deleted" and not self._has_archive:
+                    self._audit_deletion(event, self.plans[plan_epochs[event["satellite"]]])
         self._audit_rounds(events)
         self._audit_steps(events)
         self._audit_batteries(events, summary)
@@ -253,6 +260,14 @@ class Audit:
         }
         self.require_valid(len(terms) <= self.restart_count, "P4 free repeats", terms)
         self.counts.update(missing_tile_count=missing_count, rewind_count=len(terms))
+
+    def _audit_deletion(self, event: dict[str, Any], plan: Plan) -> None:
+        """As far as the fork of plan knows, another satellite must own and hold each tile."""
+        link, ids = self._links[plan.previous_hash], list_ids(event["ranges"])
+        owners = link.owners[ids]
+        is_last = link.is_missing[ids] | link.silent[owners] | (owners == event["satellite"])
+        detail = plan.epoch, event["satellite"], ids[is_last][:3].tolist()
+        self.require_valid(not is_last.any(), "P1 no last copy is deleted", detail)
 
     def _audit_rounds(self, events: Events) -> None:
         samples = {

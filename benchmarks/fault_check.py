@@ -24,7 +24,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import psutil
+from fault_files import read_records, verify_records
 from fault_job import BUNDLE_KINDS, Job, JobEndedError, Store, send_signal, suspend_processes
 from fault_runs import check_run, parse_case_arguments, read_last_message
 
@@ -188,6 +190,45 @@ def corrupt_newest_segment(job: Job, store: Path) -> bool:
     return bool(destroyed)
 
 
+def damage_handoff(job: Job, end: str, is_latent: bool) -> None:
+    """Destroy tiles at one end of a recent transfer, while the other end misses a plan."""
+    job.wait_for_message(HopKind.TILES)
+    job.follow_log()
+    plans = [plan for plan in job.audit.plans.values() if len(plan.shipments)]
+    if not plans:
+        return
+    transfer, tile_id, _ = random.choice(plans[-1].shipments.tolist())
+    job.wait_for_commits(random.randint(0, 2))
+    row, stores = plans[-1].schedule.transfers[transfer], job.map_stores()
+    if not {row["source"], row["target"]} <= stores.keys():
+        return
+    store, process = stores[row[end]]
+    send_signal([stores[row["source" if end == "target" else "target"]][1]], signal.SIGKILL)
+    with suspend_processes([process]):
+        if is_latent:
+            corrupt_tile(job, store, tile_id)
+        else:
+            job.record_destruction(store)
+            damage_directory(store, "empty", {})
+
+
+def corrupt_tile(job: Job, store: Path, tile_id: int) -> None:
+    """Damage each record of tile_id in store, without changing any other tile."""
+    size = decode_log_record(job.audit.payloads[0]).record_byte_count
+    job.follow_log()
+    if isinstance(decode_log_record(job.audit.payloads[-1]), Finish):
+        return  # the run may already have verified this store
+    for path in store.glob("segment-*.tiles"):
+        words = read_records(path, size).copy()
+        if (is_copy := verify_records(words, np.full(len(words), tile_id))).any():
+            words[is_copy, 0] ^= np.uint64(1)
+            if path.stat().st_nlink > 1:  # writing to it would damage the tile cache
+                path.unlink()
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+                file.write(words.tobytes())
+            job.audit.destroyed[int(store.name)].add(tile_id)
+
+
 def get_leader_host(job: Job) -> int:
     return int(job.log.get_leadership().leader_id.partition("-")[0])
 
@@ -244,6 +285,12 @@ CASES: dict[str, list[Callable[[Job], None]]] = {
         for number in (*FATAL_SIGNALS[:2], signal.SIGSTOP)
     ],
     "unnoticed_damage": [corrupt_new_tiles_until_end],
+    "handoffs": 2
+    * [
+        partial(damage_handoff, end=end, is_latent=is_latent)
+        for is_latent in (True, False)
+        for end in ("source", "target")
+    ],
     "mixed": 2 * [*DISK_FAULTS[:2], signal_coordinator, restart_job, kill_satellites],
     "hosts": 2 * [partial(restart_host, lost_name="tensors"), freeze_leader_host, restart_job],
     "hosts_erased": [partial(restart_host, offset=1, lost_name="satellites"), restart_host],

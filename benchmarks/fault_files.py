@@ -53,6 +53,19 @@ def compute_sum_checksum(tensors: dict[str, Any]) -> int:
     return int(vector @ compute_keys(len(vector)))
 
 
+def read_records(path: Path, size: int) -> Any:
+    """Return the complete records of size bytes in a segment, as rows of 64-bit words."""
+    data = read_file(path)
+    return np.frombuffer(data[: len(data) // size * size], "<u8").reshape(-1, size // 8)
+
+
+def verify_records(words: Any, ids: Any) -> Any:
+    """Return whether each row of words is an intact record of its tile in ids."""
+    pixels = words[:, :-1]
+    terms = np.column_stack(((ids + 1).astype(np.uint64), pixels ^ (pixels >> 29)))
+    return terms @ compute_keys(words.shape[1]) == words[:, -1]
+
+
 def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
     """Return the ids of the intact tiles of size bytes that a restart would find in directory."""
     segments = np.where(initial_owners == int(directory.name), 0, -1)
@@ -70,12 +83,9 @@ def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
         segments[ids], positions[ids] = record.get("segment", -1), np.arange(len(ids))
     intact = [list_ids(())]
     for segment in set(segments.tolist()) - {-1}:
-        data = read_file(directory / f"segment-{segment}.tiles")
-        words = np.frombuffer(data[: len(data) // size * size], "<u8").reshape(-1, size // 8)
+        words = read_records(directory / f"segment-{segment}.tiles", size)
         ids = np.flatnonzero((segments == segment) & (positions < len(words)))
-        pixels, checksums = words[positions[ids], :-1], words[positions[ids], -1]
-        terms = np.column_stack(((ids + 1).astype(np.uint64), pixels ^ (pixels >> 29)))
-        intact.append(ids[terms @ compute_keys(size // 8) == checksums])
+        intact.append(ids[verify_records(words[positions[ids]], ids)])
     return np.concatenate(intact)
 
 
