@@ -19,11 +19,14 @@ from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import Appended, UnscheduledFault
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.store import TilesRemoved
+from orbital_rebalancer.simulation.removal_audit import RemovalAudit
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.simulator import Simulation
+from orbital_rebalancer.simulation.storage_faults import FIRST_STORAGE_SEED
 from orbital_rebalancer.storage.commit_log import LogEntry
 from orbital_rebalancer.storage.journal import Journal
 from orbital_rebalancer.storage.memory_log import MemoryLog
+from orbital_rebalancer.storage.segment_files import SegmentFiles
 from orbital_rebalancer.storage.tile_store import TileStore
 
 MAX_SEED_COUNT = 300
@@ -56,6 +59,47 @@ def omit_segment_sync(patch):
             self.disk, "sync_file", lambda name: name.endswith(".tiles") or sync_file(name)
         ):
             original(self, *args)
+
+
+def confirm_segment_without_sync(patch):
+    patch.setattr(SegmentFiles, "sync_segment", lambda *args: True)
+
+
+def confirm_segment_without_comparison(patch):  # the store's guard
+    @wrap_function(patch, SegmentFiles, "sync_segment")
+    def sync_segment(original, *args):
+        original(*args)
+        return True
+
+
+def reuse_number_of_staged_segment(patch):
+    """After a restart, new tiles follow the records that the last process has staged."""
+    confirm_segment_without_comparison(patch)
+    patch.setattr(TileStore, "_reindex_segment", lambda *args: None)
+
+    def allocate_segment(self, epoch):
+        self._last_segment += 1
+        return self._last_segment
+
+    patch.setattr(SegmentFiles, "allocate_segment", allocate_segment)
+
+
+def remove_unreadable_tiles(patch):
+    @wrap_function(patch, TileStore, "read_tiles")
+    def read_tiles(original, self, ranges):
+        if (records := original(self, ranges)) is None:
+            self._index.remove_tiles(subtract_ranges(self._index.ranges, self.held))
+            self._remove_released_segments()
+        return records
+
+
+def remove_unindexed_segments(patch):
+    @wrap_function(patch, TileStore, "_rebuild_index")
+    def rebuild_index(original, self):
+        original(self)
+        for segment in self._files.list_segments():
+            if segment not in self._index.segments:
+                self._files.remove_segment(segment)
 
 
 def delete_before_commit(patch, base_epoch_offset=0):
@@ -220,6 +264,10 @@ EXPECTED_CODES = {
     learn_failures_from_the_harness: "unreported-knowledge",
     issue_receipt_before_sync: "receipt-before-sync",
     omit_segment_sync: "tile-lost",
+    confirm_segment_without_sync: "receipt-before-sync",
+    reuse_number_of_staged_segment: "stored-other-bytes",
+    remove_unreadable_tiles: "removed-unreleased-tile",
+    remove_unindexed_segments: "removed-unreleased-tile",
     delete_before_commit: "delete-before-commit",
     delete_before_commit_under_previous_epoch: "deleted-owned-tile",
     replay_deletion_of_returned_tile: "tile-lost",
@@ -234,16 +282,27 @@ EXPECTED_CODES = {
     send_on_closed_link: "closed-link",
 }
 
+REMOVAL_BUGS = (remove_unreadable_tiles, remove_unindexed_segments)
+
 
 @pytest.mark.parametrize("insert_bug", EXPECTED_CODES, ids=lambda function: function.__name__)
 def test_checker_reports_seeded_bug(insert_bug):
     expected_code, reported_codes = EXPECTED_CODES[insert_bug], set()
     with pytest.MonkeyPatch.context() as patch:
         insert_bug(patch)
-        for seed in range(MAX_SEED_COUNT):
+        patch.setattr(RemovalAudit, "check_removal", lambda *args: None)  # it ends the run first
+        first_seed = FIRST_STORAGE_SEED if insert_bug in REMOVAL_BUGS else 0
+        for seed in range(first_seed, first_seed + MAX_SEED_COUNT):
             reported_codes.update(violation.code for violation in run_seed(seed).check.violations)
             if expected_code in reported_codes:
                 break
     assert expected_code in reported_codes
     print(f"{insert_bug.__name__}: seed {seed} gives {sorted(reported_codes)}")
     assert run_seed(seed).check.violations == [], "the seed also fails without the bug"
+
+
+@pytest.mark.parametrize("insert_bug", REMOVAL_BUGS, ids=lambda function: function.__name__)
+def test_simulator_reports_the_removal_of_a_last_copy(insert_bug, monkeypatch):
+    insert_bug(monkeypatch)
+    seeds = range(FIRST_STORAGE_SEED, FIRST_STORAGE_SEED + MAX_SEED_COUNT)
+    assert any("the last intact copy" in (run_seed(seed).error or "") for seed in seeds)

@@ -18,6 +18,10 @@ from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
 from orbital_rebalancer.simulation.orbit_jobs import FIRST_ORBIT_SEED
 from orbital_rebalancer.simulation.orbit_simulator import OrbitSimulation
 from orbital_rebalancer.simulation.simulator import Simulation
+from orbital_rebalancer.simulation.storage_faults import (
+    FIRST_STORAGE_SEED,
+    build_storage_simulation,
+)
 
 
 @dataclass(frozen=True)
@@ -46,6 +50,8 @@ class SeedResult:
 
 
 def _build_simulation(seed: int) -> Simulation:
+    if seed >= FIRST_STORAGE_SEED:
+        return build_storage_simulation(seed)
     if seed >= FIRST_CUSTODY_SEED:
         return CustodySimulation(seed)
     return OrbitSimulation(seed) if seed >= FIRST_ORBIT_SEED else Simulation(seed)
