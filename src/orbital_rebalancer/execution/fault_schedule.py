@@ -41,6 +41,8 @@ class FaultCheckpoint(msgspec.Struct, frozen=True):
     """The last boundary. The faults before it have fired."""
     random_faults: dict[str, Fault] = {}
     """Those that had not ended when the last epoch started."""
+    dead: frozenset[int] = frozenset()
+    """The satellites that had no process after the last boundary."""
 
 
 def _get_activation_s(fault: Fault) -> float:
@@ -121,6 +123,7 @@ class FaultSchedule:
         boundary = Boundary([], snapshots, [], set(), set(), [], None, 0.0)
         for _, key in due:
             self._advance_fault(key, start_s, boundary)
+        self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
             self._arm_ground_outages([key for _, key in due], start_s, boundary)
         leader_fault = self._pop_leader_fault([key for _, key in due])

@@ -34,6 +34,9 @@ class RoleExecutor:
         self._reports: deque[Message] = deque()
         self._awaits_report = False
 
+    def load_role(self, parts: dict[str, bytes]) -> None:
+        self._role = OrbitRole(self._config, self._machine, parts)
+
     def handle_call(self, message: CallMessage) -> None:
         """Start a call, or continue one with the answer to its request."""
         if message.tag <= self._call.tag or message.tag.term < self._machine.tag.term:
@@ -43,7 +46,8 @@ class RoleExecutor:
             self._resume_handler(call)
             return
         if self._role is None or self._handler is not None:  # an unfinished call is undone
-            self._role = OrbitRole(self._config, self._machine, self._store.load_parts())
+            self.load_role(self._store.load_parts())
+        assert self._role is not None
         self._reports.clear()
         self._machine.earlier_deadline_s = message.earlier_deadline_s
         self._handler = self._role.handle_call(call, message.tag.term, message.slot, message.time_s)

@@ -136,6 +136,13 @@ class SatelliteExecutor:
         if not isinstance(event, CallMessage):
             self._run_handler(self.machine.handle_event(event))
             return
+        self._get_role_executor().handle_call(event)
+
+    def load_role(self, parts: dict[str, bytes]) -> None:
+        """Start the role from parts now, instead of from the disk at the first call."""
+        self._get_role_executor().load_role(parts)
+
+    def _get_role_executor(self) -> RoleExecutor:
         self._role = self._role or RoleExecutor(
             self._environment.build_leader_config(),
             self.machine,
@@ -143,7 +150,7 @@ class SatelliteExecutor:
             self._environment.admit_effect,
             self.execute_effect,
         )
-        self._role.handle_call(event)
+        return self._role
 
     def train(self) -> None:
         """Run the machine's pending training step."""

@@ -27,15 +27,17 @@ def compute_link_usage(run: RunData) -> LinkUsage:
     contacts, totals = run.contacts, run.link_totals
     open_s = np.minimum(contacts["end_s"], run.end_s) - np.maximum(contacts["start_s"], 0)
     contact_keys = encode_links(contacts["source"], contacts["target"])
-    keys, indices = np.unique(contact_keys, return_inverse=True)
-    open_s = np.bincount(indices, open_s)
-    used = np.searchsorted(keys, encode_links(totals.source, totals.target))
+    used_keys = encode_links(totals.source, totals.target)
+    keys = np.union1d(contact_keys, used_keys)  # a damaged file may lack a used link's contacts
+    open_s = np.bincount(keys.searchsorted(contact_keys), open_s, len(keys))
+    used = keys.searchsorted(used_keys)
     tiles_s, models_s, tile_counts = (
         np.bincount(used, values, len(keys)).astype(values.dtype)
         for values in (totals.tiles_s, totals.models_s, totals.tile_count)
     )
     sources, targets = decode_links(keys)
     is_ground = np.maximum(sources, targets) >= run.satellite_count
+    open_s = np.where(open_s > 0, open_s, np.maximum(tiles_s + models_s, 1e-9))
     utilization = (tiles_s + models_s) / open_s
     order = np.argsort(-(tiles_s + models_s), kind="stable")
     columns = sources, targets, is_ground, open_s, tiles_s, models_s, utilization, tile_counts

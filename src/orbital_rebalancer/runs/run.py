@@ -155,11 +155,14 @@ def launch_host(
             has_new_limits = has_started and _has_new_limits(job, directory)
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits):
                 return _publish_host_summary(directory, options.host_index)
-        if has_started:
-            _prepare_continuation(job, log, mode, identity.job_id)
+        must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         provisioning_wall_s = 0.0
         identity = msgspec.structs.replace(identity, job_id=job.job_id, options=options)
         with store_settings(log, identity) as on_accept:
+            if must_reopen:  # After a stop, the difference from run.json makes `resume` repeat it.
+                log.reopen_job()
+            if len(options.hosts) <= 1:
+                on_accept()
             if mode != "finish":
                 provisioning_wall_s = _run_cluster(
                     inputs, job, log, topology, on_accept, on_progress
@@ -191,8 +194,8 @@ def _has_new_limits(job: Job, directory: RunDirectory) -> bool:
 
 def _prepare_continuation(
     job: Job, log: StoppedLog, mode: LaunchMode, computed_job_id: str
-) -> None:
-    """Reopen the log before new stopping settings are stored, so that no stop loses them."""
+) -> bool:
+    """Validate new stopping settings, and return whether the log must be reopened."""
     directory, has_new_limits = log.directory, _has_new_limits(job, log.directory)
     if has_new_limits:
         host_index, accepted = log.deployment.host_index, read_accepted_settings(directory)
@@ -201,7 +204,9 @@ def _prepare_continuation(
     log.write_job_alias(computed_job_id, job.job_id)
     migrate_run(directory)
     if (mode == "reopen" and directory.summary.exists()) or (mode != "finish" and has_new_limits):
-        log.reopen_job()
+        log.remove_summary()
+        return True
+    return False
 
 
 def _run_cluster(

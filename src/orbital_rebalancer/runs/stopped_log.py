@@ -180,22 +180,25 @@ class StoppedLog:
             finish = Finish(previous_hash=b"", status="reached", reason="target reached")
         self._use_log(lambda log: self._append_entry(log, finish))
 
+    def remove_summary(self) -> None:
+        """Turn a finished run into a stopped one. Until reopen_job, it finishes again unchanged."""
+        if self._has_copy():
+            self._use_log(self._update_copy)
+        self.directory.summary.unlink(missing_ok=True)
+        sync_path(self.directory.root)
+
     @enter_stage("Reopening the commit log")
     def reopen_job(self) -> None:
-        """Turn a finished run into a stopped one. After a crash it finishes again, unchanged."""
-        directory = self.directory
+        """Revoke the log's Finish, if it ends with one, and the inventories that followed it."""
 
-        def reopen_log(log: Any) -> None:
-            if self._has_copy():
-                self._update_copy(log)
-            directory.summary.unlink(missing_ok=True)
-            sync_path(directory.root)
-            for host_index in range(len(self.deployment.hosts) or 1):
-                remove_inventory(directory, host_index)
-            if self.deployment.host_index == 0 and log.get_length():
+        def append_continuation(log: CommitLog) -> None:
+            if log.get_length():
                 self._append_entry(log, Continuation(previous_hash=b""))
 
-        self._use_log(reopen_log)
+        for host_index in range(len(self.deployment.hosts) or 1):
+            remove_inventory(self.directory, host_index)
+        if self.deployment.host_index == 0:
+            self._use_log(append_continuation)
 
     def _has_copy(self) -> bool:
         return bool(self.scenario.cluster.etcd_endpoints) and self.directory.commit_log.exists()

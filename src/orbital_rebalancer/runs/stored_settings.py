@@ -25,7 +25,7 @@ def read_accepted_settings(directory: RunDirectory) -> dict[str, Any]:
 
 @contextlib.contextmanager
 def store_settings(log: StoppedLog, identity: RunIdentity) -> Iterator[Callable[[], None]]:
-    """Store log.scenario. Yield the function to call once the other hosts have accepted it.
+    """Store log.scenario. Yield the function to call once the log and all hosts accept it.
 
     In a run that has started, scenario.toml changes first, since `check` and `resume` must read
     the settings under which an entry may have been appended. run.json bounds the settings of
@@ -46,8 +46,6 @@ def store_settings(log: StoppedLog, identity: RunIdentity) -> Iterator[Callable[
     if previous_content is None:  # scenario.toml marks the start of the run
         write_identity(directory, identity)
     publish_scenario(format_scenario(log.scenario).encode())
-    if len(identity.options.hosts) <= 1:
-        accept_settings()
     try:
         yield accept_settings
     except InputError:

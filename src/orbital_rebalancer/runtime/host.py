@@ -1,9 +1,14 @@
 """What a launcher hands to each process that it forks."""
 
+import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.execution.volatile_state import VolatileState
+from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.model_workers import ModelWorkers
@@ -91,3 +96,14 @@ class Host:
     @property
     def armed_faults_path(self) -> Path:
         return self.fault_directory / "armed.msgpack"
+
+    def get_volatile_state_path(self, satellite: int) -> Path:
+        return self.fault_directory / f"volatile-{satellite}"
+
+    def read_volatile_state(self, satellite: int) -> VolatileState | None:
+        """Return what the injector has kept of the satellite's memory, if anything."""
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            data = self.get_volatile_state_path(satellite).read_bytes()
+            state: VolatileState = build_decoder(VolatileState).decode(data)
+            return state
+        return None

@@ -3,14 +3,16 @@
 import asyncio
 import signal
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import Boundary, FaultCheckpoint, FaultSchedule
+from orbital_rebalancer.execution.volatile_state import SavedState, VolatileState, read_saved_state
 from orbital_rebalancer.protocol.messages import Tag
+from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.runtime.control import ArmedFaults, BeginEpoch
 from orbital_rebalancer.runtime.disk_faults import (
@@ -29,17 +31,18 @@ from orbital_rebalancer.scenario.faults import (
     PROCESS_FAULT_KINDS,
     Fault,
 )
+from orbital_rebalancer.storage.disk import DirectoryDisk
 
 LEADER_PAUSE_S = 0.2
 """Wall-clock length of a leader's pause if there is no standby to take over."""
 MAX_LEADER_PAUSE_S = 10.0
 
 
-def _write_struct(path: Path, value: ArmedFaults | FaultCheckpoint) -> None:
-    """A checkpoint is durable, or a power loss would repeat or skip a disk fault."""
-    is_durable = isinstance(value, FaultCheckpoint)
+def _write_struct(path: Path, value: ArmedFaults | FaultCheckpoint | VolatileState) -> None:
+    """What `resume` reads is durable, or a power loss would repeat or skip a disk fault."""
+    is_durable = not isinstance(value, ArmedFaults)
     with replace_file(path, is_durable) as temporary_path:
-        temporary_path.write_bytes(msgspec.msgpack.encode(value))
+        temporary_path.write_bytes(encode(value))
     if is_durable:
         sync_path(path.parent)
 
@@ -96,24 +99,47 @@ class Injector:
         if fault.kind in PROCESS_FAULT_KINDS:
             self._supervisor.kill_child(satellite)
             self.paused.discard(satellite)
+            self._host.get_volatile_state_path(satellite).unlink(missing_ok=True)
         if fault.kind in DISK_FAULT_KINDS:
-            self._history.write(DiskDamaged(satellite, fault.kind))
-            directory = self._host.directory.get_satellite_directory(satellite)
-            if fault.kind == "corrupt_disk":  # a kill before the checkpoint repeats the fault
-                copy_or_restore_directory(directory, self._get_copy_path(fault_id, satellite))
-                corrupt_directory(
-                    directory, self._host.job.dataset.spec.record_byte_count, fault_id
-                )
-            elif fault.kind in OLD_COPY_FAULT_KINDS:
-                replace_directory(directory, self._get_copy_path(fault_id, satellite))
-            else:
-                replace_directory(directory, None)
+            with self._keep_volatile_state(satellite):
+                self._damage_disk(fault_id, fault, satellite)
+
+    @contextmanager
+    def _keep_volatile_state(self, satellite: int) -> Iterator[None]:
+        """If the satellite's process survives the damage, store what it still has in memory."""
+        if satellite not in self._supervisor.children:
+            yield
+            return
+        path = self._host.get_volatile_state_path(satellite)
+        in_memory = self._read_saved_state(satellite, self._host.read_volatile_state(satellite))
+        _write_struct(path, VolatileState(in_memory))
+        yield
+        _write_struct(path, VolatileState(in_memory, self._read_saved_state(satellite, None)))
+
+    def _read_saved_state(self, satellite: int, volatile: VolatileState | None) -> SavedState:
+        directory = self._host.directory.get_satellite_directory(satellite)
+        with closing(DirectoryDisk(directory)) as disk:
+            disk.open_directory()
+            return read_saved_state(disk, volatile)
+
+    def _damage_disk(self, fault_id: str, fault: Fault, satellite: int) -> None:
+        self._history.write(DiskDamaged(satellite, fault.kind))
+        directory = self._host.directory.get_satellite_directory(satellite)
+        if fault.kind == "corrupt_disk":  # a kill before the checkpoint repeats the fault
+            copy_or_restore_directory(directory, self._get_copy_path(fault_id, satellite))
+            corrupt_directory(directory, self._host.job.dataset.spec.record_byte_count, fault_id)
+        elif fault.kind in OLD_COPY_FAULT_KINDS:
+            replace_directory(directory, self._get_copy_path(fault_id, satellite))
+        else:
+            replace_directory(directory, None)
 
     @_coalesce_child_signals()
     def begin_attempt(self, begin: BeginEpoch) -> Boundary:
         """Bring the processes and disks to their state at begin.start_s, and arm the faults."""
         if self._paused_term is not None and begin.tag.term > self._paused_term:
             self.resume_coordinators()
+        for satellite in self.schedule.checkpoint.dead:  # `resume` has started every process
+            self._supervisor.kill_child(satellite)
         boundary = self.schedule.begin_attempt(
             begin.tag.epoch,
             begin.start_s,

@@ -15,6 +15,7 @@ import msgspec
 from orbital_rebalancer.base.scratch import trim_heap
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
+from orbital_rebalancer.execution.volatile_state import must_load_role, recover_saved_state
 from orbital_rebalancer.protocol.effects import Effect
 from orbital_rebalancer.protocol.messages import (
     MESSAGE_DECODER,
@@ -84,10 +85,13 @@ class SatelliteProcess:
         if self._queue is not None:
             self._queue.remove_entry(satellite)
             config = replace(config, share_array=partial(share_array, host.shared_array_directory))
-        machine = SatelliteMachine(config, self._store.account)
+        state = recover_saved_state(self._store, host.read_volatile_state(satellite))
+        machine = SatelliteMachine(config, state.account)
         self._executor = SatelliteExecutor(
             machine, self._store, self, satellite, topology.satellite_count, job.has_faults
         )
+        if must_load_role(job, state):
+            self._executor.load_role(state.parts)
         self._poller = EpollPoller(partial(set_parity, host.counters.transitions, satellite))
         self._links = OutboundLinks(
             self._poller,

@@ -17,6 +17,12 @@ from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.leader_executor import LeaderExecutor
 from orbital_rebalancer.execution.random_faults import list_attempt_faults
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
+from orbital_rebalancer.execution.volatile_state import (
+    VolatileState,
+    must_load_role,
+    read_saved_state,
+    recover_saved_state,
+)
 from orbital_rebalancer.protocol import effects
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.messages import (
@@ -95,6 +101,7 @@ class InProcessCluster:
         self._schedule = FaultSchedule(job.faults, range(len(segments)))
         self._old_copies: dict[tuple[str, int], dict[str, bytes]] = {}
         self._killed: set[int] = set()
+        self._volatile_states: dict[int, VolatileState] = {}
         self._begun_plans: set[tuple[int, int]] = set()
         self._nodes = [_Satellite(self, *item) for item in enumerate(segments)]
         self.disks = [node.disk for node in self._nodes]
@@ -109,9 +116,13 @@ class InProcessCluster:
         config = job.build_satellite_config(
             satellite, lambda index: job.world.contacts.rows[index : index + 1].tobytes()
         )
-        machine = SatelliteMachine(config, store.account)
+        state = recover_saved_state(store, self._volatile_states.get(satellite))
+        machine = SatelliteMachine(config, state.account)
         node, count = self._nodes[satellite], len(self._nodes)
-        return SatelliteExecutor(machine, store, node, satellite, count, job.has_faults)
+        executor = SatelliteExecutor(machine, store, node, satellite, count, job.has_faults)
+        if must_load_role(job, state):
+            executor.load_role(state.parts)
+        return executor
 
     def start_leader(self) -> None:
         """Replace the leader with one of the next term, which replays the log."""
@@ -220,13 +231,19 @@ class InProcessCluster:
     def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
         if fault.kind in PROCESS_FAULT_KINDS:
             self._killed.add(satellite)
+            self._volatile_states.pop(satellite, None)
         if fault.kind not in DISK_FAULT_KINDS:
             return
         self.record_event(DiskDamaged(satellite, fault.kind))
+        disk, in_memory = self.disks[satellite], None
+        if satellite not in self._killed:
+            in_memory = read_saved_state(disk, self._volatile_states.get(satellite))
         if fault.kind == "corrupt_disk":
-            self.disks[satellite].corrupt_files()
+            disk.corrupt_files()
         else:
-            self.disks[satellite].replace_files(self._old_copies.pop((fault_id, satellite), {}))
+            disk.replace_files(self._old_copies.pop((fault_id, satellite), {}))
+        if in_memory is not None:
+            self._volatile_states[satellite] = VolatileState(in_memory, read_saved_state(disk))
 
     def _deliver_next(self) -> None:
         if not self._deliveries:

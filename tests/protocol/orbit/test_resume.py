@@ -17,6 +17,7 @@ from orbital_rebalancer.protocol.messages import Tag, Tick
 from orbital_rebalancer.protocol.orbit import orbit_leader
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Commit, Plan, Succession
+from orbital_rebalancer.scenario.faults import LIVE_DISK_FAULT_KINDS
 
 STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""
@@ -64,13 +65,14 @@ def list_payloads(cluster):
     return [entry.payload for entry in cluster.log.read_entries()]
 
 
+@pytest.mark.parametrize("kinds", [RANDOM_KINDS, list(LIVE_DISK_FAULT_KINDS)], ids=["all", "live"])
 @pytest.mark.parametrize("seed", range(4))
-def test_restarts_during_random_faults_give_the_same_run(tmp_path, seed):
+def test_restarts_during_random_faults_give_the_same_run(tmp_path, seed, kinds):
     settings = {
         "seed": seed,
         "faults.random_per_epoch": 2,
         "faults.random_max_duration_s": 15,
-        "faults.random_kinds": RANDOM_KINDS,
+        "faults.random_kinds": kinds,
     }
     job = build_mesh_job(tmp_path, **settings)
     planner, rng = ScriptedPlanner(job.planner, standbys=(1, 2)), Random(seed)
