@@ -12,9 +12,11 @@ from orbit_support import (
     build_mesh_job,
     get_violation_codes,
     list_records,
+    wrap_function,
 )
 
 from orbital_rebalancer.records.log import Finish, Plan
+from orbital_rebalancer.simulation.driver import InProcessCluster
 
 HORIZON_S = 8000
 
@@ -96,3 +98,19 @@ def test_job_without_an_archive_awaits_a_receiver_that_may_hold_missing_tiles(tm
     ]
     counts = run_to_target(tmp_path, faults, **settings).leader.committed.ownership.counts
     assert counts.sum(axis=2).tolist() == [[40, 0, 40, 43], [0, 37, 0, 0]]
+
+
+@pytest.mark.parametrize(
+    ("faults", "max_time_s"),
+    [([], 600), ([build_fault("pause", (0,), 5, HORIZON_S)], 0.6 * HORIZON_S)],
+)
+def test_absent_host_leaves_mission_time_for_resume(tmp_path, monkeypatch, faults, max_time_s):
+    @wrap_function(monkeypatch, InProcessCluster, "_begin_attempt")
+    def stop_satellite(original, self, effect):
+        conditions = original(self, effect)
+        self._executor.down_satellites.add(1)
+        return conditions
+
+    committed = run_to_target(tmp_path, faults).leader.committed
+    assert committed.silent[1]
+    assert max_time_s / 2 < committed.time_s < max_time_s

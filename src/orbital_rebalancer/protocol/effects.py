@@ -224,6 +224,10 @@ class ClusterState(NamedTuple):
     def get_recovery_s(self, satellite: int) -> float:
         return self.timeline.recoveries_s.get(satellite, 0.0)
 
+    def find_absent_satellites(self) -> set[int]:
+        """Return the down satellites that no scheduled fault explains."""
+        return self.down_satellites - self.timeline.recoveries_s.keys()
+
 
 class SendCall(Effect, frozen=True):
     endpoint: int

@@ -18,7 +18,9 @@ from orbital_rebalancer.protocol.attempt import (
 )
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import (
+    ClusterState,
     Effects,
+    InspectCluster,
     JoinBackground,
     Record,
     RunInBackground,
@@ -165,6 +167,9 @@ class Leader:
     def _run_epoch(self) -> Effects[None]:
         config, committed, parts = self._config, self.committed, None
         if not self._log.open_plans:
+            if self._stopping.awaits_only_tiles:
+                cluster: ClusterState = yield InspectCluster()
+                self._stopping.note_absent_satellites(cluster.find_absent_satellites())
             if stop := self._stopping.find_stop(config.read_clock_s):
                 yield from self._append_finish(stop)
                 return

@@ -1,5 +1,6 @@
 """When a job stops training, and when it finishes."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -20,7 +21,7 @@ CHANCE_ACCURACY_FACTOR = 1.5
 
 
 class StoppingRule:
-    """Follows the commits. Only the timeout of the restoration depends on the wall clock."""
+    """Follows the commits. Only the restoration depends on the wall clock and the hosts."""
 
     def __init__(self, scenario: Scenario, committed: CommittedState) -> None:
         self._scenario, self._settings, self._committed = scenario, scenario.training, committed
@@ -34,6 +35,7 @@ class StoppingRule:
         self._lost_copies: set[tuple[int, int, int]] = set()
         """The rows of list_reclaimable that their holders have reported without."""
         self._restoration_start_clock_s: float | None = None
+        self._absent_since_s: dict[int, float] = {}
         self._detector = PlateauDetector(*committed.ownership.counts.shape[1:])
         self._plateau: Stop | None = None
 
@@ -47,25 +49,43 @@ class StoppingRule:
         return self.is_restoring or self._plateau is not None
 
     @property
-    def is_polling(self) -> bool:
-        """Whether an awaited report may still name lost tiles, or return missing ones."""
-        is_searching = self._unsearched.any() and self._count_missing_tiles()
-        return bool(self._unreported.any() or is_searching or self._find_copies())
-
-    @property
     def awaits_only_tiles(self) -> bool:
         """Whether the next epoch only polls and restores: after the target, or without any tile."""
         committed = self._committed
         has_tiles = committed.has_archive or committed.ownership.counts[0].any()
-        return self.is_restoring or (not has_tiles and self.is_polling)
+        return self.is_restoring or (not has_tiles and bool(self._find_awaited_satellites()))
+
+    def note_absent_satellites(self, satellites: set[int]) -> None:
+        """satellites are down for a reason outside the mission, such as a failed host."""
+        since_s, time_s = self._absent_since_s, self._committed.time_s
+        self._absent_since_s = {node: since_s.get(node, time_s) for node in satellites}
+
+    def _find_awaited_satellites(self) -> set[int]:
+        """Return the satellites that may report lost tiles, return them, or need a restoration.
+
+        Mission time does not repair a host, and `resume` needs some to restore its tiles. Absent
+        satellites are therefore awaited only for contact_wait_s. The others, which they may cut
+        off, are then awaited for half of the time up to the horizon.
+        """
+        committed = self._committed
+        first_absence_s = min(self._absent_since_s.values(), default=math.inf)
+        if 2 * committed.time_s >= first_absence_s + self._settings.horizon_s:
+            return set()
+        is_awaited = self._unreported | committed.restorable_counts.any(axis=1)
+        is_awaited |= self._unsearched & committed.ownership.is_missing.any()
+        awaited = {*np.flatnonzero(is_awaited).tolist(), *(row[2] for row in self._find_copies())}
+        expired_s = committed.time_s - self._settings.contact_wait_s
+        return awaited - {
+            node for node, since_s in self._absent_since_s.items() if since_s <= expired_s
+        }
 
     def add_commit(self, plan: Plan, commit: Commit, committed: CommittedState) -> None:
         """committed is the state after commit, which ends the epoch of plan."""
         # A report may list only some copies, and the tiles of an open transfer cannot return.
-        if self.awaits_only_tiles and not (
+        if (copies := self._find_copies()) and not (
             commit.returns or len(self._committed.ledger.list_locked_ranges())
         ):
-            self._lost_copies |= {row for row in self._find_copies() if commit.reported[row[2]]}
+            self._lost_copies |= {row for row in copies if commit.reported[row[2]]}
         self._update_awaited_reports(commit)
         self._committed, self._plateau = committed, None
         self._has_failures |= bool(commit.silent.any() or len(commit.lost))
@@ -80,10 +100,12 @@ class StoppingRule:
             self._unreported |= commit.silent & ~previous.silent
         self._unreported &= ~is_complete
         self._unsearched &= ~is_complete
-        if len(commit.lost) and not previous.has_archive:
+        if len(commit.lost):
             lost = merge_ranges(commit.lost[["first", "stop"]].tolist())
             missing = list_intervals(previous.ownership, previous.ownership.is_missing)
-            self._unsearched |= bool(subtract_ranges(lost, missing))
+            if subtract_ranges(lost, missing):
+                self._unsearched |= not previous.has_archive
+                self._lost_copies.clear()
 
     def add_delivery(self, delivery: Delivery, committed: CommittedState) -> None:
         """committed is the state after delivery."""
@@ -121,8 +143,9 @@ class StoppingRule:
             if self._restoration_start_clock_s is None:
                 self._restoration_start_clock_s = read_clock_s()
             timeout_s = self._scenario.cluster.restoration_timeout_s
-            if not (self.is_polling or committed.restorable_counts.any()):
-                return self.build_stop("reached", "ground.archive = false")
+            if not self._find_awaited_satellites():
+                reason = "a host is absent" if committed.has_archive else "ground.archive = false"
+                return self.build_stop("reached", reason)
             if read_clock_s() - self._restoration_start_clock_s >= timeout_s:
                 return self.build_stop("reached", f"cluster.restoration_timeout_s = {timeout_s:g}")
         if committed.time_s >= self._settings.horizon_s:
