@@ -239,6 +239,15 @@ def test_unindexed_segment_stays_while_a_record_is_unreadable(disk, tmp_path, ba
     assert_holds(store, [(0, 300), (340, 350)])
 
 
+def test_collecting_an_interrupted_segment_records_no_recovery(disk):
+    stage_ranges(open_store(disk), 1, RECEIVED_RANGES)
+    events = []
+    store = TileStore(disk, 0, RECORD_BYTE_COUNT, events.append)
+    store.recover(INITIAL_RANGES, must_verify=True)
+    begin_epoch(store, 2, INITIAL_RANGES)
+    assert [type(event).__name__ for event in events] == ["Recovered", "Deleted", "SegmentRemoved"]
+
+
 def test_unindexed_copy_of_an_undecided_epoch_is_not_released(disk, tmp_path):
     receive_tiles(disk)
     (tmp_path / JOURNAL_NAME).unlink()

@@ -1,4 +1,7 @@
+import contextlib
 import os
+
+import pytest
 
 from orbital_rebalancer.storage.disk import DirectoryDisk
 
@@ -15,3 +18,20 @@ def test_short_reads_and_writes_are_continued(tmp_path, monkeypatch):
         assert disk.read_file("segment") == b"0123456789"
     assert not disk.is_replaced()
     disk.close()
+
+
+def test_errors_are_reported_except_those_of_scheduled_faults(tmp_path):
+    names, directory = [], tmp_path / "satellites" / "0"
+    with contextlib.closing(DirectoryDisk(directory, lambda name, _: names.append(name))) as disk:
+        disk.open_directory()
+        (path := directory / "journal-v1").mkdir()
+        with pytest.raises(IsADirectoryError):
+            disk.append(path.name, b"1")
+        path.rmdir()
+        directory.rmdir()
+        with pytest.raises(FileNotFoundError):
+            disk.append(path.name, b"1")
+        disk.is_full = True
+        with pytest.raises(OSError, match="No space"):
+            disk.append(path.name, b"1")
+    assert names == [path.name]

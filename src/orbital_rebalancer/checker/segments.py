@@ -47,7 +47,7 @@ class SegmentCheck:
             for tiles in self._unreleased.values():
                 tiles.remove(event.ranges + event.set_aside_ranges)
         elif type(event) is SegmentRemoved:
-            self._check_removal(event.segment, epoch)
+            self._check_removal(event, epoch)
 
     def _check_stored(self, event: Stored) -> None:
         synced, self._last_sync = self._last_sync, None
@@ -66,13 +66,16 @@ class SegmentCheck:
             )
             self._findings.add_violation("stored-other-bytes", f"{prefix}, which had {contents}")
 
-    def _check_removal(self, segment: int, epoch: int) -> None:
-        tiles = self._unreleased.pop(segment, TileSet()).list_ranges()
+    def _check_removal(self, event: SegmentRemoved, epoch: int) -> None:
+        unreleased = self._unreleased.pop(event.segment, TileSet())
+        tiles = unreleased.list_ranges()
+        if event.intact_ranges is not None:
+            tiles = unreleased.find_present(event.intact_ranges)
         for others in self._unreleased.values() if tiles else ():
             tiles = others.find_absent(tiles)
         if tiles:
             self._findings.add_violation(
                 "removed-unreleased-tile",
-                f"epoch {epoch}: satellite {self._satellite} removed segment {segment}, "
+                f"epoch {epoch}: satellite {self._satellite} removed segment {event.segment}, "
                 f"which had its only copies of the unreleased {format_tiles(tiles)}",
             )

@@ -36,7 +36,7 @@ class Recovered(SatelliteEvent, frozen=True):
     has_bad_tiles: bool = False
     """Whether tiles of the index were absent, unreadable or corrupt, or the journal was damaged."""
     segments: dict[int, Ranges] = {}
-    """The unreleased tiles of each segment that has just been indexed, even those set aside."""
+    """If the store was opened: the unreleased tiles of each segment, even those set aside."""
 
 
 class Debited(SatelliteEvent, frozen=True):
@@ -191,6 +191,8 @@ class SegmentRemoved(SatelliteEvent, frozen=True):
     """A segment file is about to be unlinked."""
 
     segment: int
+    intact_ranges: Ranges | None = None
+    """If the index lacked the segment: the tiles that reading it has identified."""
 
 
 class ReceiptIssued(SatelliteEvent, frozen=True):

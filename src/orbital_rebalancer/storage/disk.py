@@ -144,17 +144,20 @@ class DirectoryDisk:
     def append(self, name: str, data: bytes | memoryview) -> None:
         if self.is_full:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), name)
-        try:
-            self._append_all(name, data)
-        except OSError as error:
-            # The run's own disk is no part of the mission: refusing tiles would change the result.
-            is_shared = os.fstat(self._directory).st_dev == self._path.parents[1].stat().st_dev
-            if error.errno in (errno.ENOSPC, errno.EDQUOT) and is_shared:
-                raise InputError(
-                    f"{self._path / name}: {error.strerror}. Free some space, then resume the run."
-                ) from error
-            self._report_error(name, error)
-            raise
+        with self._report_errors(name):
+            try:
+                self._append_all(name, data)
+            except OSError as error:
+                if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                    self._require_own_device(name, error)
+                raise
+
+    def _require_own_device(self, name: str, error: OSError) -> None:
+        """The run's own disk is no part of the mission: refusing tiles would change the result."""
+        if os.fstat(self._directory).st_dev == self._path.parents[1].stat().st_dev:
+            raise InputError(
+                f"{self._path / name}: {error.strerror}. Free some space, then resume the run."
+            ) from error
 
     def _append_all(self, name: str, data: bytes | memoryview) -> None:
         descriptor, remaining = self._open_for_append(name), memoryview(data).cast("B")

@@ -99,6 +99,6 @@ class SegmentFiles:
         is_whole = byte_count % self._record_byte_count == 0
         return is_whole and np.array_equal(tile_ids, list_tile_ids(expected))
 
-    def remove_segment(self, segment: int) -> None:
-        self._record_event(SegmentRemoved(self._satellite, segment))
+    def remove_segment(self, segment: int, intact_ranges: Ranges | None = None) -> None:
+        self._record_event(SegmentRemoved(self._satellite, segment, intact_ranges))
         self._disk.remove(get_segment_name(segment))

@@ -226,7 +226,7 @@ class TileStore:
                 self._reread_tiles()
                 for segment in self._files.list_segments():
                     is_closed = segment // SEGMENTS_PER_EPOCH < open_epoch
-                    if is_closed and segment not in self._index.segments:
+                    if is_closed and self._is_open and segment not in self._index.segments:
                         self._reindex_segment(segment, owned, base_epoch, open_epoch)
 
     def _release_tiles(self, owned: Ranges, base_epoch: int) -> None:
@@ -273,10 +273,11 @@ class TileStore:
         released = subtract_ranges(self._reindexed.get(segment, []), self._index.ranges)
         kept = subtract_ranges(intersect_ranges(found, owned) if is_settled else found, released)
         newer = merge_ranges(row[:2] for row in self._index.extents if row.epoch >= arrival_epoch)
-        if duplicates := intersect_ranges(intersect_ranges(kept, newer), self.held):
-            self.read_tiles(duplicates)
+        duplicates = intersect_ranges(intersect_ranges(kept, newer), self.held)
+        if duplicates and self.read_tiles(duplicates) is None:
+            return  # the store may have recovered, so the next plan starts again
         needed = subtract_ranges(kept, intersect_ranges(newer, self.held))
-        if needed and self._is_open:
+        if needed:
             positions = np.sort(positions[contains_tiles(needed, unique_ids)])
             self._copy_tiles(segment, positions, list_id_runs(tile_ids[positions]), epoch)
         # A record that cannot be identified now may be any tile that the store lacks.
@@ -286,11 +287,12 @@ class TileStore:
         if not (needed or is_obsolete) or not self.verify_disk():
             return
         self._reindexed[segment] = merge_ranges(self._reindexed.get(segment, []) + kept)
-        self._record_recovery(has_bad_tiles=False, segments={segment: found})
+        if needed:
+            self._record_recovery(has_bad_tiles=False)
         if is_obsolete and not subtract_ranges(kept, self.held):
             if surplus := subtract_ranges(found, self.held):
                 self._record_event(Deleted(self._satellite, base_epoch, [], surplus))
-            self._files.remove_segment(segment)
+            self._files.remove_segment(segment, found)
         self._remove_released_segments()
 
     def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> None:
