@@ -89,6 +89,8 @@ class Audit:
         self._first_lease_s = np.inf
         self.destroyed: dict[int, set[int]] = defaultdict(set)
         """Per satellite, the tiles that were on its disk when the driver damaged it."""
+        self.unreadable_satellites: set[int] = set()
+        """Those that had a read outage. They may report intact tiles lost."""
         self.restart_count = 0
         """Of the whole job. Only these permit a rewind."""
         self.local_satellites: list[int] | None = None
@@ -183,6 +185,7 @@ class Audit:
         for commit in (record for record in records or () if isinstance(record, Commit)):
             for satellite, first, stop in commit.lost.tolist():
                 is_destroyed = self.destroyed[satellite].issuperset(range(first, stop))
+                is_destroyed |= satellite in self.unreadable_satellites
                 detail = commit.epoch, satellite, first, stop
                 self.require_valid(is_destroyed, "P1 only destroyed tiles are lost", detail)
 
@@ -215,6 +218,9 @@ class Audit:
             is_excused[ids[owners[ids] == satellite]] = True
         lost_counts = Counter(owners[is_absent & ~is_excused].tolist())
         self.require_valid(not lost_counts, code, lost_counts)
+        destroyed_ids = set().union(*self.destroyed.values())
+        deleted_ids = set(np.flatnonzero(is_absent).tolist()) - destroyed_ids
+        self.require_valid(not deleted_ids, "P1 only destroyed tiles are absent", len(deleted_ids))
         copies = np.unique(np.concatenate(list(held.values())))
         self.counts["missing_with_copy_count"] = int(is_absent[copies].sum())
         return int(is_absent.sum())
@@ -228,6 +234,8 @@ class Audit:
         detail = f"{missing_count} tiles are missing, and the summary states {stated_count}"
         self.require_valid(is_stated and stated_count >= missing_count, "P1 verdict", detail)
         if self.local_satellites is None:
+            counts = stated_count, len(set().union(*self.destroyed.values()))
+            self.require_valid(counts[0] <= counts[1], "P1 intact tiles are not missing", counts)
             counts = summary["recoverable_tile_count"], self.counts["missing_with_copy_count"]
             self.require_valid(counts[0] <= counts[1], "P1 recoverable tiles exist", counts)
         events: Events = defaultdict(list)

@@ -29,6 +29,7 @@ import psutil
 from fault_files import read_records, verify_records
 from fault_job import BUNDLE_KINDS, Job, JobEndedError, Store, send_signal, suspend_processes
 from fault_runs import check_run, parse_case_arguments, read_last_message
+from fault_storage import add_bad_sector, enable_read_faults, interrupt_reads, truncate_journal
 
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Finish, decode_log_record
@@ -291,6 +292,10 @@ CASES: dict[str, list[Callable[[Job], None]]] = {
         for is_latent in (True, False)
         for end in ("source", "target")
     ],
+    "read_outages": 4 * [interrupt_reads],
+    "read_sectors": 3
+    * [partial(add_bad_sector, pattern=name) for name in ("*.tiles", "journal-*")],
+    "journals": 6 * [truncate_journal],
     "mixed": 2 * [*DISK_FAULTS[:2], signal_coordinator, restart_job, kill_satellites],
     "hosts": 2 * [partial(restart_host, lost_name="tensors"), freeze_leader_host, restart_job],
     "hosts_erased": [partial(restart_host, offset=1, lost_name="satellites"), restart_host],
@@ -398,10 +403,12 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job inherits SIG_IGN
     output_directory, outcomes = arguments.output.resolve(), []
-    results = [
-        run_case(output_directory / case, case, arguments.options, outcomes)
-        for case in arguments.cases
-    ]
+    results = []
+    for case in arguments.cases:
+        with ExitStack() as stack:
+            if case.startswith("read_"):
+                stack.enter_context(enable_read_faults(output_directory / "bad-extents"))
+            results.append(run_case(output_directory / case, case, arguments.options, outcomes))
     sys.exit(not all(results))
 
 

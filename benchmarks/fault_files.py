@@ -59,11 +59,16 @@ def read_records(path: Path, size: int) -> Any:
     return np.frombuffer(data[: len(data) // size * size], "<u8").reshape(-1, size // 8)
 
 
+def identify_records(words: Any) -> Any:
+    """Return the id that each row's checksum implies. That of a corrupt record is arbitrary."""
+    keys, pixels = compute_keys(words.shape[1]), words[:, :-1]
+    id_terms = words[:, -1] - (pixels ^ (pixels >> 29)) @ keys[1:]
+    return (id_terms * np.uint64(pow(int(keys[0]), -1, 2**64))).view(np.int64) - 1
+
+
 def verify_records(words: Any, ids: Any) -> Any:
     """Return whether each row of words is an intact record of its tile in ids."""
-    pixels = words[:, :-1]
-    terms = np.column_stack(((ids + 1).astype(np.uint64), pixels ^ (pixels >> 29)))
-    return terms @ compute_keys(words.shape[1]) == words[:, -1]
+    return identify_records(words) == ids
 
 
 def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
@@ -71,6 +76,7 @@ def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
     segments = np.where(initial_owners == int(directory.name), 0, -1)
     positions = np.cumsum(segments == 0) - 1
     journal, offset = read_file(directory / "journal-v1"), 0
+    indexed_names = {"segment-0.tiles"}
     while offset + 8 <= len(journal):
         length, checksum = struct.unpack_from("<II", journal, offset)
         payload = memoryview(journal)[offset + 8 : offset + 8 + length]
@@ -79,6 +85,7 @@ def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
             continue
         offset += 8 + length
         record = msgspec.msgpack.decode(payload)
+        indexed_names.add(f"segment-{record.get('segment')}.tiles")
         ids = list_ids(record.get("ranges", ()))
         segments[ids], positions[ids] = record.get("segment", -1), np.arange(len(ids))
     intact = [list_ids(())]
@@ -86,6 +93,10 @@ def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
         words = read_records(directory / f"segment-{segment}.tiles", size)
         ids = np.flatnonzero((segments == segment) & (positions < len(words)))
         intact.append(ids[verify_records(words[positions[ids]], ids)])
+    for path in directory.glob("segment-*.tiles"):
+        if path.name not in indexed_names:
+            ids = identify_records(read_records(path, size))
+            intact.append(ids[(ids >= 0) & (ids < len(initial_owners))])
     return np.concatenate(intact)
 
 
