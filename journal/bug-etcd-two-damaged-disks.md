@@ -4,9 +4,8 @@
 
 **A corrupt member that crashes after a peer has discarded its data left two empty disks.** This was real, and is fixed: the
 peer now reads the whole database of both others before it discards its own
-([the fix](bug-etcd-copies-corrupt-database.md)), so the crash comes first. Deleting the corrupt member's directory, as the
-manual says, then leaves one empty disk.
-`test_member_that_crashes_on_its_database_leaves_only_one_empty_disk` in `tests/runtime/test_etcd_corruption.py` shows it.
+([the fix](bug-etcd-copies-corrupt-database.md)), so the difference or the crash comes first. The corrupt member then rejoins.
+`test_member_that_crashes_on_its_database_is_replaced` in `tests/runtime/test_etcd_corruption.py` shows it.
 
 The other three have no fix with three members. A commit is acknowledged once two disks, say A and B, hold it.
 

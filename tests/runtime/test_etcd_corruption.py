@@ -141,19 +141,38 @@ def test_only_the_corrupt_member_stops_and_only_beside_a_quorum():
     assert not is_own_copy_corrupt(2, {0: b"a", 1: b"a", 2: b"b"}, [0, 1], [])
 
 
-def test_member_that_crashes_on_its_database_leaves_only_one_empty_disk(cluster):
+@pytest.mark.parametrize("stopped_indices", [[0], [0, 1, 2]], ids=["one_restarts", "all_restart"])
+def test_member_that_crashes_on_its_database_is_replaced(cluster, stopped_indices):
     move_raft_leader(cluster, 2)
-    process_id = cluster.get_status(2).process_id
-    cluster.kill_member(0)
+    for index in stopped_indices:
+        cluster.kill_member(index)
     # The length prefix of a stored value: etcd exits when it cannot decode one.
     flip_bit(cluster, 2, bytes([len(CHECKSUMMED)]) + CHECKSUMMED, mask=0x40)
-    cluster.start_member(0)
-    wait_until(lambda: cluster.get_status(2).process_id != process_id)
-    cluster.kill_member(2)
-    assert CHECKSUMMED in get_database_path(cluster, 0).read_bytes()
-    shutil.rmtree(cluster.config.get_member_directory(2))
-    cluster.start_member(2)
+    for index in stopped_indices:
+        cluster.start_member(index)
     assert_all_members_become_intact(cluster)
+
+
+def test_superseded_revision_is_compared_too(cluster):
+    """No read returns it, but a member that copied it would crash when it indexes its database."""
+    move_raft_leader(cluster, 2)
+    cluster.kill_member(0)
+    stored_value = b"*\x0277"  # field 5 of an earlier revision of head/length
+    flip_bit(cluster, 2, stored_value, mask=0x04)
+    cluster.start_member(0)
+    assert_all_members_become_intact(cluster)
+    assert all(stored_value in get_database_path(cluster, i).read_bytes() for i in range(3))
+
+
+def test_members_compare_equal_after_a_compaction_at_the_current_revision(cluster):
+    with closing(EtcdLog(cluster.endpoints, "other", cluster.credentials)) as log:
+        log.acquire_term(0, "a")
+        log.delete_log()
+    old_id = get_member_id(cluster, 0)
+    cluster.kill_member(0)
+    cluster.start_member(0)
+    assert_all_members_become_intact(cluster)
+    assert get_member_id(cluster, 0) != old_id
 
 
 def test_space_is_freed_while_one_member_is_down(cluster):

@@ -1,12 +1,11 @@
 """Compares the databases of running members, because etcd's database file has no checksums."""
 
+import re
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from typing import Any
 
 import grpc
-import xxhash
 
 from orbital_rebalancer.etcd.config import ClusterConfig
 from orbital_rebalancer.storage.commit_log import LogCorruptError
@@ -14,66 +13,61 @@ from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
 from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_names
 
 _REVISION_TIMEOUT_S = 3.0
-_PAGE_TIMEOUT_S = 30.0
-_MIN_PAGE_KEY_COUNT = 32
-"""This many of the largest values fit into one response."""
-_MAX_PAGE_KEY_COUNT = 512
-_TARGET_PAGE_BYTES = 2**23
+_HASH_TIMEOUT_S = 300.0
+_COMPACTED = b"compacted"
 
 
 def compute_digests(config: ClusterConfig, indices: Sequence[int]) -> dict[int, bytes]:
-    """Return a digest of all keys at one revision, for each member of indices that answers."""
-
-    def read_revision(index: int) -> int:
-        with open_channel(config.endpoints[index], config.credentials) as channel:
-            try:
-                response = stubs.KVStub(channel).Range(
-                    rpc.RangeRequest(key=b"\0"), _REVISION_TIMEOUT_S
-                )
-            except grpc.RpcError:
-                return 0
-        return int(response.header.revision)
-
-    def compute_digest(index: int) -> bytes | None:
-        with open_channel(config.endpoints[index], config.credentials) as channel:
-            try:
-                return _hash_keys(stubs.KVStub(channel), max(revisions.values()))
-            except grpc.RpcError as error:
-                # The read is linearizable, so an intact member has reached that revision.
-                return b"behind" if "future revision" in error.details() else None
-
-    with ThreadPoolExecutor(len(indices)) as pool:
-        revisions = dict(zip(indices, pool.map(read_revision, indices), strict=True))
-        reachable = [index for index in indices if revisions[index]]
-        digests = dict(zip(reachable, pool.map(compute_digest, reachable), strict=True))
-    return {index: digest for index, digest in digests.items() if digest is not None}
+    """Return a digest of all revisions up to one, for each member of indices that answers."""
+    digests = _hash_members(config, indices)
+    if len(set(digests.values())) > 1:  # A compaction may have come between two members' hashes.
+        digests = _hash_members(config, indices)
+    return {} if list(digests.values()).count(_COMPACTED) > len(digests) / 2 else digests
 
 
-def _hash_keys(stub: Any, revision: int) -> bytes:
-    """Read in pages, since etcd's own HashKV blocks writes while it reads the whole database."""
-    digest = xxhash.xxh3_128()
-    request = rpc.RangeRequest(
-        key=b"\0", range_end=b"\0", revision=revision, limit=_MIN_PAGE_KEY_COUNT
-    )
-    while True:
-        try:
-            response = stub.Range(request, _PAGE_TIMEOUT_S)
-        except grpc.RpcError as error:
-            is_too_large = error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
-            if not is_too_large or request.limit == _MIN_PAGE_KEY_COUNT:
-                raise
-            request.limit = _MIN_PAGE_KEY_COUNT
-            continue
-        for key_value in response.kvs:
-            digest.update(key_value.SerializeToString(deterministic=True))
-        # A corrupt key may precede request.key, and the scan must end nevertheless.
-        if not response.more or response.kvs[-1].key < request.key:
-            return digest.digest()
-        request.key = response.kvs[-1].key + b"\0"
-        factor = 2 if response.ByteSize() < _TARGET_PAGE_BYTES else 0.5
-        request.limit = min(
-            max(int(request.limit * factor), _MIN_PAGE_KEY_COUNT), _MAX_PAGE_KEY_COUNT
-        )
+def _hash_members(config: ClusterConfig, indices: Sequence[int]) -> dict[int, bytes]:
+    channels, revisions, digests = {}, {}, {}
+    with ExitStack() as stack:
+        for index in indices:
+            channel = open_channel(config.endpoints[index], config.credentials)
+            channels[index] = stack.enter_context(channel)
+            with suppress(grpc.RpcError):
+                revisions[index] = _read_revision(channel)
+        for index in revisions:  # in turn, since a member may apply no write while it hashes
+            with suppress(grpc.RpcError):
+                digests[index] = _hash_member(channels[index], max(revisions.values()))
+    return digests
+
+
+def _read_revision(channel: Any) -> int:
+    """The read is linearizable, so the member has then applied every committed write."""
+    response = stubs.KVStub(channel).Range(rpc.RangeRequest(key=b"\0"), _REVISION_TIMEOUT_S)
+    return int(response.header.revision)
+
+
+def _hash_member(channel: Any, revision: int) -> bytes:
+    if _read_revision(channel) < revision:
+        return b"behind"
+    compute_hash = stubs.MaintenanceStub(channel).HashKV
+    try:
+        response = compute_hash(rpc.HashKVRequest(revision=revision), _HASH_TIMEOUT_S)
+    except grpc.RpcError as error:
+        if "compacted" not in error.details():
+            raise
+        # etcd hashes the revision of its last compaction only as the current one.
+        response = compute_hash(rpc.HashKVRequest(), _HASH_TIMEOUT_S)
+        if response.header.revision != revision:
+            return _COMPACTED
+    return b"%d-%d" % (response.compact_revision, response.hash)
+
+
+def is_database_crash(output: bytes) -> bool:
+    """Return whether the last output of etcd blames its database, and not a lack of resources."""
+    if re.search(
+        rb"no space left|quota exceeded|out of memory|cannot allocate|too many open", output
+    ):
+        return False
+    return re.search(rb"/(mvcc|backend|bbolt)\.", output) is not None
 
 
 def find_damage(config: ClusterConfig, index: int) -> str | None:

@@ -22,11 +22,12 @@ from orbital_rebalancer.etcd.config import (
     ClusterConfig,
     remove_tls,
 )
-from orbital_rebalancer.etcd.content import compute_digests, find_damaged_members
+from orbital_rebalancer.etcd.content import compute_digests, find_damaged_members, is_database_crash
 from orbital_rebalancer.etcd.process import decode_config
 from orbital_rebalancer.etcd.restart import (
     MemberStatus,
     StartMode,
+    can_peers_form_quorum,
     choose_start_mode,
     find_bootstrap_nonces,
     is_bootstrap_abandoned,
@@ -43,6 +44,8 @@ _REQUEST_TIMEOUT_S = 3.0
 _COMPARISON_INTERVAL_S = 60.0
 _MAX_COMPARISON_SHARE = 0.01
 """Of the wall-clock time, while all members agree."""
+_MAX_DATABASE_CRASH_COUNT = 2
+_CRASH_OUTPUT_BYTES = 2**16
 _PROBE_KEY = b"/orbital-rebalancer/probe"
 _logger = logging.getLogger(__name__)
 
@@ -69,6 +72,8 @@ class MemberSupervisor:
         # A running member is never used as evidence, so this is the safe initial status.
         self._status = MemberStatus(index, is_running=True)
         self._last_message = ""
+        self._database_crash_count = 0
+        """Of consecutive starts."""
 
     def run_forever(self) -> None:
         self._directory.mkdir(mode=0o700, exist_ok=True)
@@ -96,6 +101,7 @@ class MemberSupervisor:
         self._directory.mkdir(mode=0o700, exist_ok=True)
         log_path = self._directory / "etcd.log"
         with log_path.open("ab") as log_file:
+            log_offset = log_file.tell()
             process = start_child(
                 command,
                 stdout=log_file,
@@ -111,6 +117,20 @@ class MemberSupervisor:
             process.kill()
             process.wait()
         self._log_if_changed(f"etcd stopped with status {process.returncode}; see {log_path}")
+        with suppress(FileNotFoundError), log_path.open("rb") as output:
+            output.seek(max(log_offset, log_path.stat().st_size - _CRASH_OUTPUT_BYTES))
+            has_crashed = process.returncode > 0 and is_database_crash(output.read())
+            self._database_crash_count = self._database_crash_count + 1 if has_crashed else 0
+        is_unusable = self._database_crash_count >= _MAX_DATABASE_CRASH_COUNT
+        if is_unusable and can_peers_form_quorum(self._fetch_peers()):
+            self._mark_corrupt("etcd crashes on it")
+
+    def _mark_corrupt(self, cause: str) -> None:
+        """Report an empty log from now on. The data stays until both peers are verified."""
+        self._log_if_changed(f"its database is corrupt ({cause}), so it will rejoin")
+        self._directory.mkdir(mode=0o700, exist_ok=True)
+        self._learner_marker.touch()
+        self._sync_directories()
 
     def _wait_for_start(self) -> _StartOptions:
         resume = _StartOptions(plaintext_indices=[self._index] * self._plaintext_marker.exists())
@@ -229,10 +249,7 @@ class MemberSupervisor:
         if len(set(digests.values())) > 1:
             damages = find_damaged_members(self._config, digests)
             if is_own_copy_corrupt(self._index, digests, damages, peers):
-                cause = damages.get(self._index, "it differs from those of both peers")
-                self._log_if_changed(f"stopping, because its database is corrupt ({cause})")
-                self._learner_marker.touch()
-                self._sync_directories()
+                self._mark_corrupt(damages.get(self._index, "it differs from those of both peers"))
                 return True
         elif self._plaintext_marker.exists() and len(digests) == MEMBER_COUNT:
             with suppress(grpc.RpcError):

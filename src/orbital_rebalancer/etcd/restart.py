@@ -91,8 +91,13 @@ def is_own_copy_corrupt(
         return False
     if len(intact) == 2:
         return intact[0] == intact[1]
-    can_resume = any(not peer.is_running and peer.position != (0, 0) for peer in peers)
-    return index in damaged and len(intact) == 1 and can_resume
+    is_peer_waiting = any(not peer.is_running for peer in peers) and can_peers_form_quorum(peers)
+    return index in damaged and len(intact) == 1 and is_peer_waiting
+
+
+def can_peers_form_quorum(peers: Sequence[MemberStatus]) -> bool:
+    """Return whether both peers answer, and each runs or has a log to resume from."""
+    return sum(peer.is_running or peer.position != (0, 0) for peer in peers) == 2
 
 
 def _are_unused(members: Sequence[MemberStatus]) -> bool:
