@@ -15,6 +15,7 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.protocol import committed_state
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
@@ -109,6 +110,12 @@ def gap_move(move, tmp_path_factory):
 def test_release_is_revoked_if_the_new_owner_is_wiped_before_its_execution(gap_move, end_s):
     cluster = gap_move.run_job([build_fault("wipe_disk", (RECEIVER,), 100, end_s)])
     gap_move.assert_tiles_survive(cluster, SENDER)
+
+
+def test_checker_reports_a_release_that_is_not_revoked(gap_move, monkeypatch):
+    monkeypatch.setattr(committed_state, "update_releases", lambda retained, *args: retained)
+    cluster = gap_move.run_job([build_fault("wipe_disk", (RECEIVER,), 100, 100)])
+    assert get_violation_codes(cluster) == {"deleted-last-copy"}
 
 
 def test_new_owner_finds_corruption_while_the_release_is_pending(gap_move):

@@ -13,12 +13,22 @@ from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.satellite_executor import SatelliteExecutor
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.protocol import admission, effects, epoch, leader, model_server, satellite
+from orbital_rebalancer.protocol import (
+    admission,
+    committed_state,
+    effects,
+    epoch,
+    leader,
+    model_server,
+    satellite,
+)
 from orbital_rebalancer.protocol.partial_sum import PartialSum
+from orbital_rebalancer.protocol.retention import select_unreleased
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, HopKind
 from orbital_rebalancer.records.history import Appended, UnscheduledFault
 from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.store import TilesRemoved
+from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED
 from orbital_rebalancer.simulation.removal_audit import RemovalAudit
 from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.simulator import Simulation
@@ -257,7 +267,33 @@ def learn_failures_from_the_harness(patch):
         original(self, list({*missed_hops, *lost.tolist()}))
 
 
-EXPECTED_CODES = {
+def delete_copies_of_closed_transfers(patch):
+    """A satellite deletes whatever its plan does not list."""
+    patch.setattr(satellite.SatelliteMachine, "_list_unreleased", lambda self, rows: [])
+
+
+def forget_copies_at_their_release(patch):
+    """A former owner's next plan omits its copy, even if the tile has been lost since."""
+    delete_copies_of_closed_transfers(patch)
+
+    @wrap_function(patch, committed_state, "release_copies")
+    def release_copies(original, *args):
+        return select_unreleased(original(*args))
+
+
+def release_copies_without_a_report(patch):
+    @wrap_function(patch, committed_state, "release_copies")
+    def release_copies(original, retained, ownership, is_verified, epoch):
+        return original(retained, ownership, np.ones_like(is_verified), epoch)
+
+
+CUSTODY_CODES = {
+    delete_copies_of_closed_transfers: "deleted-last-copy",
+    forget_copies_at_their_release: "deleted-last-copy",
+    release_copies_without_a_report: "delete-before-release",
+}
+"""These need the seeds without an archive."""
+EXPECTED_CODES = CUSTODY_CODES | {
     execute_open_plan_again: "uncharged-repeat",
     execute_open_plan_again_without_rewind_event: "uncharged-repeat",
     suspect_every_silent_satellite: "unreported-knowledge",
@@ -288,10 +324,11 @@ REMOVAL_BUGS = (remove_unreadable_tiles, remove_unindexed_segments)
 @pytest.mark.parametrize("insert_bug", EXPECTED_CODES, ids=lambda function: function.__name__)
 def test_checker_reports_seeded_bug(insert_bug):
     expected_code, reported_codes = EXPECTED_CODES[insert_bug], set()
+    first_seed = FIRST_CUSTODY_SEED if insert_bug in CUSTODY_CODES else 0
+    first_seed = FIRST_STORAGE_SEED if insert_bug in REMOVAL_BUGS else first_seed
     with pytest.MonkeyPatch.context() as patch:
         insert_bug(patch)
         patch.setattr(RemovalAudit, "check_removal", lambda *args: None)  # it ends the run first
-        first_seed = FIRST_STORAGE_SEED if insert_bug in REMOVAL_BUGS else 0
         for seed in range(first_seed, first_seed + MAX_SEED_COUNT):
             reported_codes.update(violation.code for violation in run_seed(seed).check.violations)
             if expected_code in reported_codes:

@@ -1,0 +1,26 @@
+"""The seeds without an archive, which lose tiles on both sides of their handoffs."""
+
+from collections import Counter
+
+from orbital_rebalancer.protocol.satellite import SatelliteMachine
+from orbital_rebalancer.simulation.custody_simulator import CUSTODY_FAULT_RATES, FIRST_CUSTODY_SEED
+from orbital_rebalancer.simulation.results import run_seed
+
+SEEDS = range(FIRST_CUSTODY_SEED, FIRST_CUSTODY_SEED + 16)
+
+
+def test_custody_seeds_pass_and_cover_every_fault():
+    coverage = Counter()
+    for result in map(run_seed, SEEDS):
+        assert result.failures == [], f"seed {result.seed}"
+        coverage += result.coverage
+    assert coverage.keys() >= {
+        "seeds.tile_return",
+        *(f"fault.{kind}" for kind in CUSTODY_FAULT_RATES),
+    }
+
+
+def test_release_that_rests_on_an_unread_tile_fails_the_seed(monkeypatch):
+    """The history does not show latent corruption, so only the simulator can see this bug."""
+    monkeypatch.setattr(SatelliteMachine, "_verify_tiles", lambda *args: iter(()))
+    assert any("deleted the last copy" in (run_seed(seed).error or "") for seed in SEEDS)
