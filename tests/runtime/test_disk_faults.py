@@ -42,6 +42,18 @@ def test_corruption_of_a_segment_does_not_depend_on_its_number(tmp_path):
     assert paths[0].read_bytes() == paths[1].read_bytes() != content
 
 
+def test_segment_of_an_interrupted_execution_saves_no_tile_from_corruption(tmp_path):
+    content, results = bytes(range(256)), []
+    for name, staged in (("uninterrupted", b""), ("resumed", content[64:])):
+        (directory := tmp_path / name).mkdir()
+        (directory / "segment-3000.tiles").write_bytes(staged)
+        (directory / "segment-3001.tiles").write_bytes(content)
+        corrupt_directory(directory, 16, "row-0")
+        results.append((directory / "segment-3001.tiles").read_bytes())
+    assert results[0] == results[1] != content
+    assert (directory / "segment-3000.tiles").read_bytes() == results[0][64:] != content[64:]
+
+
 @pytest.mark.parametrize("save_count", [1, 100])
 def test_corruption_of_parts_does_not_depend_on_the_saves_since_a_restart(tmp_path, save_count):
     with contextlib.closing(DirectoryDisk(tmp_path)) as disk:

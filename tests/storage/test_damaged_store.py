@@ -227,7 +227,10 @@ def test_segment_whose_frame_is_lost_is_indexed_again(disk, tmp_path, damage_jou
     assert find_received_segment(tmp_path).stat().st_size == 18 * RECORD_BYTE_COUNT
 
 
-def test_unindexed_segment_stays_while_a_record_is_unreadable(disk, tmp_path, bad_extents):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_unindexed_segment_stays_while_a_record_is_unreadable(
+    disk, tmp_path, bad_extents, restarts
+):
     receive_tiles(disk)
     (tmp_path / JOURNAL_NAME).unlink()
     bad_extents[find_received_segment(tmp_path).stat().st_ino] = (0, SECTOR_BYTES)
@@ -235,6 +238,8 @@ def test_unindexed_segment_stays_while_a_record_is_unreadable(disk, tmp_path, ba
     assert_holds(store, subtract_ranges(OWNED, [(340, 344)]))
     begin_epoch(store, 4, subtract_ranges(OWNED, [(310, 320)]))
     bad_extents.clear()
+    assert list_verified(tmp_path) == [(0, 300), (340, 350)]
+    store = open_store(disk) if restarts else store
     begin_epoch(store, 5)
     assert_holds(store, [(0, 300), (340, 350)])
 

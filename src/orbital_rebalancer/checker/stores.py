@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -20,6 +21,7 @@ from orbital_rebalancer.records.store import (
     JOURNAL_NAME,
     JournalRecord,
     SegmentAdded,
+    SegmentSalvaged,
     TilesRemoved,
     find_frames,
     get_segment_name,
@@ -173,6 +175,7 @@ def verify_store(
     records, evidence = _read_journal(files, sizes.get(JOURNAL_NAME, 0))
     extents = _list_extents([SegmentAdded(0, 0, initial_ranges), *records])
     selection = owned or TileSet([(0, class_offsets[-1])])
+    salvaged = {item.source: item.tiles for item in records if isinstance(item, SegmentSalvaged)}
     pieces: list[Piece] = []
     for segment in [*extents, *(key for key in list_segments(sizes) if key not in extents)]:
         selected = [
@@ -192,7 +195,10 @@ def verify_store(
             rows = rows[is_intact]
         else:
             unique_ids, rows = np.unique(tile_ids, return_index=True)
-            new = TileSet(piece[:2] for piece in pieces).find_absent(selection.list_ranges())
+            indexed = TileSet(extent[1:] for extent in chain.from_iterable(extents.values()))
+            skipped = TileSet(piece[:2] for piece in pieces)
+            skipped.add(indexed.find_absent(salvaged.get(segment, ())))
+            new = skipped.find_absent(selection.list_ranges())
             rows = rows[np.ravel(new).searchsorted(unique_ids, "right") % 2 == 1]
         if len(rows):
             is_first = np.isin(tile_ids[rows], class_offsets) | (splits_received and segment > 0)

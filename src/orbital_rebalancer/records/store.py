@@ -80,6 +80,16 @@ class TilesRemoved(msgspec.Struct, frozen=True, tag="removed"):
     ranges: Ranges
 
 
+class SegmentSalvaged(msgspec.Struct, frozen=True, tag="salvaged"):
+    """The tiles that were taken from source, a segment that stays for its unidentified records.
+
+    Those that leave the index afterwards are released, and are not taken again.
+    """
+
+    source: int
+    tiles: Ranges
+
+
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
     """A satellite's part of the transfers that the plan of epoch reserved."""
 
@@ -173,4 +183,4 @@ class Gauge(NamedTuple):
     clock_s: float = 0.0
 
 
-JournalRecord = SegmentAdded | TilesRemoved | TransferBuffer | Account
+JournalRecord = SegmentAdded | TilesRemoved | SegmentSalvaged | TransferBuffer | Account

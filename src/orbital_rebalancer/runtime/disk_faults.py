@@ -4,6 +4,7 @@ import os
 import shutil
 import zlib
 from collections import defaultdict
+from itertools import groupby
 from pathlib import Path
 
 import msgspec
@@ -15,9 +16,11 @@ from orbital_rebalancer.records.store import (
     FRAME_HEADER,
     JOURNAL_NAME,
     PART_PREFIX,
+    SEGMENTS_PER_EPOCH,
     find_frames,
     get_segment_name,
     is_store_file,
+    list_segments,
 )
 from orbital_rebalancer.records.tiles import get_stored_checksums
 
@@ -89,30 +92,67 @@ def replace_directory(directory: Path, old_copy: Path | None) -> None:
 
 def corrupt_directory(directory: Path, record_byte_count: int, fault_id: str) -> None:
     """Invert bytes of each file. The order in which tiles arrived does not affect which are hit."""
-    for path in _list_store_files(directory):
+    paths = _list_store_files(directory)
+    repeats = _find_repeated_segments(directory, record_byte_count)
+    damaged_records: dict[Path, dict[bytes, ByteArray]] = {}  # views, by their original bytes
+    for path in sorted(paths, key=repeats.__contains__):
         data = np.fromfile(path, np.uint8)
-        is_journal = path.name == JOURNAL_NAME
-        groups = _group_frames(data) if is_journal else [_list_tiles(data, record_byte_count)]
-        if path.name.startswith(PART_PREFIX):  # which manifests share a file depends on restarts
-            data ^= 0xFF
-            groups = []
-        for records in filter(None, groups):
-            # A segment's number is no part of the seed, since it can differ after a resume.
-            rng = np.random.default_rng(zlib.crc32(f"{fault_id} {len(records)}".encode()))
-            indices = rng.integers(
-                len(records), size=CORRUPT_FRAME_COUNT if is_journal else CORRUPT_BYTE_COUNT
-            )
-            firsts, stops = np.concatenate([records[index] for index in np.unique(indices)]).T
-            data[rng.integers(firsts, stops)] ^= 0xFF
+        records = _split_records(data, record_byte_count)
+        if path in repeats:
+            for record in records:
+                record[:] = damaged_records[repeats[path]][record.tobytes()]
+        else:
+            if path in repeats.values():
+                damaged_records[path] = {record.tobytes(): record for record in records}
+            _corrupt_file(path.name, data, record_byte_count, fault_id)
         with replace_file(path) as temporary_path:  # a hard link may lead into the cache
             data.tofile(temporary_path)
     sync_path(directory)
 
 
+def _split_records(segment: ByteArray, record_byte_count: int) -> ByteArray:
+    return segment[: len(segment) - len(segment) % record_byte_count].reshape(-1, record_byte_count)
+
+
+def _find_repeated_segments(directory: Path, record_byte_count: int) -> dict[Path, Path]:
+    """Map each segment that a resume has written again in the same epoch to the later one.
+
+    Both get the same damage, or else the first would save tiles that an uninterrupted run loses.
+    """
+    repeats = {}
+    segments = list_segments(path.name for path in directory.iterdir())
+    for epoch, group in groupby(reversed(segments), lambda segment: segment // SEGMENTS_PER_EPOCH):
+        contents: dict[Path, set[bytes]] = {}
+        for path in (directory / get_segment_name(segment) for segment in group if epoch):
+            records = set(
+                map(bytes, _split_records(np.fromfile(path, np.uint8), record_byte_count))
+            )
+            if later := next((key for key, other in contents.items() if records <= other), None):
+                repeats[path] = later
+            else:
+                contents[path] = records
+    return repeats
+
+
+def _corrupt_file(name: str, data: ByteArray, record_byte_count: int, fault_id: str) -> None:
+    if name.startswith(PART_PREFIX):  # which manifests share a file depends on restarts
+        data ^= 0xFF
+        return
+    is_journal = name == JOURNAL_NAME
+    groups = _group_frames(data) if is_journal else [_list_tiles(data, record_byte_count)]
+    for records in filter(None, groups):
+        # A segment's number is no part of the seed, since it can differ after a resume.
+        rng = np.random.default_rng(zlib.crc32(f"{fault_id} {len(records)}".encode()))
+        indices = rng.integers(
+            len(records), size=CORRUPT_FRAME_COUNT if is_journal else CORRUPT_BYTE_COUNT
+        )
+        firsts, stops = np.concatenate([records[index] for index in np.unique(indices)]).T
+        data[rng.integers(firsts, stops)] ^= 0xFF
+
+
 def _list_tiles(segment: ByteArray, record_byte_count: int) -> list[Ranges]:
     """Return the byte range of each tile, in the order of their checksums."""
-    records = segment[: len(segment) - len(segment) % record_byte_count]
-    checksums = get_stored_checksums(records.reshape(-1, record_byte_count))
+    checksums = get_stored_checksums(_split_records(segment, record_byte_count))
     firsts = record_byte_count * checksums.argsort()
     return [[(first, first + record_byte_count)] for first in firsts.tolist()]
 

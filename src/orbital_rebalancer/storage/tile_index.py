@@ -6,7 +6,12 @@ from typing import NamedTuple
 
 from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
-from orbital_rebalancer.records.store import SegmentAdded, TilesRemoved
+from orbital_rebalancer.records.store import (
+    JournalRecord,
+    SegmentAdded,
+    SegmentSalvaged,
+    TilesRemoved,
+)
 
 
 class Extent(NamedTuple):
@@ -32,6 +37,8 @@ class TileIndex:
         self.ranges: Ranges = []
         self.segments: dict[int, SegmentAdded] = {}
         """In the order of the journal. A segment stays until its file is known to be removed."""
+        self.salvaged: dict[int, Ranges] = {}
+        """The last SegmentSalvaged record of each source."""
         self.add_segment(SegmentAdded(0, 0, initial_ranges))
 
     def _set_extents(self, extents: list[Extent]) -> None:
@@ -76,9 +83,10 @@ class TileIndex:
             groups[extent.segment].append(extent[:2])
         return groups
 
-    def build_records(self) -> list[SegmentAdded | TilesRemoved]:
+    def build_records(self) -> list[JournalRecord]:
         """Return the records of a new journal from which this index follows."""
         records = list(self.segments.values())
         added = [bounds for record in records for bounds in record.ranges]
         removed = subtract_ranges(merge_ranges(self._initial_ranges + added), self.ranges)
-        return [*records, TilesRemoved(removed)]
+        salvaged = (SegmentSalvaged(*item) for item in self.salvaged.items())
+        return [*records, TilesRemoved(removed), *salvaged]

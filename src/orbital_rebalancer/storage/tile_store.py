@@ -30,6 +30,7 @@ from orbital_rebalancer.records.store import (
     Account,
     JournalRecord,
     SegmentAdded,
+    SegmentSalvaged,
     TilesRemoved,
     TransferBuffer,
     get_segment_name,
@@ -75,8 +76,6 @@ class TileStore:
         self._index = TileIndex([])
         self._scrubbed_byte_count = 0
         self._staged: SegmentAdded | None = None
-        self._reindexed: dict[int, Ranges] = {}
-        """By segment that stays for its unidentified records, the tiles that were found in it."""
         self.held: Ranges = []
         """The indexed tiles that are not set aside."""
         self.account: Account | None = None
@@ -85,7 +84,7 @@ class TileStore:
     def recover(self, initial_ranges: Ranges, must_verify: bool) -> None:
         """Rebuild the index. If must_verify, read every tile."""
         self._initial_ranges, self._is_open, self._staged = initial_ranges, False, None
-        self.held, self._reindexed = [], {}
+        self.held = []
         self._rebuild_index()
         indexed = self._index.ranges
         self.held = self._find_intact(indexed) if must_verify else indexed
@@ -111,6 +110,8 @@ class TileStore:
                 buffer = record
             elif isinstance(record, SegmentAdded):
                 index.add_segment(record)
+            elif isinstance(record, SegmentSalvaged):
+                index.salvaged[record.source] = record.tiles
             else:
                 index.remove_tiles(record.ranges)
         present = set(self._files.list_segments())
@@ -120,6 +121,7 @@ class TileStore:
             for record in known:
                 index.add_segment(record)
             index.remove_tiles(subtract_ranges(index.ranges, unreleased))
+            index.salvaged |= self._index.salvaged
             journal.needs_rewrite = True
         else:
             self.account, self.transfer_buffer = account, buffer
@@ -270,7 +272,8 @@ class TileStore:
         found = list_id_runs(unique_ids[unique_ids >= 0])
         arrival_epoch = segment // SEGMENTS_PER_EPOCH
         is_settled = arrival_epoch <= base_epoch
-        released = subtract_ranges(self._reindexed.get(segment, []), self._index.ranges)
+        salvaged = self._index.salvaged.get(segment, [])
+        released = subtract_ranges(salvaged, self._index.ranges)
         kept = subtract_ranges(intersect_ranges(found, owned) if is_settled else found, released)
         newer = merge_ranges(row[:2] for row in self._index.extents if row.epoch >= arrival_epoch)
         duplicates = intersect_ranges(intersect_ranges(kept, newer), self.held)
@@ -280,20 +283,19 @@ class TileStore:
         if needed:
             positions = np.sort(positions[contains_tiles(needed, unique_ids)])
             self._copy_tiles(segment, positions, list_id_runs(tile_ids[positions]), epoch)
-        # A record that cannot be identified now may be any tile that the store lacks.
-        is_obsolete = (tile_ids >= 0).all() or (
-            is_settled and not subtract_ranges(owned, self.held)
-        )
-        if not (needed or is_obsolete) or not self.verify_disk():
-            return
-        self._reindexed[segment] = merge_ranges(self._reindexed.get(segment, []) + kept)
-        if needed:
             self._record_recovery(has_bad_tiles=False)
-        if is_obsolete and not subtract_ranges(kept, self.held):
-            if surplus := subtract_ranges(found, self.held):
-                self._record_event(Deleted(self._satellite, base_epoch, [], surplus))
-            self._files.remove_segment(segment, found)
-        self._remove_released_segments()
+            self._remove_released_segments()
+        # A record that cannot be identified now may be any tile that the store lacks.
+        if (tile_ids >= 0).all() or (is_settled and not subtract_ranges(owned, self.held)):
+            if self.verify_disk():
+                if surplus := subtract_ranges(found, self.held):
+                    self._record_event(Deleted(self._satellite, base_epoch, [], surplus))
+                self._files.remove_segment(segment, found)
+                self._index.salvaged.pop(segment, None)
+        elif subtract_ranges(kept, salvaged):
+            record = SegmentSalvaged(segment, merge_ranges(salvaged + kept))
+            self._index.salvaged[segment] = record.tiles
+            self._append_records(record, must_sync=False)
 
     def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> None:
         """Store the tiles in ranges, which are at positions of source, or raise OSError."""
