@@ -71,10 +71,11 @@ def assert_stored(path, expected):
     ],
 )
 def test_rasterio_files_hold_the_written_pixels(tmp_path, options, dtypes, band_counts):
+    is_inverted = options.get("photometric", "").lower() == "miniswhite"
     for dtype, band_count in product(dtypes, band_counts):
         pixels, path = draw_pixels(dtype, band_count), tmp_path / f"{dtype}-{band_count}"
         open_raster(path, pixels, **options).close()
-        assert_stored(path, pixels)
+        assert_stored(path, ~pixels if is_inverted else pixels)
 
 
 @pytest.mark.parametrize(("dtype", "bit_count"), [("u1", 4), ("u2", 12)])

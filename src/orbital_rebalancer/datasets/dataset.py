@@ -30,10 +30,10 @@ from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels
 from orbital_rebalancer.datasets.sources import list_directory, open_source
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.splits import split_images
-from orbital_rebalancer.scenario.schema import DataSettings, Scenario
+from orbital_rebalancer.datasets.splits import hash_images, hash_sources, split_images
+from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -105,7 +105,9 @@ def _compute_cache_key(data: DataSettings) -> str:
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
-    return xxh3_128_hexdigest(ascii((settings, data.class_depth, versions)).encode())
+    return xxh3_128_hexdigest(
+        ascii((settings, data.class_depth, data.split_by_tile, versions)).encode()
+    )
 
 
 def _decode_dataset(payload: memoryview) -> Dataset:
@@ -126,10 +128,10 @@ def _decode_dataset(payload: memoryview) -> Dataset:
 
 
 def _build_cache_record(data: DataSettings) -> bytes:
-    images, labels, class_names, bands, notices = (
+    images, labels, class_names, bands, notices, hashes = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
-    split = split_images(images, labels, class_names, data.split_seed)
+    split = split_images(hashes, labels, class_names)
     source_ranges = None
     if images.dtype != np.uint8:
         percents = [_CLIPPED_PERCENT, 100 - _CLIPPED_PERCENT]
@@ -170,6 +172,8 @@ class _Source(NamedTuple):
     class_names: tuple[str, ...]
     bands: tuple[int, ...] | None
     notices: tuple[str, ...]
+    hashes: list[int]
+    """They order the images for the split."""
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -180,9 +184,9 @@ def _generate_source(data: DataSettings) -> _Source:
             f"data.bands selects index {max(data.bands)}, but synthetic images have 3 bands"
         )
     images, labels = synthetic.generate_images(size)
-    return _Source(
-        images.take(data.bands or range(3), axis=3), labels, synthetic.CLASS_NAMES, data.bands, ()
-    )
+    selected = images.take(data.bands or range(3), axis=3)
+    hashes = hash_images(selected if data.split_by_tile else images, data.split_seed)
+    return _Source(selected, labels, synthetic.CLASS_NAMES, data.bands, (), hashes)
 
 
 def _read_source(data: DataSettings) -> _Source:
@@ -196,9 +200,14 @@ def _read_source(data: DataSettings) -> _Source:
             first_image_bytes = load_images(listing.readers[:1], size, bands)[0].pixels.nbytes
         _check_memory(first_image_bytes * len(listing.readers))
         images = load_images(listing.readers, size, bands)
+        hashes = None
+        if not data.split_by_tile and (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
+            pairs = zip(listing.readers, images, strict=True)
+            readers = [reader for reader, image in pairs if image.missing_share < 1]
+            hashes = hash_sources(readers, choose_bands(listing.readers, []), data.split_seed)
     notices += _describe_images(images)
-    pairs = zip(listing.labels, images, strict=True)
-    label_names = [name for name, image in pairs if image.missing_share < 1]
+    labelled = zip(listing.labels, images, strict=True)
+    label_names = [name for name, image in labelled if image.missing_share < 1]
     images = [image for image in images if image.missing_share < 1]
     _require_common_scale(images)
     class_names = _list_classes(data.source, label_names, notices)
@@ -206,7 +215,8 @@ def _read_source(data: DataSettings) -> _Source:
     stacked = stack_images(images, widest.shape[2], widest.dtype == np.uint8, name)
     class_indices = {name: index for index, name in enumerate(class_names)}
     labels = np.array([class_indices[name] for name in label_names], np.int64)
-    return _Source(stacked, labels, class_names, bands, tuple(notices))
+    hashes = hashes or hash_images(stacked, data.split_seed)
+    return _Source(stacked, labels, class_names, bands, tuple(notices), hashes)
 
 
 def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tuple[str, ...]:
@@ -229,6 +239,10 @@ def _require_common_scale(images: Sequence[LoadedImage]) -> None:
             f"{other.name} {other.scaling or 'none'}. Apply them with "
             "`gdal_translate -unscale -ot Float32`"
         )
+    depths = {i.bit_depth: i.name for i in reversed(images) if i.bit_depth and not i.is_float}
+    if len(depths) > 1:
+        first, second = (f"{name} has {depth} bits" for depth, name in [*depths.items()][:2])
+        raise InputError(f"{first}, but {second}: the images differ in bit depth")
     groups = [[image for image in images if image.is_float == flag] for flag in (False, True)]
     if not all(groups):
         return

@@ -23,7 +23,7 @@ from orbital_rebalancer.datasets.source_image import (
 )
 
 if TYPE_CHECKING:
-    from tifffile import TiffFile, TiffPageSeries
+    from tifffile import TiffFile, TiffPage, TiffPageSeries
 
 _TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 _JPEG_2000_CODESTREAM = b"\xff\x4f\xff\x51"
@@ -54,7 +54,10 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
         raise ValueError("not a regular file")
     image = decode_image(content)
     is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
-    if nodata_texts := set(_SIDECAR_NODATA.findall(read_file(".aux.xml") or b"")):
+    sidecar = read_file(".aux.xml") or b""
+    if items := re.findall(r"<(Scale|Offset)>([^<]+)<", sidecar.decode(errors="replace")):
+        image = image._replace(scaling=_describe_scaling(items))
+    if nodata_texts := set(_SIDECAR_NODATA.findall(sidecar)):
         if len(nodata_texts) > 1:
             raise ValueError("its .aux.xml file has several no-data values; expected one")
         is_missing = is_missing | _match_nodata(image.pixels, nodata_texts.pop().decode())
@@ -100,20 +103,21 @@ def _read_samples(image: Image.Image, content: bytes) -> SourceImage:
         return _decode_16_bit_png(content)
     if (header := _NETPBM_HEADER.match(content)) and int(header[2]) > 255:
         shape = image.height, image.width, len(image.getbands())
-        return _decode_16_bit_netpbm(content[header.end() :], header[1] in b"23", shape)
+        decoded = _decode_16_bit_netpbm(content[header.end() :], header[1] in b"23", shape)
+        return decoded._replace(bit_depth=int(header[2]).bit_length())
     if image.mode.startswith(("I", "F")):
         return SourceImage(np.atleast_3d(np.asarray(image)))
     mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
     if not image.has_transparency_data:
-        return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))))
-    return SourceImage(np.asarray(image.convert(mode + "A")), has_alpha=True)
+        return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))), bit_depth=8)
+    return SourceImage(np.asarray(image.convert(mode + "A")), has_alpha=True, bit_depth=8)
 
 
 def _decode_16_bit_png(content: bytes) -> SourceImage:
     import imagecodecs
 
     pixels = np.atleast_3d(imagecodecs.png_decode(content))
-    return SourceImage(pixels, has_alpha=pixels.shape[2] in (2, 4))
+    return SourceImage(pixels, has_alpha=pixels.shape[2] in (2, 4), bit_depth=16)
 
 
 def _decode_16_bit_netpbm(raster: bytes, is_text: bool, shape: tuple[int, int, int]) -> SourceImage:
@@ -133,7 +137,7 @@ def _decode_jpeg_2000(content: bytes) -> SourceImage:
     check_image_shape((bottom - top, right - left, band_count), content[start + 42] % 128 // 8 + 1)
     has_alpha = band_count in (2, 4) and b"cdef" in content[:start]
     pixels = np.atleast_3d(imagecodecs.jpeg2k_decode(content, planar=False))
-    return SourceImage(pixels, has_alpha)
+    return SourceImage(pixels, has_alpha, bit_depth=content[start + 42] % 128 + 1)
 
 
 def _decode_npy(content: bytes) -> SourceImage:
@@ -162,33 +166,58 @@ def _decode_tiff(content: bytes) -> SourceImage:
             raise ValueError(f"holds {len(images)} images that differ in size or sample type")
         check_byte_count(sum(series.nbytes for series in full_size))
         page = images[0].keyframe
+        _require_complete_pages(full_size, len(content))
         is_jpeg = page.photometric == PHOTOMETRIC.YCBCR and page.compression == COMPRESSION.JPEG
         if page.photometric > PHOTOMETRIC.PALETTE and not is_jpeg:  # CMYK, YCbCr or L*a*b*
             return _decode_with_pillow(content)
         if page.compression == COMPRESSION.LERC:
             _refuse_lerc_masks(tiff)
+        photometric, bit_depth = page.photometric, page.bitspersample
+        has_alpha = {EXTRASAMPLE.ASSOCALPHA, EXTRASAMPLE.UNASSALPHA} & set(page.extrasamples[-1:])
+        for series in images:
+            _disable_jpeg_color_conversion(series.keyframe)
         pixels = np.dstack([_read_tiff_series(series) for series in images])
         check_image_shape(pixels.shape, pixels.itemsize)
         is_missing = _match_nodata(pixels, page.tags.valueof("GDAL_NODATA"))
         for series in full_size:
             if series.keyframe.is_mask:
                 is_missing |= _read_tiff_series(series) == 0
-        if page.photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
+        if photometric == PHOTOMETRIC.MINISWHITE and pixels.dtype.kind in "bu":
+            pixels[..., 0] ^= pixels.dtype.type(2**bit_depth - 1)
+        if photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
             colors = page.colormap.T >> (8 if page.colormap.max() > 255 else 0)
             expanded = colors.astype(np.uint8).take(pixels[..., 0], axis=0)
             pixels = np.dstack((expanded, pixels[..., 1:])) if page.extrasamples else expanded
-            is_missing = is_missing[..., :1]
+            is_missing, bit_depth = is_missing[..., :1], 8
         elif pixels.dtype == bool:
-            pixels = pixels * np.uint8(255)
-        has_alpha = {EXTRASAMPLE.ASSOCALPHA, EXTRASAMPLE.UNASSALPHA} & set(page.extrasamples[-1:])
-        scaling = _describe_scaling(page.tags.valueof("GDAL_METADATA") or "")
+            pixels, bit_depth = pixels * np.uint8(255), 8
+        metadata = page.tags.valueof("GDAL_METADATA") or ""
+        scaling = _describe_scaling(re.findall(r'role="(scale|offset)"[^>]*>([^<]+)<', metadata))
         orientation = page.tags.valueof("Orientation", 1)
-        return SourceImage(pixels, bool(has_alpha), is_missing, scaling, orientation)
+        return SourceImage(pixels, bool(has_alpha), is_missing, scaling, orientation, bit_depth)
 
 
-def _describe_scaling(gdal_metadata: str) -> str:
-    items = re.findall(r'role="(scale|offset)"[^>]*>([^<]+)<', gdal_metadata)
-    texts = {f"{role} {float(value):g}" for role, value in items}
+def _require_complete_pages(all_series: "list[TiffPageSeries]", file_bytes: int) -> None:
+    """The JPEG decoder would pad a truncated segment."""
+    for page in filter(None, (page for series in all_series for page in series.pages)):
+        end = max(map(sum, zip(page.dataoffsets, page.databytecounts, strict=False)), default=0)
+        if end > file_bytes:
+            raise ValueError(f"truncated: its pixels end at byte {end:,} of {file_bytes:,}")
+
+
+def _disable_jpeg_color_conversion(page: "TiffPage") -> None:
+    """tifffile takes three plain bands for YCbCr, and asks for RGB from each separate plane."""
+    from tifffile import COMPRESSION, PHOTOMETRIC, PLANARCONFIG
+
+    if page.compression == COMPRESSION.JPEG and page.photometric <= PHOTOMETRIC.RGB:
+        if page.planarconfig == PLANARCONFIG.SEPARATE:
+            page.photometric = PHOTOMETRIC.MINISBLACK
+        elif page.samplesperpixel == 3:
+            page.photometric, page.extrasamples = PHOTOMETRIC.RGB, ()
+
+
+def _describe_scaling(items: list[tuple[str, str]]) -> str:
+    texts = {f"{role.lower()} {float(value):g}" for role, value in items}
     return ", ".join(sorted(texts - {"scale 1", "offset 0"}))
 
 

@@ -40,6 +40,7 @@ class LoadedImage(NamedTuple):
     """The share of the source's samples that held no data."""
     is_float: bool
     scaling: str
+    bit_depth: int | None
 
 
 def get_image_size(tile_size: int) -> int:
@@ -108,7 +109,12 @@ def load_images(
             return f"{reader.name}: {error}"
         missing_share = 0.0 if is_missing is None else float(is_missing.mean())
         return LoadedImage(
-            reader.name, resized, missing_share, pixels.dtype.kind == "f", image.scaling
+            reader.name,
+            resized,
+            missing_share,
+            pixels.dtype.kind == "f",
+            image.scaling,
+            image.bit_depth,
         )
 
     results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)

@@ -1,5 +1,6 @@
 """Finds each image's class in a directory tree that may have wrapper and split directories."""
 
+import itertools
 import re
 import unicodedata
 from collections import Counter, defaultdict
@@ -14,6 +15,8 @@ _SPLIT_WORD = re.compile(
     r"|unlabell?ed|fold|split|part|batch)(set|data|dataset|images)?"
 )
 _CONTENT_NAMES = {"image", "img", "mask", "label", "annotation"}
+_MASK_NAMES = {"mask", "masks", "label", "labels", "annotation", "annotations"}
+_UNLABELLED_NAME = re.compile(r"unlabell?ed|pred", re.I)
 _HELD_OUT_NAME = re.compile(
     r"(val(id(ation)?)?|test(ing)?|holdout|pred|unlabell?ed)(set|data|images)?"
 )
@@ -156,14 +159,73 @@ def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
         cause = f"{copies[0]} has subdirectories that are named like the classes beside it"
     elif splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
         cause = f"{splits[0]} may be a split or a class"
+    elif parent := _find_parent_of_classes(subtrees):
+        cause = f"{parent} may be a class, or hold the classes"
+    elif masked := [name for name in names if _MASK_NAMES & descendant_keys[name]]:
+        cause = f"{masked[0]} has a subdirectory of masks or labels, which may not be images"
     else:
         return
     raise ValueError(f"ambiguous: {cause}. Lay the images out as CLASS/IMAGE, or {_DEPTH_ADVICE}")
 
 
+def _find_parent_of_classes(subtrees: dict[str, _Tree]) -> str | None:
+    """Return a directory with several named subdirectories, if its siblings are unlike it.
+
+    That holds if it has splits, if a sibling has no subdirectory, or if one shares a subdirectory.
+    """
+    keys: dict[str, set[str]] = {}
+    for name, subtree in subtrees.items():
+        named_paths = {
+            tuple(_fold_class_name(part) for part in path if _may_be_class(part))
+            for path in set(subtree.values())
+        } - {()}
+        if len(named_paths) > 1:
+            keys[name] = {path[-1] for path in named_paths}
+    key_counts = Counter(key for names in keys.values() for key in names)
+    has_flat_sibling = any(not any(subtree.values()) for subtree in subtrees.values())
+    for name in sorted(keys):
+        has_splits = any(
+            _is_split_name(part) for path in set(subtrees[name].values()) for part in path[:-1]
+        )
+        if has_flat_sibling or has_splits or max(map(key_counts.__getitem__, keys[name])) > 1:
+            return name
+    return None
+
+
+def _may_be_class(name: str) -> bool:
+    is_acquisition = _ACQUISITION_NAME.fullmatch(name.lower())
+    return not (is_acquisition or _is_split_name(name) or _is_content_name(name))
+
+
+def _check_split_classes(splits: dict[str, _Tree], labels: dict[str, dict[str, str]]) -> None:
+    """Raise ValueError if a split's classes may be the subdirectories of a class, or scenes."""
+    classes = {split: set(map(_fold_class_name, labels[split].values())) for split in splits}
+    wrappers: dict[str, set[str]] = {split: set() for split in splits}
+    for split, each in labels.items():
+        for path, label in {(splits[split][image], name) for image, name in each.items()}:
+            above = itertools.takewhile(_fold_class_name(label).__ne__, map(_fold_class_name, path))
+            wrappers[split] |= {
+                key for key, part in zip(above, path, strict=False) if _may_be_class(part)
+            }
+    for split, other in itertools.permutations(splits, 2):
+        if not classes[split].isdisjoint(classes[other]) and wrappers[split] == wrappers[other]:
+            continue
+        has_class_wrapper = wrappers[split] & (classes[other] - classes[split]) or (
+            wrappers[split] and wrappers[other] and wrappers[split].isdisjoint(wrappers[other])
+        )
+        has_scenes = _UNLABELLED_NAME.search(split) or not any(map(_may_be_class, classes[split]))
+        has_own_classes = len(classes[split]) > 1 and classes[split].isdisjoint(classes[other])
+        if has_class_wrapper or (has_scenes and has_own_classes and len(classes[other]) > 1):
+            raise ValueError(
+                f"ambiguous: {split} and {other} may have their classes at different levels, or "
+                f"none. Lay the images out as SPLIT/CLASS/IMAGE, or {_DEPTH_ADVICE}"
+            )
+
+
 def _merge_splits(splits: dict[str, _Tree], remarks: list[str]) -> dict[str, str]:
     """Label each split. A split with one directory, such as val/images, defines no class."""
     labels = {split: _label_tree(subtree, remarks) for split, subtree in splits.items()}
+    _check_split_classes(splits, labels)
     class_sets = [set(split_labels.values()) for split_labels in labels.values()]
     keys = {name: _fold_class_name(name) for names in class_sets for name in names}
     if any(len({keys[name] for name in names}) < len(names) for names in class_sets):

@@ -34,6 +34,8 @@ class SourceImage(NamedTuple):
     """The scales and offsets that GDAL declares, which are not applied."""
     orientation: int = 1
     """The value of the EXIF or TIFF tag Orientation. With 1, pixels is upright."""
+    bit_depth: int | None = None
+    """The bits of an integer sample, if the file states them."""
 
 
 def apply_orientation(image: SourceImage) -> SourceImage:
@@ -99,7 +101,7 @@ def select_bands(
     pixels, masks = image.pixels, [image.is_missing]
     if image.has_alpha and (bands is None or max(bands) != pixels.shape[2] - 1):
         pixels, opacity = pixels[..., :-1], pixels[..., -1:]
-        is_transparent = opacity != opacity.max()
+        is_transparent = (opacity != opacity.max()) | (opacity == 0)
         masks.append(None if opacity[is_transparent].any() else is_transparent)
     selection: slice | list[int] = slice(pixels.shape[2])
     if bands is not None:
@@ -117,14 +119,12 @@ def select_bands(
 
 
 def _find_fill_values(pixels: Pixels) -> BoolArray:
-    """Find NaN, huge values, and a FILL_VALUES member far below all other samples."""
+    """Find NaN, huge values, and FILL_VALUES members far below the other samples of their band."""
     is_missing = np.zeros(pixels.shape, bool)
     if pixels.dtype.kind == "f":
         is_missing = ~(np.abs(pixels) < np.float32(MAX_MAGNITUDE))
-    if pixels.dtype.kind in "if":
-        minimum = float(pixels.min(where=~is_missing, initial=0))
-        if minimum in FILL_VALUES and np.all(
-            pixels[~is_missing & (pixels < minimum / 2)] == minimum
-        ):
-            is_missing |= pixels == minimum
+    if pixels.dtype.kind in "if" and pixels.min(where=~is_missing, initial=0) <= max(FILL_VALUES):
+        is_fill = np.isin(pixels, FILL_VALUES)
+        minima = pixels.min(axis=(0, 1), where=~(is_missing | is_fill), initial=0)
+        is_missing |= is_fill & (pixels / 2 <= minima)
     return is_missing

@@ -27,6 +27,7 @@ from orbital_rebalancer.datasets.source_image import (
 MAX_UNPACKED_ZIP_BYTES = 64 * 10**9
 MAX_UNPACKED_NPZ_BYTES = 8 * 10**9
 MAX_FILE_COUNT = 2_000_000
+_UNIX_SYSTEM, _UTF8_FLAG = 3, 1 << 11
 IMAGE_SUFFIXES = (
     ".jpg", ".jpeg", ".png", ".tif", ".tiff", ".bmp", ".gif", ".webp", ".ppm", ".pgm", ".jp2",
     ".j2k", ".jfif", ".pnm", ".gtiff", ".geotiff",
@@ -94,8 +95,7 @@ def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]
         yield _list_npz(source)
     else:
         with _open_zip(source, MAX_UNPACKED_ZIP_BYTES) as archive:
-            # Windows archivers may separate names with backslashes.
-            members = {info.filename.replace("\\", "/"): info for info in archive.infolist()}
+            members = {_get_member_name(info): info for info in archive.infolist()}
             names = [
                 name for name in members if not any(map(_is_hidden, PurePosixPath(name).parts))
             ]
@@ -117,6 +117,14 @@ def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]
                 return decode_with_sidecars(partial(read_member, name))
 
             yield _label_entries(source, sorted(names), class_depth, decode_member)
+
+
+def _get_member_name(info: zipfile.ZipInfo) -> str:
+    """A Unix archiver stores the name's own bytes, and a Windows one may use backslashes."""
+    name = info.filename
+    if info.create_system == _UNIX_SYSTEM and not info.flag_bits & _UTF8_FLAG:
+        name = os.fsdecode(info.orig_filename.encode("cp437"))
+    return name.replace("\\", "/")
 
 
 def _open_zip(source: Path, max_unpacked_bytes: int) -> zipfile.ZipFile:
@@ -163,18 +171,54 @@ def _label_entries(
     return ImageListing(readers, list(labels.values()), notices)
 
 
-def read_npz(source: Path, required_keys: Sequence[str]) -> dict[str, Pixels]:
-    """Read the arrays of an NPZ file without unpickling."""
-    _open_zip(source, MAX_UNPACKED_NPZ_BYTES).close()
+def read_npz(
+    source: Path,
+    required_keys: Sequence[str],
+    optional_keys: Sequence[str] = (),
+    check_header: Callable[[str, tuple[int, ...], int], None] | None = None,
+) -> dict[str, Pixels]:
+    """Read these arrays of an NPZ file without unpickling.
+
+    check_header gets each one's key, shape and item size before any is loaded.
+    """
     try:
-        with np.load(source, allow_pickle=False) as archive:
-            arrays = {key: np.asarray(archive[key]) for key in archive.files}
+        with _open_zip(source, MAX_UNPACKED_NPZ_BYTES) as archive:
+            names = {name.removesuffix(".npy"): name for name in archive.namelist()}
+            for key in required_keys:
+                if key not in names:
+                    raise ValueError(f"no array {key!r}; it has {', '.join(names) or 'none'}")
+            keys = [key for key in (*required_keys, *optional_keys) if key in names]
+            for key in keys:
+                with archive.open(names[key]) as file:
+                    is_version_1 = np.lib.format.read_magic(file) == (1, 0)
+                    shape, _, dtype = (
+                        np.lib.format.read_array_header_1_0(file)
+                        if is_version_1
+                        else np.lib.format.read_array_header_2_0(file)
+                    )
+                if check_header is not None:
+                    check_header(key, shape, dtype.itemsize)
+        with np.load(source, allow_pickle=False) as arrays:
+            return {key: np.asarray(arrays[key]) for key in keys}
+    except InputError:
+        raise
     except (OSError, ValueError, EOFError, MemoryError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{source}: {error}") from error
-    for key in required_keys:
-        if key not in arrays:
-            raise InputError(f"{source}: no array {key!r}; it has {', '.join(arrays) or 'none'}")
-    return arrays
+
+
+def _check_npz_images(source: Path, key: str, shape: tuple[int, ...], item_bytes: int) -> None:
+    if key != "images":
+        return
+    if len(shape) not in (3, 4):
+        raise InputError(f"{source}: images has shape {shape}; expected (image, row, column, band)")
+    _check_file_count(source, shape[0])
+    image_shape = (*shape[1:], 1)[:3]
+    if len(shape) == 4 and find_band_axis(image_shape, default=2) == 0:
+        image_shape = (*image_shape[1:], image_shape[0])
+    try:
+        check_image_shape(image_shape, item_bytes)
+    except ValueError as error:
+        raise InputError(f"{source}: images: {error}") from error
 
 
 def _convert_labels(labels: Pixels) -> Pixels:
@@ -192,12 +236,10 @@ def _convert_labels(labels: Pixels) -> Pixels:
 
 
 def _list_npz(source: Path) -> ImageListing:
-    arrays = read_npz(source, ("images", "labels"))
+    arrays = read_npz(
+        source, ("images", "labels"), ["class_names"], partial(_check_npz_images, source)
+    )
     images, labels = arrays["images"], _convert_labels(arrays["labels"])
-    if images.ndim not in (3, 4):
-        raise InputError(
-            f"{source}: images has shape {images.shape}; expected (image, row, column, band)"
-        )
     notices = []
     if images.ndim == 3:
         images = images[..., np.newaxis]
@@ -209,11 +251,6 @@ def _list_npz(source: Path) -> ImageListing:
             f"{source}: labels is {labels.dtype} with shape {labels.shape}; "
             f"expected {len(images)} integers or strings"
         )
-    _check_file_count(source, len(images))
-    try:
-        check_image_shape(images.shape[1:], images.itemsize)
-    except ValueError as error:
-        raise InputError(f"{source}: images: {error}") from error
     if "class_names" in arrays and labels.dtype.kind in "iu":
         class_names = _convert_labels(arrays["class_names"].ravel()).astype(str)
         if len(invalid := np.flatnonzero((labels < 0) | (labels >= len(class_names)))):

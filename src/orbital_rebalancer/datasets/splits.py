@@ -8,11 +8,14 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels
+from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE
 
 VALIDATION_SHARE = 0.1
 TEST_SHARE = 0.2
+_BATCH_IMAGE_COUNT = 4000
 
 
 class Split(NamedTuple):
@@ -24,12 +27,33 @@ class Split(NamedTuple):
     notices: tuple[str, ...]
 
 
-def split_images(images: Pixels, labels: IntArray, class_names: Sequence[str], seed: int) -> Split:
+def hash_images(images: Pixels, seed: int) -> list[int]:
+    return [xxh3_64_intdigest(image.tobytes(), seed) for image in images]
+
+
+def hash_sources(
+    readers: Sequence[ImageReader], bands: Sequence[int] | None, seed: int
+) -> list[int]:
+    """Return the hashes that the images have with the default tile size and bands."""
+    rows = []
+    for first in range(0, len(readers), _BATCH_IMAGE_COUNT):
+        batch = readers[first : first + _BATCH_IMAGE_COUNT]
+        for _, pixels, *_ in load_images(batch, get_image_size(SPLIT_TILE_SIZE), bands):
+            band_count = pixels.shape[2]
+            forms = pixels, pixels.repeat(3 if band_count == 1 else 1, axis=2)
+            rows.append((band_count, [xxh3_64_intdigest(form.tobytes(), seed) for form in forms]))
+    has_rgb = any(band_count == 3 for band_count, _ in rows)  # Then grayscale becomes RGB.
+    return [hashes[has_rgb] for _, hashes in rows]
+
+
+def split_images(
+    image_hashes: Sequence[int], labels: IntArray, class_names: Sequence[str]
+) -> Split:
     """Split each class in the order of a seeded hash of the pixels.
 
     The result does not depend on file names or order. Identical images share a hash and so a split.
     """
-    hashes = np.array([xxh3_64_intdigest(image.data, seed) for image in images], np.uint64)
+    hashes = np.array(image_hashes, np.uint64)
     order = np.lexsort((hashes, labels))
     # An image that occurs under several labels takes the split drawn in the first of them.
     _, first_indices, groups = np.unique(hashes[order], return_index=True, return_inverse=True)
@@ -52,7 +76,7 @@ def split_images(images: Pixels, labels: IntArray, class_names: Sequence[str], s
         else:
             is_test[members[-test_count:]] = True
     notices = []
-    if duplicate_count := len(images) - len(first_indices):
+    if duplicate_count := len(hashes) - len(first_indices):
         notices.append(f"data.source: {duplicate_count} duplicates share their original's split")
     if small_names:
         notices.append(

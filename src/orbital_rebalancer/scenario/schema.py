@@ -8,6 +8,8 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 from msgspec import Meta, Struct, field
 
+SPLIT_TILE_SIZE = 16
+"""The pixels at this tile size decide an image's split."""
 MAX_SATELLITE_COUNT = 100_000
 ONE_GRADIENT_ALGORITHMS = ("kfac", "shampoo", "soap")
 """The built-in algorithms that take no local steps."""
@@ -198,6 +200,9 @@ class DataSettings(Section, frozen=True):
         describe_key("Level of the class directories in `source`, from 1. If unset: inferred."),
     ] = None
     split_seed: Annotated[Seed, describe_key("Seed of the train, validation and test split.")] = 0
+    split_by_tile: Annotated[
+        bool, describe_key("Draw another split for each `tile_size` and `bands`, as 0.3.0 did.")
+    ] = False
     landcover: Annotated[
         str | None, describe_file("Land-cover grid (NPZ) for skew `ground_track`.")
     ] = None

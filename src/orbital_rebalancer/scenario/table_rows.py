@@ -44,6 +44,7 @@ class Rows(NamedTuple):
 def find_header(path: Path, text: str, required_columns: Sequence[str]) -> Header:
     """Return the first line that has required_columns, or name the columns that it lacks."""
     fewest_missing = list(required_columns)
+    header: Header | None = None
     fallbacks = []
     previous_counts = dict.fromkeys(DELIMITERS, 0)
     lines = text[: 2**22].split("\n", MAX_TITLE_LINE_COUNT + 1)[: MAX_TITLE_LINE_COUNT + 1]
@@ -61,14 +62,22 @@ def find_header(path: Path, text: str, required_columns: Sequence[str]) -> Heade
         missing = [c for c in required_columns if not any(names_column(n, c) for n in names)]
         fewest_missing = min(fewest_missing, missing, key=len)
         name_count = len(set(map(normalize_name, names)) - {""})
+        if header is not None:  # It is a title if the next line is a wider header.
+            if number == header.line_number or delimiter != header.delimiter or not any(names):
+                continue
+            if missing or is_comment or name_count <= len(set(header.names) - {""}):
+                return header
         if not missing and name_count > 1 and not is_comment:
-            return Header(number, delimiter, names)
+            header = Header(number, delimiter, names)
+            continue
         if not missing:  # A comment or a title, unless no better line follows.
             fallbacks.append((name_count, Header(number, delimiter, names)))
         elif missing == ["satellite"] and not names[0] and name_count > previous_counts[delimiter]:
             # A pivot table, whose row names have no header.
             fallbacks.append((name_count + 1, Header(number, delimiter, missing + names[1:])))
         previous_counts[delimiter] = 0 if is_comment else name_count
+    if header is not None:
+        return header
     if fallbacks:
         return max(fallbacks, key=lambda fallback: fallback[0])[1]
     raise InputError(
