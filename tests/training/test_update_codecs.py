@@ -44,7 +44,7 @@ def encode_updates(codec, updates, sample_counts, ranges, seed):
 def test_fixed_point_update_has_the_documented_values():
     change = draw_updates([1.0])[0].change
     packed = FixedPointCodec(LAYOUT, {}).encode(Update(change, {}, 1.5), 7, None, None)
-    expected = [7 * round(float(value) * 2**24) for value in change]
+    expected = [7 * round(float(value) * 2**24) for value in change[SENT]]
     assert packed.exact.tolist() == [*expected, 7, 7 * 1.5 * 2**24]
 
 

@@ -59,6 +59,7 @@ from orbital_rebalancer.runtime.cluster import bind_host, query_log_state, run_h
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.paths import encode_path
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
@@ -114,6 +115,8 @@ def launch_host(
     """Start or continue one host's part of a run. Only host 0 returns the full summary."""
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
     description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
+    if is_import_path(inputs.scenario.training.model):
+        description.input_hashes["training.model"] = inputs.trainer.model.loaded_weights_hash
     profile = read_profile(directory) if directory.profile.exists() else inputs.profile
     job = build_job(inputs, compute_job_id(description), profile)
     location = encode_path(os.path.abspath(run_directory))

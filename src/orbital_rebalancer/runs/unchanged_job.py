@@ -47,7 +47,11 @@ def _list_changes(
             yield f"{key} was {settings[key]!r} and is {value!r}"
     paths = get_input_paths(job.scenario)
     for key, content_hash in current.input_hashes.items():
-        if stored.input_hashes.get(key, content_hash) != content_hash:
+        if stored.input_hashes.get(key, content_hash) == content_hash:
+            continue
+        if key == "training.model":
+            yield f"the weights that {job.scenario.training.model} ({key}) loads have changed"
+        else:
             yield f"the content of {paths.get(key, 'synthetic')} ({key}) has changed"
     for name, path in find_user_code(job.scenario).module_paths.items():
         if (

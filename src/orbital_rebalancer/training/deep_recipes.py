@@ -97,9 +97,7 @@ def _build_very_deep_settings(layout: ParameterLayout) -> dict[str, Any]:
     }
 
 
-def list_deep_settings(
-    scenario: Scenario, layout: ParameterLayout, has_slow_uplink: bool
-) -> dict[str, dict[str, Any]]:
+def list_deep_settings(layout: ParameterLayout, has_slow_uplink: bool) -> dict[str, dict[str, Any]]:
     """Return each candidate algorithm, with the settings that replace its defaults."""
     candidates: dict[str, dict[str, Any]] = {"shampoo": {}}
     # K-FAC's factors narrow the broadcast to a third, and make an update five times as large.
@@ -110,10 +108,13 @@ def list_deep_settings(
         candidates = {"shampoo": FINE_TUNING_SETTINGS if is_very_deep(layout) else {}}
     elif is_very_deep(layout):
         candidates["shampoo"] = _build_very_deep_settings(layout)
+    return candidates
+
+
+def should_freeze_statistics(scenario: Scenario, layout: ParameterLayout) -> bool:
+    """Return whether BatchNorm trains with its running statistics. Only "auto" chooses that."""
     # The statistics of a batch with few classes differ from the fleet's, and training stalls.
     is_skewed = scenario.data.skew != "iid" or scenario.data.label_counts is not None
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
-    is_frozen = layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)
-    return {
-        name: {**values, "freezes_statistics": is_frozen} for name, values in candidates.items()
-    }
+    is_chosen = scenario.training.algorithm == "auto"
+    return is_chosen and layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)

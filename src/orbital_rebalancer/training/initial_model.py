@@ -12,7 +12,7 @@ from orbital_rebalancer.base.arrays import Float32Array, FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.export import read_metadata
-from orbital_rebalancer.training.model import Model, Tensors
+from orbital_rebalancer.training.model import ClassTensor, Model, Tensors
 from orbital_rebalancer.training.network import Network
 
 if TYPE_CHECKING:
@@ -34,15 +34,23 @@ def load_initial_model(
     try:
         tensors, metadata = _read_tensors(model, path), read_metadata(path)
         stored_names = metadata.spec.class_names if metadata else None
-        for name in _list_classifier_tensors(model):
-            if name in expected:
-                tensors[name] = _match_classes(
-                    tensors.get(name), stored_names, expected[name], class_names
-                )
+        is_reordered = stored_names is not None and tuple(stored_names) != tuple(class_names)
+        class_tensors, is_complete = _find_class_tensors(model)
+        if is_reordered and not is_complete:
+            raise InputError(
+                f"training.initial_model: {path} has the classes {', '.join(stored_names or ())}, "
+                f"and the data has {', '.join(class_names)}. They cannot be matched by name, "
+                "because the last layer of training.model has no separate row for each class. "
+                "Load the other layers in the factory instead."
+            )
+        for class_tensor in class_tensors:
+            tensors |= _match_tensor(class_tensor, tensors, stored_names, expected, class_names)
         _import_tensors(model, tensors, expected)
         for name, tensor in model.export_tensors().items():
             if np.isfinite(tensor).sum() < np.isfinite(expected[name]).sum():
                 raise ValueError(f"tensor {name!r} is not finite")
+    except InputError:
+        raise
     except (OSError, RuntimeError, TypeError, ValueError, SafetensorError) as error:
         raise InputError(
             f"training.initial_model: {path} is not a safetensors file of training.model: {error}."
@@ -60,18 +68,46 @@ def _read_tensors(model: Model, path: Path) -> Tensors:
     return convert_state(load_file(path))
 
 
-def _list_classifier_tensors(model: Model) -> list[str]:
-    """Return the names of the last layer's weight and bias, if it has one output per class."""
-    return [
-        f"{matrix.name}.{attribute}"
+def _find_class_tensors(model: Model) -> tuple[list[ClassTensor], bool]:
+    """Return the tensors with a slice for each class, and whether they are all of those."""
+    last_layer = [
+        ClassTensor((f"{matrix.name}.{attribute}",), 0)
         for matrix in model.layout.matrices[-1:]
         if matrix.output_count == model.layout.class_count
         for attribute in ("weight", "bias")
     ]
+    if isinstance(model, Network):
+        return last_layer, True
+    class_tensors, is_complete = cast("TorchModel", model).find_class_tensors()
+    if not is_complete:
+        names = {name for tensor in class_tensors for name in tensor.names}
+        class_tensors += [tensor for tensor in last_layer if tensor.names[0] not in names]
+    return class_tensors, is_complete
+
+
+def _match_tensor(
+    class_tensor: ClassTensor,
+    tensors: Tensors,
+    stored_names: Sequence[str] | None,
+    expected: Tensors,
+    class_names: Sequence[str],
+) -> Tensors:
+    """Return the result of _match_classes under each of the tensor's exported names."""
+    names, axis = [name for name in class_tensor.names if name in expected], class_tensor.axis
+    if not names:
+        return {}
+    initial = expected[names[0]]
+    stored = next((tensors[name] for name in names if name in tensors), None)
+    if stored is None or stored.ndim != initial.ndim:
+        return dict.fromkeys(names, initial if stored is None else stored)
+    rows = _match_classes(
+        stored.swapaxes(0, axis), stored_names, initial.swapaxes(0, axis), class_names
+    )
+    return dict.fromkeys(names, rows.swapaxes(0, axis))
 
 
 def _match_classes(
-    stored: Float32Array | None,
+    stored: Float32Array,
     stored_names: Sequence[str] | None,
     initial: Float32Array,
     class_names: Sequence[str],
@@ -80,9 +116,7 @@ def _match_classes(
 
     Without stored_names, equally many rows are taken to be the same classes.
     """
-    if stored is None:
-        return initial
-    if stored.ndim != initial.ndim or stored.shape[1:] != initial.shape[1:]:
+    if stored.shape[1:] != initial.shape[1:]:
         return stored
     if stored_names is None:
         return stored if len(stored) == len(initial) else initial

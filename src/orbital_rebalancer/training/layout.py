@@ -113,6 +113,8 @@ class ParameterLayout:
     is_pretrained: bool = False
     forward_share: float = 1 / 3
     """The forward pass's share of sample_flops."""
+    loaded_names: tuple[str, ...] = ()
+    """The matrices that the factory does not draw from the seed. Whitening keeps them."""
 
     @property
     def forward_flops(self) -> float:

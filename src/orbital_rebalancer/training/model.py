@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
-from typing import Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
@@ -22,6 +22,14 @@ EVALUATION_CHUNK_SIZE = 64
 """Splitting the tiles of compute_logits at a multiple of this changes no bit of the result."""
 
 
+class ClassTensor(NamedTuple):
+    """An exported tensor that has one slice for each class."""
+
+    names: tuple[str, ...]
+    """Several if the tensor is tied."""
+    axis: int
+
+
 class Model(Protocol):
     """A classifier of tiles. It works in place on its own buffers, so it is not thread-safe."""
 
@@ -31,6 +39,8 @@ class Model(Protocol):
     layout: ParameterLayout
     frozen_weights: tuple[Float32Array, ...]
     """The job's values of layout.frozen. The satellites of a host share this one copy."""
+    loaded_weights_hash: str
+    """Of the tensors that the factory does not draw from the seed."""
     loss: float
     """The loss of the last compute_gradient."""
     errors: Float32Array

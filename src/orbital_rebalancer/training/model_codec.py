@@ -22,6 +22,11 @@ from orbital_rebalancer.training.packing import (
 STEP_SIZES = np.exp2(np.arange(256, dtype=np.float32) / 6 - 32)
 """The step size that each one-byte code stands for."""
 
+MIN_GRID_BITS = 6
+"""Narrower broadcasts use ShapedCodec."""
+MAX_WEIGHT = float(STEP_SIZES[-1]) * (2**MIN_GRID_BITS - 1) / 2
+"""The largest magnitude that the grid of every broadcast and checkpoint covers."""
+
 FIRST_LAYER_EXTRA_BITS = 5
 """Pixels are strongly correlated, so the first layer's rounding changes the logits 10x more."""
 MAX_FIRST_LAYER_SHARE = 0.1
@@ -29,6 +34,12 @@ MAX_GRID_BITS = 16
 
 MatrixFactors: TypeAlias = Mapping[str, tuple[list[Float32Array], list[Float32Array]]]
 """The diagonal blocks of the input and output factors, by the matrix's name."""
+
+
+def fits_grid(layout: ParameterLayout, vector: Float32Array) -> bool:
+    """Return whether GridCodec can encode the flat vector without clipping a weight."""
+    weights = (vector[matrix.ranges[0]] for matrix in layout.matrices)
+    return all(max(values.max(), -values.min()) <= MAX_WEIGHT for values in weights)
 
 
 class ModelCodec(Protocol):

@@ -61,6 +61,8 @@ class Encoder(Protocol):
 class Network:
     """A built-in Model. The head's activations have one column per tile and a last row of ones."""
 
+    loaded_weights_hash = ""
+
     def __init__(self, encoder_type: type[Encoder], spec: TileSpec, batch_size: int) -> None:
         self._encoder_type, self.spec, self._batch_size = encoder_type, spec, batch_size
         self.layout = _build_layout(
@@ -76,6 +78,7 @@ class Network:
         self.loss = 0.0
         self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
+        self._evaluator: Network | None = None
         self._allocate_buffers(self._get_capacity(batch_size))
 
     def _get_capacity(self, batch_size: int) -> int:
@@ -122,9 +125,15 @@ class Network:
 
     def release_buffers(self) -> None:
         self._scratch.release()
+        self._evaluator = None
 
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
-        self._resize_buffers(self._batch_size)
+        if self._capacity != self._get_capacity(self._batch_size):
+            # Resizing would move parameters, and change the rounding of the round's later steps.
+            if self._evaluator is None:
+                self._evaluator = Network(self._encoder_type, self.spec, self._batch_size)
+            self._evaluator.parameters[:] = self.parameters
+            return self._evaluator.compute_logits(tiles)
         logits = np.empty((len(tiles), len(self._logits)), np.float32)
         for start in range(0, len(tiles), self._capacity):
             part = slice(start, start + self._capacity)

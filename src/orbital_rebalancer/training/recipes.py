@@ -11,9 +11,18 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.records.recipe import EXACT_BITS, FLOAT_BITS, Recipe
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
-from orbital_rebalancer.training.algorithms.registry import WHITENING_SETTINGS, load_algorithm
+from orbital_rebalancer.training.algorithms.registry import (
+    ALGORITHMS,
+    WHITENING_SETTINGS,
+    load_algorithm,
+)
 from orbital_rebalancer.training.class_balance import compute_class_weights
-from orbital_rebalancer.training.deep_recipes import DEEP_SETTINGS, is_deep, list_deep_settings
+from orbital_rebalancer.training.deep_recipes import (
+    DEEP_SETTINGS,
+    is_deep,
+    list_deep_settings,
+    should_freeze_statistics,
+)
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
@@ -88,27 +97,36 @@ def list_recipes(
     tuned = DEEP_SETTINGS if is_deep(layout) else NARROW_SETTINGS if is_narrow else {}
     named_algorithm = training.get_named_algorithm()
     if named_algorithm == "shampoo" and is_deep(layout):
-        candidates = {"shampoo": list_deep_settings(scenario, layout, is_narrow)["shampoo"]}
+        candidates = {"shampoo": list_deep_settings(layout, is_narrow)["shampoo"]}
     elif named_algorithm:
         candidates = {named_algorithm: tuned.get(named_algorithm, {})}
     elif training.learning_rate or training.gradient_clip or training.logit_adjustment:
         # These keys describe local SGD.
         candidates = {"fedavgm" if is_deep(layout) else "local_soap": {}}
     elif is_deep(layout):
-        candidates = list_deep_settings(scenario, layout, is_narrow)
+        candidates = list_deep_settings(layout, is_narrow)
     else:
         candidates = {name: tuned.get(name, {}) for name in AUTO_ALGORITHMS}
     common: dict[str, Any] = {"has_recovery": not named_algorithm}
     # Without flips and rotations, a model memorizes the tiles that it replays.
     common |= {"replay_share": 0.0} if scenario.data.has_orientation else {"augments": True}
+    if is_deep(layout):
+        common["freezes_statistics"] = should_freeze_statistics(scenario, layout)
     recipes = []
     for name, values in candidates.items():
         # A narrow broadcast needs factors from the satellites, which is what Shampoo saves.
-        bits = NARROW_BITS if is_narrow and name != "shampoo" else {}
-        recipes.append(build_recipe(name, training, common | bits | values))
+        declared = _get_user_defaults(name)
+        narrows = is_narrow and name != "shampoo" and "broadcast_bits" not in declared
+        bits = NARROW_BITS if narrows else {}
+        recipes.append(build_recipe(name, training, {**common, **bits, **values, **declared}))
     if label_counts is None or training.update_bits != "auto":
         return recipes
     return [widen_updates(recipe, training, label_counts) for recipe in recipes]
+
+
+def _get_user_defaults(algorithm: str) -> Mapping[str, Any]:
+    """Return the defaults of a user's algorithm, which only the scenario's keys replace."""
+    return {} if algorithm in ALGORITHMS else load_algorithm(algorithm).defaults
 
 
 def widen_updates(recipe: Recipe, training: TrainingSettings, label_counts: IntArray) -> Recipe:
@@ -116,6 +134,8 @@ def widen_updates(recipe: Recipe, training: TrainingSettings, label_counts: IntA
 
     A class has a large weight only if the sampler leaves it rare within a round.
     """
+    if "update_bits" in _get_user_defaults(recipe.algorithm):
+        return recipe
     totals = label_counts.sum(axis=0)
     if training.get_sampler(recipe.algorithm) == "pooled":
         fixed_count = training.samples_per_round

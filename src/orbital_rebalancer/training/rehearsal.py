@@ -23,11 +23,17 @@ from orbital_rebalancer.training.network import Network
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.recipes import list_recipes
 from orbital_rebalancer.training.round import apply_update, build_broadcast, compute_update
-from orbital_rebalancer.training.server_state import ServerState, initialize_state
+from orbital_rebalancer.training.server_state import (
+    ServerState,
+    get_published_parameters,
+    initialize_state,
+)
 from orbital_rebalancer.training.trainer import Trainer, build_trainer
 
 SAMPLE_COUNTS = (9, 1)
 """The samples of each satellite in the trial round."""
+USER_ALGORITHM_ROUND_COUNT = 3
+"""Whitening may take one round, and only the round after a step reads the server's state."""
 WARM_UP_COUNT = 5
 """Rounds for each recipe. CPython 3.11 specializes a function in its eighth call."""
 
@@ -115,8 +121,10 @@ def _run_round(
     trainer: Trainer, seed: int, recipe: Recipe, tiles: ByteArray, labels: IntArray
 ) -> Float32Array:
     layout, state = trainer.model.layout, initialize_state(trainer.initialize(seed))
-    update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
-    return apply_update(layout, state, recipe, update_sum).parameters
+    for _ in range(USER_ALGORITHM_ROUND_COUNT if is_import_path(recipe.algorithm) else 1):
+        update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
+        state = apply_update(layout, state, recipe, update_sum).state
+    return get_published_parameters(state)
 
 
 @contextmanager

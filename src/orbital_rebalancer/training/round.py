@@ -12,8 +12,8 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
-from orbital_rebalancer.base.errors import DivergenceError
-from orbital_rebalancer.records.recipe import Recipe
+from orbital_rebalancer.base.errors import DivergenceError, InputError
+from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors, ensure_factors
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
@@ -29,7 +29,13 @@ from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Model, Tensors
-from orbital_rebalancer.training.model_codec import GridCodec, ModelCodec
+from orbital_rebalancer.training.model_codec import (
+    MAX_WEIGHT,
+    MIN_GRID_BITS,
+    GridCodec,
+    ModelCodec,
+    fits_grid,
+)
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.recovery import get_backoff, supervise_round
 from orbital_rebalancer.training.schedule import compute_schedule
@@ -39,6 +45,7 @@ from orbital_rebalancer.training.server_state import (
     get_published_parameters,
     get_scalar,
     select_prefix,
+    select_task_state,
 )
 from orbital_rebalancer.training.server_step import BUFFER_UNIT, take_server_step
 from orbital_rebalancer.training.shaped_codec import UNFACTORED_BITS, ShapedCodec
@@ -56,6 +63,7 @@ from orbital_rebalancer.training.update_codec import (
     UpdateGrid,
     build_update_codec,
     compute_peak,
+    compute_statistic_limit,
     compute_weight_unit,
 )
 from orbital_rebalancer.training.whitening import (
@@ -63,8 +71,6 @@ from orbital_rebalancer.training.whitening import (
     needs_moments,
 )
 
-MIN_GRID_BITS = 6
-"""Narrower broadcasts use ShapedCodec."""
 MIN_NORMALIZED_SAMPLE_COUNT = 4
 """On a satellite with fewer samples, BatchNorm uses its running statistics."""
 
@@ -135,10 +141,6 @@ def build_broadcast(
 ) -> ByteArray:
     """Return the bytes that every participant needs. sample_counts[N, C] is the round's plan."""
     components = get_components(layout, recipe)
-    optimizer_state = select_prefix(state, recipe.algorithm)
-    parameters = state["parameters"]
-    if "last_step" in optimizer_state:
-        parameters = parameters + recipe.lookahead * optimizer_state["last_step"]
     schedule = compute_schedule(state, recipe, sample_counts.sum(axis=0))
     rate_factor = 1.0 if components.server.is_normalized else schedule.rate_factor
     class_mix = sample_counts.sum(axis=0) / max(sample_counts.sum(), 1)
@@ -152,14 +154,34 @@ def build_broadcast(
             _get_ranges(components.update_codec, state, recipe),
             int(get_scalar(state, "round_count")) % SEED_COUNT,
         ),
-        parameters=parameters,
-        server_vectors={
-            name: optimizer_state.get(name, np.zeros_like(parameters))
-            for name in components.server.broadcast_names
-        },
+        parameters=_compute_start_parameters(state, recipe),
+        server_vectors=_get_server_vectors(components.server, state),
     )
     factors = collect_factors(components.client, select_prefix(state, "factors"))
     return components.broadcast_codec.encode(broadcast, factors)
+
+
+def _compute_start_parameters(state: ServerState, recipe: Recipe) -> Float32Array:
+    last_step = state.get(f"{recipe.algorithm}/last_step")
+    parameters: Float32Array = state["parameters"]
+    if last_step is None:
+        return parameters
+    return np.asarray(parameters + recipe.lookahead * last_step, np.float32)
+
+
+def _get_server_vectors(server: ServerOptimizer, state: ServerState) -> Tensors:
+    """Return the vectors of server.broadcast_names as float32. One that is not set yet is 0."""
+    algorithm, shape = server.recipe.algorithm, (server.layout.size,)
+    task_state, vectors = select_task_state(select_prefix(state, algorithm)), {}
+    for name in server.broadcast_names:
+        vector = task_state[name] if name in task_state else np.zeros(shape, np.float32)
+        if vector.shape != shape:
+            raise InputError(
+                f"training.algorithm = {algorithm!r}: task.state[{name!r}] is in broadcast_names "
+                f"and has the shape {vector.shape}, expected {shape}."
+            )
+        vectors[name] = np.asarray(vector, np.float32)
+    return vectors
 
 
 def read_class_counts(layout: ParameterLayout, recipe: Recipe, broadcast: ByteArray) -> IntArray:
@@ -232,11 +254,21 @@ def train_on_broadcast(
     update = Update(change, task.statistics, task.loss_sum / len(labels))
     magnitude = compute_peak(change)
     is_finite = all(np.isfinite(value).all() for value in task.statistics.values())
-    if not (is_finite and math.isfinite(update.loss) and magnitude <= MAX_MAGNITUDE):
+    if is_finite and math.isfinite(update.loss) and magnitude <= MAX_MAGNITUDE:
+        failure = _describe_large_statistic(recipe, task.statistics, received.class_counts)
+        if failure and recipe.algorithm not in ALGORITHMS:
+            raise InputError(
+                f"training.algorithm = {recipe.algorithm!r}: {failure}. Scale it down."
+            )
+    else:
+        failure = (
+            f"the loss is {update.loss}, and a parameter changed by {magnitude} (the limit is "
+            f"{MAX_MAGNITUDE})"
+        )
+    if failure:
         if not recipe.has_recovery:
             raise DivergenceError(
-                f"local training diverged: the loss is {update.loss}, and a parameter changed by "
-                f"{magnitude} (the limit is {MAX_MAGNITUDE}); lower training.learning_rate or "
+                f"local training diverged: {failure}; lower training.learning_rate or "
                 "training.gradient_clip"
             )
         statistics = {name: np.zeros_like(value) for name, value in task.statistics.items()}
@@ -247,6 +279,18 @@ def train_on_broadcast(
         packed = append_tally(packed, tally._replace(input_moments=estimator.moments))
     client_state = add_prefix(task.state, recipe.algorithm)
     return ClientResult(packed, compute_checksum(packed), client_state, np.fmin(task.errors, 1))
+
+
+def _describe_large_statistic(recipe: Recipe, statistics: Tensors, class_counts: IntArray) -> str:
+    """Name a statistic that the update cannot hold, or return an empty string."""
+    limit = compute_statistic_limit(recipe.update_bits, int(class_counts.sum()))
+    for name, value in statistics.items() if math.isfinite(limit) else ():
+        if (peak := float(np.abs(value).max(initial=0))) > limit:
+            return (
+                f"the statistic {name!r} reaches {peak:g}, but update_bits = {recipe.update_bits} "
+                f"holds at most {limit:g} in this round"
+            )
+    return ""
 
 
 def count_exact_values(layout: ParameterLayout, recipe: Recipe) -> int:
@@ -272,18 +316,34 @@ def apply_update(
         )
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
-    is_finite = all(np.isfinite(tensor).all() for tensor in next_state.values())
+    failure = _describe_failed_step(components.server, recipe, next_state)
     is_recovery = False
     if recipe.has_recovery:
-        loss = mean.loss if is_finite and mean.loss < MAX_MAGNITUDE / 2 else math.inf
+        loss = mean.loss if not failure and mean.loss < MAX_MAGNITUDE / 2 else math.inf
         next_state, is_recovery = supervise_round(state, next_state, loss, tally)
-    elif not is_finite:
+    elif failure:
         raise DivergenceError(
-            f"the server step of {recipe.algorithm} is not finite; lower "
+            f"the server step of {recipe.algorithm} {failure}; lower "
             "training.server_learning_rate or training.learning_rate"
         )
     next_state["checksum_sum"] = state.get("checksum_sum", 0) + checksum  # for the checker
     return RoundResult(next_state, get_published_parameters(next_state), mean.loss, is_recovery)
+
+
+def _describe_failed_step(server: ServerOptimizer, recipe: Recipe, state: ServerState) -> str:
+    """Return why state cannot be broadcast and checkpointed, or an empty string."""
+    if not all(np.isfinite(tensor).all() for tensor in state.values()):
+        return "is not finite"
+    vectors = [("the model", state["parameters"])]
+    if recipe.lookahead:
+        vectors.append(("the model", _compute_start_parameters(state, recipe)))
+    if recipe.broadcast_bits != FLOAT_BITS:
+        for name, vector in _get_server_vectors(server, state).items():
+            vectors.append((f"the broadcast vector {name!r}", vector))
+    for subject, vector in vectors:
+        if not fits_grid(server.layout, vector):
+            return f"gives {subject} a weight beyond {MAX_WEIGHT:.0f}"
+    return ""
 
 
 def _get_ranges(codec: UpdateCodec, state: ServerState, recipe: Recipe) -> Float32Array:

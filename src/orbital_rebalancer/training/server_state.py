@@ -12,6 +12,9 @@ from numpy.typing import NDArray
 from orbital_rebalancer.base.arrays import Float32Array
 
 ServerState: TypeAlias = dict[str, NDArray[Any]]
+RESERVED_NAMES = ("step_count", "progress", "last_step", "ranges")
+"""Under an algorithm's prefix, these belong to the server's step and not to the ServerOptimizer."""
+ESCAPE_PREFIX = "escaped/"
 
 
 def initialize_state(parameters: Float32Array) -> ServerState:
@@ -36,6 +39,23 @@ def select_prefix(state: ServerState, prefix: str) -> ServerState:
     """Return the tensors named prefix/NAME, by NAME."""
     start = f"{prefix}/"
     return {name[len(start) :]: value for name, value in state.items() if name.startswith(start)}
+
+
+def escape_names(task_state: ServerState) -> ServerState:
+    """Rename the tensors of ServerTask.state so that none has one of RESERVED_NAMES."""
+    return {
+        ESCAPE_PREFIX * (name in RESERVED_NAMES or name.startswith(ESCAPE_PREFIX)) + name: value
+        for name, value in task_state.items()
+    }
+
+
+def select_task_state(optimizer_state: ServerState) -> ServerState:
+    """Return ServerTask.state from the tensors of an algorithm's prefix. It undoes escape_names."""
+    return {
+        name.removeprefix(ESCAPE_PREFIX): value
+        for name, value in optimizer_state.items()
+        if name not in RESERVED_NAMES
+    }
 
 
 def add_prefix(state: ServerState, prefix: str) -> ServerState:

@@ -9,12 +9,15 @@ from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.recovery import get_backoff
 from orbital_rebalancer.training.schedule import compute_schedule
 from orbital_rebalancer.training.server_state import (
+    RESERVED_NAMES,
     ServerState,
     add_prefix,
     build_scalars,
+    escape_names,
     get_published_parameters,
     get_scalar,
     select_prefix,
+    select_task_state,
 )
 from orbital_rebalancer.training.tally import Tally
 from orbital_rebalancer.training.update_codec import Update
@@ -67,7 +70,7 @@ def _apply_optimizer(
         parameters=previous,
         change=mean.change,
         statistics=mean.statistics,
-        state=optimizer_state,
+        state=select_task_state(optimizer_state),
         step_count=step_count,
         learning_rate=scheduled_rate if server.is_normalized else rate,
         loss=mean.loss,
@@ -81,7 +84,8 @@ def _apply_optimizer(
             np.subtract(proposed_step[span], shrinkage * previous[span], out=step[span])
     parameters += step
 
-    optimizer_state = task.state | build_scalars(step_count=step_count)
+    reserved = {name: value for name, value in optimizer_state.items() if name in RESERVED_NAMES}
+    optimizer_state = escape_names(task.state) | reserved | build_scalars(step_count=step_count)
     if recipe.lookahead:
         optimizer_state["last_step"] = step
     next_state: ServerState = {"parameters": parameters}

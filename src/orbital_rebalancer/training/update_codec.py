@@ -38,6 +38,8 @@ FIXED_POINT_SCALE = 2**24
 MAX_MAGNITUDE = 2**10
 MAX_SAMPLE_COUNT = 2**29 - 1
 """With these bounds no sum of updates overflows: 2^24 * 2^10 * (2^29 - 1) < 2^63."""
+MAX_STATISTIC_SUM = 2**37
+"""Bounds a statistic times the round's planned samples. Four times as many would still fit."""
 SCALAR_SCALE = 2**32
 """Fixed-point scale of the unquantized values beside a quantized update, whose weight is near 1."""
 SEED_COUNT = 2**24
@@ -92,22 +94,31 @@ class UpdateCodec(Protocol):
 
 
 class FixedPointCodec:
-    """rint(value * 2^24) * sample_count as int64, followed by sample_count and the loss."""
+    """rint(value * 2^24) * sample_count as int64, followed by sample_count and the loss.
+
+    Frozen weights are left out. The caller keeps the statistics within compute_statistic_limit.
+    """
 
     value_count = 0
     initial_ranges = np.empty(0, np.float32)
 
     def __init__(self, layout: ParameterLayout, statistic_shapes: TensorShapes) -> None:
-        self._size, self._statistic_shapes = layout.size, statistic_shapes
-        self.exact_count = layout.size + count_parameters(statistic_shapes) + 2
+        self._layout_size, self._statistic_shapes = layout.size, statistic_shapes
+        starts = [0, *(part.offset + part.size for part in layout.frozen)]
+        stops = [*(part.offset for part in layout.frozen), layout.size]
+        self._spans = list(map(slice, starts, stops))
+        self._size = sum(stops) - sum(starts)
+        self.exact_count = self._size + count_parameters(statistic_shapes) + 2
 
     def encode(
         self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
     ) -> PackedUpdate:
         statistics = [update.statistics[name].ravel() for name in self._statistic_shapes]
+        changes = [update.change[span] for span in self._spans]
         tail = [1 / FIXED_POINT_SCALE, update.loss]
-        values = np.concatenate([update.change, *statistics, tail], dtype=np.float32)
-        values.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE, out=values)
+        values = np.concatenate([*changes, *statistics, tail], dtype=np.float32)
+        for part in (values[: self._size], values[-1:]):
+            part.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE, out=part)
         values *= FIXED_POINT_SCALE  # exact, since the scale is a power of two
         exact = np.rint(values, out=values).astype(np.int64)
         exact *= sample_count
@@ -121,7 +132,11 @@ class FixedPointCodec:
             )
         mean = (total.exact / float(FIXED_POINT_SCALE * sample_count)).astype(np.float32)
         statistics = split_tensors(mean[self._size :], self._statistic_shapes)
-        return Update(mean[: self._size], statistics, float(mean[-1])), np.empty(0, np.float32)
+        change, offset = np.zeros(self._layout_size, np.float32), 0
+        for span in self._spans:
+            change[span] = mean[offset : offset + span.stop - span.start]
+            offset += span.stop - span.start
+        return Update(change, statistics, float(mean[-1])), np.empty(0, np.float32)
 
     def predict_ranges(
         self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
@@ -254,6 +269,13 @@ class StochasticCodec:
             levels += self._max_level
             # Floating-point rounding can carry the largest magnitude to the next level.
             output[start : start + CHUNK_LENGTH] = levels.clip(0, 2 * self._max_level, out=levels)
+
+
+def compute_statistic_limit(bits: int, planned_sample_count: int) -> float:
+    """Return the largest magnitude of a statistic whose sum over a round cannot overflow."""
+    if bits != EXACT_BITS:
+        return math.inf
+    return max(MAX_STATISTIC_SUM / max(planned_sample_count, 1), MAX_MAGNITUDE)
 
 
 def compute_peak(values: NDArray[Any]) -> float:

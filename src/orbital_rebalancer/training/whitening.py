@@ -29,6 +29,8 @@ def can_whiten(layout: ParameterLayout) -> bool:
     """Return whether the model is new, and its first layer observable and narrow."""
     if layout.is_pretrained or not (layout.matrices and layout.matrices[0].rows_per_tile):
         return False
+    if layout.matrices[0].name in layout.loaded_names:
+        return False
     return math.comb(layout.matrices[0].input_count + 1, 2) <= MAX_MOMENT_SHARE * layout.size
 
 

@@ -17,25 +17,50 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
 from orbital_rebalancer.training.layout import ParameterLayout
-from orbital_rebalancer.training.model import Model, TensorShapes
+from orbital_rebalancer.training.model import Model, Tensors, TensorShapes
 
 PROBE_BATCH_COUNTS = (2, 4)
 
 
 class MeteredModel:
-    """Delegates to a Model. Tiles are identified by their pixels, and altered ones are counted."""
+    """Delegates to a Model. Tiles are identified by their pixels, and altered ones are counted.
+
+    parameters is an ordinary array, which the client may modify, replace or keep. The model's own
+    vector receives a copy of it before each use.
+    """
 
     def __init__(self, model: Model, tiles: ByteArray, algorithm_name: str) -> None:
         self._model, self._algorithm_name = model, algorithm_name
         self._unused_counts = Counter(_hash_tiles(tiles))
         self._remaining_count = len(tiles)
         self.forward_count = 0
+        self.parameters = model.parameters.copy()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._model, name)
 
+    def write_parameters(self) -> None:
+        """Copy parameters into the model."""
+        shape, expected_shape = np.shape(self.parameters), self._model.parameters.shape
+        if shape != expected_shape:
+            raise InputError(
+                f"training.algorithm = {self._algorithm_name!r} set task.model.parameters to an "
+                f"array of shape {shape}, expected {expected_shape}."
+            )
+        self._model.parameters[:] = self.parameters
+
+    def export_tensors(self) -> Tensors:
+        self.write_parameters()
+        return self._model.export_tensors()
+
+    def import_tensors(self, tensors: Tensors) -> None:
+        self.write_parameters()
+        self._model.import_tensors(tensors)
+        self.parameters[:] = self._model.parameters
+
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         self.forward_count += len(tiles)
+        self.write_parameters()
         return self._model.compute_logits(tiles)
 
     def compute_gradient(self, tiles: ByteArray, *arguments: Any, **keywords: Any) -> Float32Array:
@@ -48,7 +73,15 @@ class MeteredModel:
                 "one tile in a round, but a round counts each tile at most once (P3). Make one "
                 "pass over task.order. For more local steps, raise training.samples_per_round."
             )
-        return self._model.compute_gradient(tiles, *arguments, **keywords)
+        self.write_parameters()
+        gradient = self._model.compute_gradient(tiles, *arguments, **keywords)
+        for buffer in self._model.layout.buffers:
+            buffer.write(self.parameters, buffer.read(self._model.parameters))
+        return gradient
+
+
+def _copy_tensors(tensors: Tensors) -> Tensors:
+    return {name: np.array(tensor) for name, tensor in tensors.items()}
 
 
 def _hash_tiles(tiles: ByteArray) -> list[int]:
@@ -80,8 +113,13 @@ class MeteredClient(ClientAlgorithm):
     def train(self, task: LocalTask) -> Float32Array:
         model, meter = task.model, MeteredModel(task.model, task.tiles, self.recipe.algorithm)
         sample_count, task.model = len(task.labels), cast(Model, meter)
+        # A model worker decodes one broadcast for all of its satellites.
+        task.start_parameters = task.start_parameters.copy()
+        task.server_vectors = _copy_tensors(task.server_vectors)
         change = self.inner.train(task)
-        task.model = model
+        meter.write_parameters()
+        # The state may hold views of the model's buffers, such as a gradient, which are reused.
+        task.model, task.state = model, _copy_tensors(task.state)
         sample_flops, round_flops = self.count_flops()
         used_flops = meter.forward_count * self.layout.forward_flops
         if used_flops > 1.001 * (sample_flops * sample_count + round_flops):

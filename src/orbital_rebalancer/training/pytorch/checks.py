@@ -1,10 +1,17 @@
 """Checks that a PyTorch module can be trained by averaging parameter changes, reproducibly."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Collection, Mapping
 
 import torch
 from torch.nn.modules.batchnorm import _NormBase
+
+from orbital_rebalancer.training.pytorch.probing import (
+    are_logits_close,
+    copy_state,
+    get_state,
+    run_evaluation,
+    seed_torch,
+)
 
 BATCH_COUNTER_SUFFIX = ".num_batches_tracked"
 """BatchNorm reads this buffer only if its momentum is None, which RunningStatistics replaces."""
@@ -12,14 +19,6 @@ BATCH_COUNTER_SUFFIX = ".num_batches_tracked"
 
 class UnsupportedModelError(ValueError):
     """The module cannot be aggregated. The message names the layer."""
-
-
-@contextmanager
-def seed_torch(seed: int) -> Iterator[None]:
-    """Seed PyTorch's CPU generator, and restore its state on exit."""
-    with torch.random.fork_rng(devices=[]):
-        torch.default_generator.manual_seed(seed)
-        yield
 
 
 def run_seeded(module: torch.nn.Module, images: torch.Tensor) -> torch.Tensor:
@@ -55,16 +54,74 @@ def check_logits(module: torch.nn.Module, images: torch.Tensor, class_count: int
         raise UnsupportedModelError("the logits depend on no trainable parameter.")
     if not logits.isfinite().all():
         raise UnsupportedModelError(f"in {mode} mode the module returned non-finite logits.")
-    if (logits >= 0).all() and ((logits.sum(1) - 1).abs() < 1e-5).all() and module.training:
+    if module.training and are_probabilities(logits):
         raise UnsupportedModelError(
             "it returns probabilities, expected logits. Remove its softmax."
         )
 
 
+def are_probabilities(outputs: torch.Tensor) -> bool:
+    return bool((outputs >= 0).all() and ((outputs.sum(1) - 1).abs() < 1e-5).all())
+
+
+def check_evaluation_outputs(module: torch.nn.Module, images: torch.Tensor) -> None:
+    """Refuse a sigmoid of evaluation mode only, and an evaluation that changes the next one."""
+    training_outputs = _run_without_update(module, images)
+    module.eval()
+    first, second = run_seeded(module, images), run_seeded(module, images)
+    module.train()
+    operation, training_operation = (type(each.grad_fn) for each in (first, training_outputs))
+    if operation.__name__.startswith("Sigmoid") and operation is not training_operation:
+        raise UnsupportedModelError(
+            "in evaluation mode it returns probabilities, expected logits. Remove its sigmoid."
+        )
+    if not are_logits_close(first, second):
+        raise UnsupportedModelError(
+            "in evaluation mode a forward pass changes the logits of the next one, so accuracy "
+            "would depend on the order of the images. Update state only in training mode."
+        )
+
+
+def check_state_dict(
+    module: torch.nn.Module, fresh: torch.nn.Module, images: torch.Tensor, updated: Collection[str]
+) -> None:
+    """Require that the state_dict of module gives its logits to fresh, which has made no pass.
+
+    module has evaluated other weights before. updated names the buffers that training updates.
+    """
+    tensors = torch.nn.Module.state_dict(module)
+    state = torch.nn.Module.state_dict(fresh)
+    state.update({name: value for name, value in tensors.items() if torch.is_tensor(value)})
+    torch.nn.Module.load_state_dict(fresh, state, strict=False)
+    if are_logits_close(run_evaluation(module, images), run_evaluation(fresh, images)):
+        return
+    for name in updated:
+        if name not in tensors:
+            raise UnsupportedModelError(
+                f"{_describe_tensor(module, name)} is updated in training, but is not in the "
+                "state_dict, so the exported model would lack it. Register it with persistent=True."
+            )
+    raise UnsupportedModelError(
+        "in evaluation mode its logits depend on state outside its state_dict, so the exported "
+        "model would differ from the evaluated one. Keep state in persistent buffers, and clear "
+        "values that are cached from the weights in train(True)."
+    )
+
+
+def is_modified_by_evaluation(module: torch.nn.Module, images: torch.Tensor) -> bool:
+    """Return whether evaluation writes to a tensor, as a LoRA layer does that merges weights."""
+    state = copy_state(module)
+    module.eval()
+    run_seeded(module, images)
+    is_modified = bool(_find_differences(module, state))
+    module.train()
+    return is_modified
+
+
 def depends_on_batch(module: torch.nn.Module, images: torch.Tensor) -> bool:
     """Return whether the logits of images[0] differ beside images[1] and beside images[2]."""
     first, second = (_run_without_update(module, images[[0, other]])[0] for other in (1, 2))
-    return not torch.allclose(first, second, rtol=1e-3, atol=1e-5)
+    return not torch.allclose(first, second, rtol=1e-3, atol=1e-5, equal_nan=True)
 
 
 def check_batch_independence(module: torch.nn.Module, images: torch.Tensor) -> None:
@@ -85,12 +142,15 @@ def accepts_channels_last(module: torch.nn.Module, images: torch.Tensor) -> bool
             _run_without_update(module, images.contiguous(memory_format=torch.channels_last))
     except (AssertionError, RuntimeError):
         return False
+    finally:
+        module.train()
     return True
 
 
 def check_reproducibility(module: torch.nn.Module, images: torch.Tensor) -> None:
     """Require that the logits depend only on the images, the module's tensors and the seed."""
-    if not torch.equal(_run_without_update(module, images), run_seeded(module, images)):
+    first, second = _run_without_update(module, images), run_seeded(module, images)
+    if not torch.equal(first.nan_to_num(), second.nan_to_num()):
         raise UnsupportedModelError(
             "two forward passes with the same seed returned different logits. Keep no state "
             "outside buffers, and draw random values from PyTorch's default generator."
@@ -101,20 +161,27 @@ def check_factory(module: torch.nn.Module, other: torch.nn.Module) -> None:
     """Require that two results of the factory, from one seed, are equal and distinct."""
     if module is other:
         raise UnsupportedModelError("the factory must return a new module on every call.")
-    for name in _find_differences(module, other):
+    for name in _find_differences(module, get_state(other)):
         raise UnsupportedModelError(
             f"{_describe_tensor(module, name)} differs between two calls of the factory with the "
             "same seed. Draw random values from PyTorch's default generator."
         )
 
 
-def find_mutable_buffers(trained: torch.nn.Module, initial: torch.nn.Module) -> list[str]:
-    """Return the names of the buffers that forward passes of trained changed.
+def find_mutable_buffers(trained: torch.nn.Module, images: torch.Tensor) -> list[str]:
+    """Return the names of the buffers that a forward pass in training mode changes.
 
     Refuse any other changed state, which could not be averaged over the satellites.
     """
+    initial, parameters = copy_state(trained), dict(trained.named_parameters())
+    run_seeded(trained, images)
+    replaced = {
+        name: parameter
+        for name, parameter in trained.named_parameters()
+        if parameter is not parameters.get(name)
+    }
     names = []
-    for name, tensor in _find_differences(trained, initial).items():
+    for name, tensor in (_find_differences(trained, initial) | replaced).items():
         if name.endswith(BATCH_COUNTER_SUFFIX):
             continue
         if isinstance(tensor, torch.nn.Parameter) or tensor.dtype != torch.float32:
@@ -142,17 +209,14 @@ def _run_without_update(module: torch.nn.Module, images: torch.Tensor) -> torch.
     return logits
 
 
-def _find_differences(module: torch.nn.Module, other: torch.nn.Module) -> dict[str, torch.Tensor]:
-    other_state = _get_state(other)
+def _find_differences(
+    module: torch.nn.Module, other_state: Mapping[str, torch.Tensor]
+) -> dict[str, torch.Tensor]:
     return {
         name: tensor
-        for name, tensor in _get_state(module).items()
+        for name, tensor in get_state(module).items()
         if name not in other_state or not torch.equal(tensor, other_state[name])
     }
-
-
-def _get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:
-    return {**dict(module.named_parameters()), **dict(module.named_buffers())}
 
 
 def _describe_layer(module: torch.nn.Module, name: str) -> str:

@@ -1,8 +1,8 @@
 """A PyTorch module as a Model."""
 
 import inspect
-from collections.abc import Callable, Mapping
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from typing import Any
 
@@ -16,17 +16,29 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.deep_recipes import is_very_deep
 from orbital_rebalancer.training.model import (
     EVALUATION_CHUNK_SIZE,
+    ClassTensor,
     LayerObserver,
     Tensors,
     split_tensors,
 )
 from orbital_rebalancer.training.pytorch import checks
-from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError, seed_torch
+from orbital_rebalancer.training.pytorch.checks import UnsupportedModelError
+from orbital_rebalancer.training.pytorch.classifier import find_class_tensors
+from orbital_rebalancer.training.pytorch.loaded_weights import (
+    AdvancingGenerators,
+    find_loaded_weights,
+)
 from orbital_rebalancer.training.pytorch.normalization import (
     RunningStatistics,
     equalize_normalized_layers,
 )
 from orbital_rebalancer.training.pytorch.observation import observe_layers
+from orbital_rebalancer.training.pytorch.probing import (
+    perturb_parameters,
+    preserve_state,
+    run_evaluation,
+    seed_torch,
+)
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
@@ -42,6 +54,9 @@ class TorchModel:
 
     Construction runs no backward pass: where PyTorch has started its autograd device threads,
     a forked child cannot use autograd.
+
+    Between calls the module is in training mode. Callers write into the flat vector, so whatever
+    the module derives from its weights for evaluation must not outlast compute_logits.
     """
 
     def __init__(self, name: str, factory: Callable[..., object], spec: TileSpec) -> None:
@@ -59,12 +74,26 @@ class TorchModel:
             # A fixed seed makes the constant buffers equal in every process.
             self._module = self._build_module(0)
             images = self._draw_probe_images()
+            checks.check_factory(self._module, self._build_module(0))
+            with AdvancingGenerators():
+                other_module = self._build_module(1)
+            self._loaded = find_loaded_weights(self._module, other_module)
+            del other_module
+            self.loaded_weights_hash = self._loaded.content_hash
             self._buffer_names = self._find_mutable_buffers(images)
             self._statistics = RunningStatistics(self._module, self._buffer_names)
             tensors = self._select_tensors(self._module)
             layout, self._observed_layers = trace_layout(self._module, tensors, images)
-            self.layout = replace(layout, is_pretrained=self._detect_pretraining())
-            self._check_forward_passes(images)
+            has_batch_statistics = self._check_forward_passes(images)
+            self._probe_evaluation(images)
+            self.layout = replace(
+                layout,
+                has_batch_statistics=has_batch_statistics,
+                is_pretrained=self._loaded.is_pretrained,
+                loaded_names=tuple(
+                    name.removesuffix(".weight") for name in self._loaded.matrix_names
+                ),
+            )
             _keep_large_convolutions_contiguous(self._module)
             self._accepts_channels_last = checks.accepts_channels_last(self._module, images)
         except UnsupportedModelError as error:
@@ -82,17 +111,18 @@ class TorchModel:
         shapes = {name: tuple(tensor.shape) for name, tensor in tensors.items()}
         values = split_tensors(self.parameters, shapes)
         gradients = split_tensors(self._gradient, shapes)
+        self._parameter_views: list[tuple[torch.nn.Parameter, torch.Tensor]] = []
         for name, parameter in self._module.named_parameters():
-            parameter.data = torch.from_numpy(values[name])
+            parameter.data = view = torch.from_numpy(values[name])
             parameter.grad = torch.from_numpy(gradients[name])  # backward adds to it in place
+            self._parameter_views.append((parameter, view))
         self._buffers = {name: torch.from_numpy(values[name]) for name in self._buffer_names}
-        self._bind_buffers()
+        self._bind_tensors()
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
         module = self._build_module(_draw_seed(rng))
         if is_very_deep(self.layout) and not self.layout.is_pretrained:
-            with seed_torch(0):
-                equalize_normalized_layers(module, self._draw_probe_images())
+            equalize_normalized_layers(module, self._draw_probe_images(), self._loaded.matrix_names)
         return _flatten_tensors(self._select_tensors(module))
 
     def start_training(
@@ -113,15 +143,26 @@ class TorchModel:
 
     def compute_logits(self, tiles: ByteArray) -> Float32Array:
         _limit_threads()
-        self._module.eval()
         self._statistics.clamp_variances()
         logits = np.empty((len(tiles), self.spec.class_count), np.float32)
-        with torch.no_grad(), seed_torch(0):
+        with torch.no_grad(), seed_torch(0), self._enter_evaluation():
             for start in range(0, len(tiles), EVALUATION_CHUNK_SIZE):
                 torch.default_generator.manual_seed(0)
                 part = slice(start, start + EVALUATION_CHUNK_SIZE)
                 logits[part] = self._module(self._convert_tiles(tiles[part])).float().numpy()
         return logits
+
+    @contextmanager
+    def _enter_evaluation(self) -> Iterator[None]:
+        saved = self.parameters.copy() if self._is_modified_by_evaluation else None
+        self._module.eval()
+        try:
+            yield
+        finally:
+            self._module.train()
+            self._bind_tensors()
+            if saved is not None:  # Undoing a merge leaves rounding errors.
+                self.parameters[:] = saved
 
     def compute_gradient(
         self,
@@ -132,8 +173,6 @@ class TorchModel:
         observe: LayerObserver | None = None,
     ) -> Float32Array:
         self._gradient.fill(0)
-        if not self._module.training:  # compute_logits was called after start_training
-            self._module.train()
         self._statistics.prepare_step(self._step_index, len(tiles))
         self._step_index += 1
         layers = self._observed_layers
@@ -148,7 +187,7 @@ class TorchModel:
             loss = losses.mean()
             torch.autograd.backward(loss)
         self.loss = loss.item()
-        self._bind_buffers()
+        self._bind_tensors()
         return self._gradient
 
     def export_tensors(self) -> Tensors:
@@ -164,24 +203,41 @@ class TorchModel:
         state = self._module.state_dict()
         state.update({name: torch.tensor(tensor) for name, tensor in tensors.items()})
         self._module.load_state_dict(state)
+        self._bind_tensors()
 
     def load_foreign_tensors(self, tensors: Tensors) -> tuple[list[str], list[str]]:
         """Call load_state_dict with its hooks, and return the absent and the unexpected names.
 
         A tied tensor needs only one of its names.
         """
-        state = {name: torch.tensor(tensor) for name, tensor in tensors.items()}
+        state = self._module.state_dict()
+        # Without the layers' versions in _metadata, their hooks take the names for an old format's.
+        if not tensors.keys() <= state.keys():
+            state = {}
+        state.clear()
+        state.update({name: torch.tensor(tensor) for name, tensor in tensors.items()})
         absent_names, unexpected_names = self._module.load_state_dict(state, strict=False)
+        self._bind_tensors()
         addresses = {
             name: value.data_ptr()
             for name, value in self._module.state_dict().items()
-            if isinstance(value, torch.Tensor)
+            if isinstance(value, torch.Tensor) and not name.endswith(checks.BATCH_COUNTER_SUFFIX)
         }
         loaded = {address for name, address in addresses.items() if name not in absent_names}
         return [name for name in addresses if addresses[name] not in loaded], unexpected_names
 
-    def _bind_buffers(self) -> None:
-        """Move into the flat vector each buffer that the module replaced with a new tensor."""
+    def find_class_tensors(self) -> tuple[list[ClassTensor], bool]:
+        """Return the tensors with a slice for each class, and whether they are all of those."""
+        result = find_class_tensors(self._module, self._draw_probe_images())
+        self._bind_tensors()
+        return result
+
+    def _bind_tensors(self) -> None:
+        """Move into the flat vector each parameter's data and buffer that the module replaced."""
+        for parameter, view in self._parameter_views:
+            if parameter.data_ptr() != view.data_ptr():
+                view.copy_(parameter.detach())
+                parameter.data = view
         for name, view in self._buffers.items():
             if (buffer := self._module.get_buffer(name)) is not view:
                 layer_name, _, attribute = name.rpartition(".")
@@ -205,7 +261,8 @@ class TorchModel:
         shape = (PROBE_TILE_COUNT, self.spec.pixel_byte_count)
         return self._convert_tiles(np.random.default_rng(0).integers(0, 256, shape, np.uint8))
 
-    def _build_module(self, seed: int) -> torch.nn.Module:
+    def _build_module(self, seed: int, runs_forward: bool = True) -> torch.nn.Module:
+        """Return a new module in training mode. A forward pass creates lazy layers' parameters."""
         accepted_names = inspect.signature(self._factory).parameters
         arguments = {
             name: getattr(self.spec, name) for name in FACTORY_ARGUMENTS if name in accepted_names
@@ -225,49 +282,50 @@ class TorchModel:
             _limit_threads()
             checks.check_parameter_types(module)
             module.register_forward_hook(_extract_logits)
-            module.eval()
-            module(self._draw_probe_images())  # creates the parameters of lazy layers
+            if runs_forward:
+                module.eval()
+                module(self._draw_probe_images())
+            module.train()
             checks.check_parameter_types(module)
         return module
 
-    def _detect_pretraining(self) -> bool:
-        """Return whether the factory loads most weights, instead of drawing them from a seed."""
-        with _AdvancingGenerators():
-            other_module = self._build_module(1)
-        pairs = zip(self._module.parameters(), other_module.parameters(), strict=True)
-        sizes = {False: 0, True: 0}
-        for weight, other in pairs:
-            if weight.ndim > 1:
-                sizes[torch.equal(weight, other)] += int(weight.count_nonzero())
-        return sizes[True] > sizes[False]
-
     def _find_mutable_buffers(self, images: torch.Tensor) -> list[str]:
-        initial = self._build_module(0)
-        checks.check_factory(self._module, initial)
-        self._module.train()
+        names = checks.find_mutable_buffers(self._module, images)
         checks.check_logits(self._module, images, self.spec.class_count)
-        return checks.find_mutable_buffers(self._module, initial)
+        with perturb_parameters(self._module):
+            names += checks.find_mutable_buffers(self._module, images)
+        return list(dict.fromkeys(names))
 
-    def _check_forward_passes(self, images: torch.Tensor) -> None:
-        """Check the module, which is in training mode, on one tile and in evaluation mode."""
+    def _check_forward_passes(self, images: torch.Tensor) -> bool:
+        """Check both modes, and return whether a tile's training logits depend on its batch."""
         module, class_count = self._module, self.spec.class_count
-        checks.check_reproducibility(module, images)
-        self._statistics.prepare_step(0, tile_count=1)
-        checks.check_logits(module, images[:1], class_count)
-        module.eval()
-        for batch in (images, images[:1]):
-            checks.check_logits(module, batch, class_count)
-        checks.check_batch_independence(module, images)
+        has_batch_statistics = False
+        for enter_probe in (preserve_state, perturb_parameters):
+            with enter_probe(module):
+                checks.check_reproducibility(module, images)
+                has_batch_statistics |= checks.depends_on_batch(module, images)
+                if enter_probe is preserve_state:
+                    self._statistics.prepare_step(0, tile_count=1)
+                    checks.check_logits(module, images[:1], class_count)
+                    module.eval()
+                    for batch in (images, images[:1]):
+                        checks.check_logits(module, batch, class_count)
+                checks.check_batch_independence(module.eval(), images)
+        return has_batch_statistics
 
-
-class _AdvancingGenerators(torch.overrides.TorchFunctionMode):
-    """Draws a number before each operation, so a factory's own seed gives other random weights."""
-
-    def __torch_function__(
-        self, function: Any, types: Any, args: Any = (), kwargs: Any = None
-    ) -> Any:
-        torch.rand(1, generator=(kwargs or {}).get("generator"), device="cpu")
-        return function(*args, **(kwargs or {}))
+    def _probe_evaluation(self, images: torch.Tensor) -> None:
+        """Require that the module evaluates new weights as a new module that loads them does."""
+        module, fresh = self._module, self._build_module(0, runs_forward=False)
+        is_lazy = any(map(torch.nn.parameter.is_lazy, fresh.parameters()))
+        if is_lazy or len(list(fresh.parameters())) != len(list(module.parameters())):
+            fresh = self._build_module(0)
+        with perturb_parameters(module):
+            checks.check_evaluation_outputs(module, images)
+            checks.run_seeded(module, images)  # updates the buffers
+            checks.check_state_dict(module, fresh, images, self._buffer_names)
+            self._is_modified_by_evaluation = checks.is_modified_by_evaluation(module, images)
+            if checks.are_probabilities(run_evaluation(module, images)):
+                module.register_forward_hook(_convert_probabilities)
 
 
 def _keep_large_convolutions_contiguous(module: torch.nn.Module) -> None:
@@ -287,6 +345,11 @@ def _extract_logits(module: torch.nn.Module, inputs: object, output: Any) -> Any
     if isinstance(output, Mapping):
         return output.get("logits", output)
     return getattr(output, "logits", output)
+
+
+def _convert_probabilities(module: torch.nn.Module, inputs: object, output: Any) -> Any:
+    """A forward hook for a module that applies a softmax in evaluation mode."""
+    return output if module.training else output.clamp(min=torch.finfo(output.dtype).tiny).log()
 
 
 def convert_state(state: Mapping[str, object]) -> Tensors:

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import torch
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
+from orbital_rebalancer.training.pytorch.probing import run_evaluation
 from orbital_rebalancer.training.pytorch.tracing import LINEAR_TYPES
 
 INPUT_RMS = 1.0
@@ -42,12 +43,16 @@ class RunningStatistics:
             layer.get_buffer("running_var").clamp_(min=0)
 
 
-def equalize_normalized_layers(module: torch.nn.Module, images: torch.Tensor) -> None:
+def equalize_normalized_layers(
+    module: torch.nn.Module, images: torch.Tensor, loaded_names: Collection[str]
+) -> None:
     """Scale each layer that feeds a BatchNorm so that its outputs have INPUT_RMS on images.
 
     That changes nothing under batch statistics. With frozen statistics, the signal of a deep new
-    module would otherwise vanish or explode (Mishkin and Matas 2016). module is in evaluation mode.
+    module would otherwise vanish or explode (Mishkin and Matas 2016).
+    Layers with a parameter in loaded_names are left unchanged.
     """
+    loaded = {module.get_parameter(name) for name in loaded_names}
     producers: dict[torch.Tensor, torch.nn.Module] = {}
 
     def record_producer(layer: torch.nn.Module, inputs: object, output: torch.Tensor) -> None:
@@ -56,7 +61,7 @@ def equalize_normalized_layers(module: torch.nn.Module, images: torch.Tensor) ->
     def scale_producer(layer: torch.nn.Module, inputs: tuple[torch.Tensor, ...]) -> None:
         if inputs[0] in producers and (rms := inputs[0].square().mean().sqrt()) > 0:
             parameters = list(producers.pop(inputs[0]).parameters(recurse=False))
-            if parameters and all(parameter.requires_grad for parameter in parameters):
+            if parameters and all(each.requires_grad and each not in loaded for each in parameters):
                 for tensor in (inputs[0], *parameters):
                     tensor.mul_(INPUT_RMS / rms)
 
@@ -66,4 +71,4 @@ def equalize_normalized_layers(module: torch.nn.Module, images: torch.Tensor) ->
                 hooks.enter_context(layer.register_forward_hook(record_producer))
             elif isinstance(layer, _BatchNorm):
                 hooks.enter_context(layer.register_forward_pre_hook(scale_producer))
-        module(images)
+        run_evaluation(module, images)

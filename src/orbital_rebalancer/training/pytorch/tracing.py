@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
-from orbital_rebalancer.training.pytorch.checks import depends_on_batch, run_seeded
+from orbital_rebalancer.training.pytorch.checks import run_seeded
 from orbital_rebalancer.training.pytorch.observation import ObservedLayer
 
 LINEAR_TYPES = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
@@ -42,7 +42,9 @@ def trace_layout(
     for name, tensor in tensors.items():
         offsets[name] = size
         size += tensor.numel()
-    unassigned = {name: tensor for name, tensor in tensors.items() if tensor.requires_grad}
+    unassigned = {
+        name: tensor for name, tensor in tensors.items() if tensor.requires_grad and tensor.numel()
+    }
     call_order = {layer: index for index, layer in enumerate(calls)}
     all_calls = [call for layer_calls in calls.values() for call in layer_calls]
     flops = sum(call.flops for call in all_calls) / len(images)
@@ -83,7 +85,6 @@ def trace_layout(
         matrices=tuple(matrix for _, matrix in sorted(matrices, key=lambda pair: pair[0])),
         vectors=tuple(segments[name] for name in unassigned),
         buffers=tuple(segments[name] for name, _ in module.named_buffers() if name in segments),
-        has_batch_statistics=depends_on_batch(module, images),
         forward_share=max(forward_flops / max(flops, 1), 1 / 3),
     )
     return layout, observed_layers
@@ -99,7 +100,12 @@ def _record_calls(
         layer: nn.Module, inputs: tuple[torch.Tensor, ...], output: torch.Tensor
     ) -> None:
         weight = layer.weight
-        if inputs and isinstance(output, torch.Tensor) and isinstance(weight, torch.Tensor):
+        if (
+            inputs
+            and isinstance(output, torch.Tensor)
+            and isinstance(weight, torch.Tensor)
+            and weight.numel()
+        ):
             row_count = output.numel() // len(weight)
             gradient_count = output.requires_grad * (weight.requires_grad + inputs[0].requires_grad)
             forward_flops = 2 * weight.numel() * row_count

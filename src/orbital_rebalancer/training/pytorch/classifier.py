@@ -1,0 +1,67 @@
+"""Finds the tensors of a module that have one slice for each class, from forward passes."""
+
+from collections import defaultdict
+from itertools import chain
+
+import torch
+
+from orbital_rebalancer.training.model import ClassTensor
+from orbital_rebalancer.training.pytorch.probing import (
+    LOGIT_TOLERANCE,
+    are_logits_close,
+    perturb_parameters,
+    run_evaluation,
+)
+
+MAX_PROBED_CLASS_COUNT = 4
+"""A ReLU after the last layer can make one class's logit constant."""
+
+
+def find_class_tensors(
+    module: torch.nn.Module, images: torch.Tensor
+) -> tuple[list[ClassTensor], bool]:
+    """Return the tensors, and whether permuting their slices permutes the logits alike."""
+    names: dict[torch.Tensor, list[str]] = defaultdict(list)
+    for name, tensor in chain(
+        module.named_parameters(remove_duplicate=False),
+        module.named_buffers(remove_duplicate=False),
+    ):
+        if tensor.is_floating_point() and tensor.numel():
+            names[tensor].append(name)
+    with perturb_parameters(module):
+        logits = run_evaluation(module, images)
+        axes = {
+            tensor: axis
+            for tensor in names
+            for axis, size in enumerate(tensor.shape)
+            if size == logits.shape[1] and _is_class_axis(module, images, logits, tensor, axis)
+        }
+        for tensor, axis in axes.items():
+            tensor.data.copy_(tensor.data.roll(1, axis))
+        is_complete = are_logits_close(logits.roll(1, 1), run_evaluation(module, images))
+    return [ClassTensor(tuple(names[tensor]), axis) for tensor, axis in axes.items()], is_complete
+
+
+def _is_class_axis(
+    module: torch.nn.Module,
+    images: torch.Tensor,
+    logits: torch.Tensor,
+    tensor: torch.Tensor,
+    axis: int,
+) -> bool:
+    """Return whether a change of one slice along axis changes only the logit with its index."""
+    is_normalized = bool((logits.logsumexp(1).abs() < 1e-5).all())
+    generator, class_count = torch.Generator().manual_seed(0), logits.shape[1]
+    for index in range(min(class_count, MAX_PROBED_CLASS_COUNT)):
+        saved = tensor.data.select(axis, index).clone()
+        noise = 0.5 + torch.rand(saved.shape, generator=generator)
+        tensor.data.select(axis, index).add_(noise)
+        changes = run_evaluation(module, images) - logits
+        tensor.data.select(axis, index).copy_(saved)
+        if is_normalized:  # A log-softmax shifts the other logits by a common value.
+            changes = changes - changes[:, index - 1, None]
+        peaks = changes.abs().amax(0)
+        if peaks.max() > 1e-5 * logits.abs().max():
+            other_peak = peaks[torch.arange(class_count) != index].max()
+            return bool(other_peak <= LOGIT_TOLERANCE * peaks[index])
+    return False

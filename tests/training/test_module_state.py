@@ -1,0 +1,338 @@
+"""The evaluated, trained and exported model are one, whatever state a module keeps."""
+
+import sys
+from functools import partial
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+from round_support import SPEC, Fleet, draw_tiles
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.export import load_model, save_model
+from orbital_rebalancer.training.recipes import build_recipe, list_recipes
+from orbital_rebalancer.training.trainer import build_trainer
+
+torch = pytest.importorskip("torch")
+nn = torch.nn
+
+MODEL_NAME = "user_models:build"
+TILES = draw_tiles(np.arange(12) % 3, np.random.default_rng(1))
+FEDAVG = build_recipe("fedavg", TrainingSettings(update_bits=64))
+
+
+@pytest.fixture
+def register_factory(monkeypatch):
+    return lambda factory: monkeypatch.setitem(
+        sys.modules, "user_models", SimpleNamespace(build=factory)
+    )
+
+
+def build_module(*layers):
+    return nn.Sequential(nn.Flatten(), nn.Linear(128, 8), nn.Tanh(), *layers)
+
+
+def build_zero_layer(input_count=8, output_count=3):
+    layer = nn.Linear(input_count, output_count)
+    nn.init.zeros_(layer.weight)
+    nn.init.zeros_(layer.bias)
+    return layer
+
+
+def compute_reference_logits(factory, tensors):
+    module = factory()
+    module.load_state_dict({name: torch.tensor(value) for name, value in tensors.items()})
+    images = (SPEC.to_images(TILES) - np.array(SPEC.pixel_mean)) / SPEC.pixel_scale
+    return module.eval()(torch.tensor(images).permute(0, 3, 1, 2).float()).detach().numpy()
+
+
+class CachedLinear(nn.Linear):
+    cache, clears_cache = None, True
+
+    def train(self, mode=True):
+        if mode and self.clears_cache:
+            self.cache = None
+        return super().train(mode)
+
+    def forward(self, features):
+        if self.training:
+            return super().forward(features)
+        if self.cache is None:
+            self.cache = self.weight.detach().clone()
+        return features @ self.cache.T + self.bias
+
+
+class StaleLinear(CachedLinear):
+    clears_cache = False
+
+
+class LoraLinear(nn.Linear):
+    def __init__(self, input_count, output_count):
+        super().__init__(input_count, output_count)
+        self.requires_grad_(False)
+        self.down = nn.Parameter(torch.randn(2, input_count))
+        self.up = nn.Parameter(torch.zeros(output_count, 2))
+        self.is_merged = False
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            self.weight.data += (-1 if mode else 1) * (self.up @ self.down).detach()
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, features):
+        logits = super().forward(features)
+        return logits if self.is_merged else logits + features @ self.down.T @ self.up.T
+
+
+class ReboundLinear(nn.Linear):
+    def forward(self, features):
+        self.weight.data = self.weight.data.clamp(-1000, 1000)
+        return super().forward(features)
+
+
+class ReplacedLinear(nn.Linear):
+    def forward(self, features):
+        self.weight = nn.Parameter(self.weight.detach().clone())
+        return super().forward(features)
+
+
+class EmptyParameterLinear(nn.Linear):
+    def __init__(self, input_count, output_count):
+        super().__init__(input_count, output_count)
+        self.device_marker = nn.Parameter(torch.empty(0))
+        self.prompts = nn.Parameter(torch.empty(0, 4))
+
+
+class Centering(nn.Module):
+    def __init__(self, storage, updates_in_evaluation=False):
+        super().__init__()
+        self.updates_in_evaluation = updates_in_evaluation
+        if storage == "attribute":
+            self.mean = torch.zeros(8)
+        else:
+            self.register_buffer("mean", torch.zeros(8), persistent=storage == "persistent")
+
+    def forward(self, features):
+        result = features if self.training else features - self.mean.clone()
+        if self.training or self.updates_in_evaluation:
+            self.mean.lerp_(features.detach().mean(0), 0.5)
+        return result
+
+
+class EvaluationOnly(nn.Module):
+    def __init__(self, layer):
+        super().__init__()
+        self.layer = layer
+
+    def forward(self, logits):
+        return logits if self.training else self.layer(logits)
+
+
+@pytest.mark.parametrize(
+    "build_head",
+    [
+        *(
+            partial(layer_type, 8, 3)
+            for layer_type in (CachedLinear, LoraLinear, ReboundLinear, EmptyParameterLinear)
+        ),
+        lambda: nn.Sequential(build_zero_layer(8, 8), Centering("persistent"), nn.Linear(8, 3)),
+    ],
+)
+def test_evaluation_and_prediction_use_the_exported_tensors(register_factory, tmp_path, build_head):
+    register_factory(factory := lambda: build_module(build_head()))
+    fleet, path = Fleet(MODEL_NAME), tmp_path / "model.safetensors"
+    for _ in range(3):
+        parameters = fleet.run_round(build_recipe("fedavg", TrainingSettings())).parameters
+        fleet.evaluate(parameters / 2)
+        fleet.model.parameters[:] = parameters
+        logits = fleet.model.compute_logits(TILES)
+        assert np.array_equal(fleet.model.parameters, parameters)
+        tensors = fleet.model.export_tensors()
+        np.testing.assert_allclose(logits, compute_reference_logits(factory, tensors), atol=1e-4)
+    save_model(path, tensors, MODEL_NAME, SPEC)
+    assert np.array_equal(load_model(path, MODEL_NAME)[0].compute_logits(TILES), logits)
+
+
+def test_a_layer_that_assigns_its_data_trains_as_a_plain_layer(register_factory):
+    results = []
+    for layer_type in (nn.Linear, ReboundLinear):
+        register_factory(lambda layer_type=layer_type: build_module(layer_type(8, 3)))
+        fleet = Fleet(MODEL_NAME)
+        results.append([fleet.run_round(FEDAVG).parameters for _ in range(2)])
+    np.testing.assert_array_equal(*results)
+
+
+def test_a_buffer_behind_a_layer_of_zeros_is_averaged(register_factory):
+    register_factory(
+        lambda: build_module(build_zero_layer(8, 8), Centering("persistent"), nn.Linear(8, 3))
+    )
+    assert [buffer.name for buffer in Fleet(MODEL_NAME).layout.buffers] == ["4.mean"]
+
+
+@pytest.mark.parametrize(
+    ("build_layers", "message"),
+    [
+        (lambda: [StaleLinear(8, 3)], "outside its state_dict"),
+        (lambda: [Centering("attribute"), nn.Linear(8, 3)], "outside its state_dict"),
+        (lambda: [Centering("transient"), build_zero_layer()], "'mean' .*persistent=True"),
+        (lambda: [Centering("persistent", True), nn.Linear(8, 3)], "logits of the next one"),
+        (lambda: [ReplacedLinear(8, 3)], "'weight' .* is modified by the forward pass"),
+        (
+            lambda: [
+                nn.Unflatten(1, (2, 4)),
+                nn.BatchNorm1d(2, track_running_stats=False),
+                nn.Flatten(),
+                build_zero_layer(),
+            ],
+            "other tiles",
+        ),
+        (lambda: [nn.Linear(8, 3), EvaluationOnly(nn.Sigmoid())], "Remove its sigmoid"),
+    ],
+)
+def test_state_that_cannot_be_exported_is_refused(register_factory, build_layers, message):
+    register_factory(lambda: build_module(*build_layers()))
+    with pytest.raises(InputError, match=message):
+        Fleet(MODEL_NAME)
+
+
+def test_a_softmax_in_evaluation_mode_keeps_its_probabilities(register_factory):
+    register_factory(
+        factory := lambda: build_module(nn.Linear(8, 3), EvaluationOnly(nn.Softmax(1)))
+    )
+    model = Fleet(MODEL_NAME).model
+    expected = compute_reference_logits(factory, model.export_tensors())
+    probabilities = torch.tensor(model.compute_logits(TILES)).softmax(1)
+    np.testing.assert_allclose(probabilities, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("settings", "is_frozen"),
+    [
+        ({}, True),
+        ({"learning_rate": 0.05}, True),
+        ({"gradient_clip": 1.0}, True),
+        ({"server_momentum": 0.5}, True),
+        ({"algorithm": "shampoo"}, False),
+        ({"algorithm": "fedavgm"}, False),
+    ],
+)
+def test_only_auto_freezes_statistics_also_behind_zeros(register_factory, settings, is_frozen):
+    register_factory(lambda: build_module(nn.BatchNorm1d(8), build_zero_layer()))
+    overrides = {f"training.{key}": value for key, value in settings.items()}
+    scenario = load_scenario(None, overrides | {"data.skew": "shards"})
+    recipes = list_recipes(scenario, Fleet(MODEL_NAME).layout)
+    assert {recipe.freezes_statistics for recipe in recipes} == {is_frozen}
+
+
+@pytest.mark.parametrize(("depth", "is_pretrained"), [(1, False), (3, True)])
+def test_whitening_keeps_a_backbone_smaller_than_its_head(register_factory, depth, is_pretrained):
+    def build_backbone():
+        return nn.Sequential(*(nn.Conv2d(2, 2, 3, padding=1) for _ in range(depth)))
+
+    state = {name: 3 * value for name, value in build_backbone().state_dict().items()}
+
+    def build_model():
+        (backbone := build_backbone()).load_state_dict(state)
+        return nn.Sequential(backbone, nn.Flatten(), nn.Linear(128, 64), nn.Linear(64, 3))
+
+    register_factory(build_model)
+    fleet = Fleet(MODEL_NAME)
+    assert fleet.layout.is_pretrained == is_pretrained
+    start = fleet.state["parameters"]
+    recipe = build_recipe("shampoo", TrainingSettings(), {"server_learning_rate": 1e-9})
+    parameters = fleet.run_round(recipe).parameters
+    for matrix in fleet.layout.matrices[:depth]:
+        np.testing.assert_allclose(matrix.read(parameters), matrix.read(start), atol=1e-5)
+
+
+class AliasedHead(nn.Module):
+    def __init__(self, class_count):
+        super().__init__()
+        self.first = self.second = nn.Linear(8, class_count)
+
+    def forward(self, features):
+        return self.first(features)
+
+
+class CosineHead(nn.Module):
+    def __init__(self, class_count):
+        super().__init__()
+        self.centers = nn.Parameter(torch.randn(8, class_count))
+
+    def forward(self, features):
+        return features @ nn.functional.normalize(self.centers, dim=0)
+
+
+class VersionedHead(nn.Linear):
+    _version = 2
+
+    def _load_from_state_dict(self, state, prefix, metadata, *arguments):
+        if metadata.get("version") != 2:
+            raise ValueError("expected version 2")
+        super()._load_from_state_dict(state, prefix, metadata, *arguments)
+
+
+def export_random_model(path):
+    trainer = build_trainer(load_scenario(None, {"training.model": MODEL_NAME}), SPEC)
+    noise = np.random.default_rng(0).random(trainer.parameter_count, np.float32) / 10
+    parameters = trainer.initialize(5) + noise
+    save_model(path, trainer.export_tensors(parameters), MODEL_NAME, SPEC)
+    return trainer.predict_logits(parameters, TILES)
+
+
+def compute_warm_logits(path, class_names):
+    overrides = {"training.model": MODEL_NAME, "training.initial_model": str(path)}
+    spec = msgspec.structs.replace(SPEC, class_names=class_names)
+    trainer = build_trainer(load_scenario(None, overrides), spec)
+    return trainer.predict_logits(trainer.initialize(0), TILES)
+
+
+@pytest.mark.parametrize("class_names", [("new", "c", "a"), ("new", "c", "a", "other")])
+@pytest.mark.parametrize(
+    "build_head",
+    [
+        AliasedHead,
+        CosineHead,
+        partial(LoraLinear, 8),
+        partial(VersionedHead, 8),
+        lambda count: nn.utils.parametrizations.weight_norm(nn.Linear(8, count)),
+        lambda count: nn.Sequential(nn.Linear(8, 3), nn.Linear(3, count), nn.BatchNorm1d(count)),
+    ],
+)
+def test_a_warm_start_matches_classes_by_name(register_factory, tmp_path, build_head, class_names):
+    register_factory(lambda class_count: build_module(build_head(class_count)))
+    expected = export_random_model(path := tmp_path / "model.safetensors")
+    logits = compute_warm_logits(path, class_names)
+    np.testing.assert_allclose(logits[:, 1:3], expected[:, [2, 0]], atol=1e-5)
+
+
+def test_a_head_without_a_row_per_class_needs_the_same_classes(register_factory, tmp_path):
+    pooling = nn.Unflatten(1, (3, 2)), nn.MaxPool1d(2), nn.Flatten()
+    register_factory(lambda: build_module(nn.Linear(8, 6), *pooling))
+    expected = export_random_model(path := tmp_path / "model.safetensors")
+    np.testing.assert_array_equal(compute_warm_logits(path, SPEC.class_names), expected)
+    with pytest.raises(InputError, match="cannot be matched by name"):
+        compute_warm_logits(path, ("b", "c", "d"))
+
+
+def test_a_foreign_file_needs_no_batch_counter_and_one_alias(register_factory, tmp_path):
+    register_factory(lambda: build_module(nn.BatchNorm1d(8), AliasedHead(3)))
+    expected = export_random_model(path := tmp_path / "model.safetensors")
+    tensors = safetensors.numpy.load_file(path)
+    for name in ("3.num_batches_tracked", "4.second.weight", "4.second.bias"):
+        del tensors[name]
+    safetensors.numpy.save_file(tensors, path)
+    np.testing.assert_array_equal(compute_warm_logits(path, SPEC.class_names), expected)
+
+
+def test_an_exact_update_holds_no_frozen_weight(register_factory):
+    register_factory(lambda: build_module(nn.Linear(8, 8).requires_grad_(False), nn.Linear(8, 3)))
+    fleet = Fleet(MODEL_NAME)
+    start = fleet.state["parameters"]
+    changed_count = np.count_nonzero(fleet.run_round(FEDAVG).parameters - start)
+    assert len(fleet.updates[0].exact) - 2 == changed_count == 129 * 8 + 9 * 3
