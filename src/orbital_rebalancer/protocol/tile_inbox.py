@@ -6,11 +6,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
-from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges
+from orbital_rebalancer.base.ranges import clip_ranges, count_tiles, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.effects import Effects, StageTiles
 from orbital_rebalancer.protocol.tile_stream import slice_fragments
 from orbital_rebalancer.records.arrays import FRAGMENT_COUNT, MAX_RECEIPT_COUNT
 from orbital_rebalancer.records.store import Fragments, TransferBuffer
+
+StreamKey = tuple[int, int]
+"""The epoch of the plan that reserved a span, and the span's row in that plan."""
 
 
 def drop_settled(buffer: TransferBuffer, requests: RecordArray) -> TransferBuffer:
@@ -72,8 +75,23 @@ class TileInbox:
         self.received = set(buffer.received)
         self.partial_tiles = {tile.transfer_id: tile for tile in buffer.partial_tiles}
         self._epoch, self._record_byte_count = epoch, record_byte_count
+        self.added = list(buffer.added) if buffer.epoch == epoch else []
+        self._earlier_tiles: Ranges = []
+        self._quotas: dict[StreamKey, float] = {}
 
-    def add_fragments(self, fragments: Fragments, time_s: float) -> Effects[None]:
+    def allocate_storage(self, held: Ranges, fragment_counts: dict[StreamKey, int]) -> None:
+        """Divide the free storage among the streams, so that their order of arrival is irrelevant.
+
+        No leader knows every copy that a satellite keeps, so a plan may exceed the storage. The
+        newest streams go first, since only the last span of a tile completes it.
+        """
+        self._earlier_tiles = subtract_ranges(held, self.added)
+        free_count = max(self._max_tile_count - count_tiles(self._earlier_tiles), 0)
+        for key, fragment_count in sorted(fragment_counts.items(), reverse=True):
+            self._quotas[key] = min(-(-fragment_count // FRAGMENT_COUNT), free_count)
+            free_count -= self._quotas[key]
+
+    def add_fragments(self, key: StreamKey, fragments: Fragments, time_s: float) -> Effects[None]:
         """Stage the tiles that fragments complete, and keep the start of the next one."""
         transfer_id, size = fragments.transfer_id, self._record_byte_count
         head = self.partial_tiles.get(transfer_id)
@@ -85,11 +103,14 @@ class TileInbox:
             del self.partial_tiles[transfer_id]
         first_id, stop_id = -(-fragments.first // FRAGMENT_COUNT), fragments.stop // FRAGMENT_COUNT
         boundary = stop_id * FRAGMENT_COUNT
-        if first_id < stop_id:
+        new_tiles = subtract_ranges([(first_id, stop_id)], self._earlier_tiles)
+        if first_id < stop_id and count_tiles(new_tiles) <= self._quotas[key]:
+            self._quotas[key] -= count_tiles(new_tiles)
             tiles = slice_fragments(fragments, first_id * FRAGMENT_COUNT, boundary, size)
             records = tiles.data.reshape(-1, size)
             if (yield StageTiles(self._epoch, first_id, records, time_s, self._max_tile_count)):
                 self.received.add((transfer_id, _get_tile_offset(tiles), first_id, stop_id))
+                self.added += new_tiles
         if fragments.first <= boundary < fragments.stop:
             tail = slice_fragments(fragments, boundary, fragments.stop, size)
             self.partial_tiles[transfer_id] = replace(tail, data=tail.data.copy())

@@ -8,7 +8,7 @@ from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_r
 from orbital_rebalancer.protocol.effects import Effects, GetHeldRanges, ReadTiles, Send, SyncTiles
 from orbital_rebalancer.protocol.messages import Tag, TileChunk
 from orbital_rebalancer.protocol.plan_parts import Hop, list_hops
-from orbital_rebalancer.protocol.tile_inbox import TileInbox
+from orbital_rebalancer.protocol.tile_inbox import StreamKey, TileInbox
 from orbital_rebalancer.protocol.tile_stream import (
     ALL_TRANSFERS,
     TileStream,
@@ -19,9 +19,6 @@ from orbital_rebalancer.protocol.tile_stream import (
     split_span,
 )
 from orbital_rebalancer.records.store import Fragments, Reservation, TransferBuffer
-
-StreamKey = tuple[int, int]
-"""The epoch of the plan that reserved a span, and the span's row in that plan."""
 
 
 class RelayScope(NamedTuple):
@@ -88,6 +85,12 @@ class TileRelay:
 
     def start_streams(self) -> Effects[None]:
         """Send the satellite's own tiles, and what it received for relaying in earlier epochs."""
+        if fragment_counts := {
+            key: stop - first
+            for key, (_, first, stop) in self.inbound.items()
+            if key not in self._streams
+        }:
+            self._inbox.allocate_storage((yield GetHeldRanges()), fragment_counts)
         for (epoch, transfer, _), fragments in sorted(self._spool.items()):
             yield from self._forward_fragments((epoch, transfer), fragments)
         chunks = [
@@ -121,7 +124,7 @@ class TileRelay:
                 self._spool_fragments(key, fragments)
             else:
                 self._is_changed = True
-                yield from self._inbox.add_fragments(fragments, chunk.time_s)
+                yield from self._inbox.add_fragments(key, fragments, chunk.time_s)
         if fragments is None or fragments.stop_offset == stop:
             yield from self._end_stream(key)
 
@@ -139,7 +142,9 @@ class TileRelay:
                 (epoch, transfer, fragments)
                 for (epoch, transfer, _), fragments in self._spool.items()
             ]
-            yield SyncTiles(time_s, TransferBuffer(sorted(received), partial_tiles, spool))
+            additions = self.scope.tag.epoch, merge_ranges(self._inbox.added)
+            buffer = TransferBuffer(sorted(received), partial_tiles, spool, *additions)
+            yield SyncTiles(time_s, buffer)
         elif received:
             yield SyncTiles(time_s, None)
 

@@ -124,6 +124,9 @@ class TransferBuffer(msgspec.Struct, frozen=True, tag="buffer"):
     partial_tiles: list[Fragments] = []
     spool: list[tuple[int, int, Fragments]] = []
     """(epoch of the plan, row, fragments) that the satellite relays in a later epoch."""
+    epoch: int = 0
+    added: Ranges = []
+    """The tiles that the store lacked before epoch. A repetition of it does not count them."""
 
 
 class Rival(NamedTuple):
