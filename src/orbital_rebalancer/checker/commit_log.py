@@ -142,7 +142,8 @@ class LogReplay:
         if isinstance(record, Genesis) or self.finish is not None:
             return not self.entry_terms
         if isinstance(record, Plan) and parent.open_epoch:
-            is_amendment = record.epoch == parent.open_epoch == self.ground_epoch_count
+            is_amendment = record.epoch == parent.open_epoch == len(self.epochs)
+            is_amendment &= parent.lease is None  # only the ground amends
             return is_amendment and record.attempt == len(self.epochs[-1].plans)
         if isinstance(record, Plan):
             return (record.epoch, record.attempt) == (len(self.epochs) + 1, 0)

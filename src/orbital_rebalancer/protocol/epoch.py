@@ -111,6 +111,7 @@ class EpochOutcome:
         snapshot, charge = self._committed.build_snapshot(), self.compute_charge(time_s)
         return msgspec.structs.replace(
             snapshot,
+            epoch=self.plans[0].epoch,  # abandoned forks may have used the numbers before it
             time_s=time_s,
             levels_wh=charge.levels_wh,
             spent_wh=snapshot.spent_wh + charge.energy_wh,

@@ -221,7 +221,7 @@ class Leader:
         min_participation = self._config.scenario.training.min_contributor_share
         horizon_s = self._config.scenario.training.horizon_s
         is_too_late = outcome.deadline_s + outcome.outage_s >= horizon_s
-        if len(outcome.plans) > MAX_AMENDMENT_COUNT or is_too_late or self.committed.lease:
+        if len(outcome.plans) > MAX_AMENDMENT_COUNT or is_too_late:
             return
         if not _has_current_codecs(outcome.plans[0]):
             return
