@@ -23,6 +23,7 @@ from orbital_rebalancer.datasets.images import (
     crop_center_tiles,
     get_image_size,
     load_images,
+    require_common_scale,
     scale_images,
     stack_images,
 )
@@ -38,7 +39,6 @@ FORMAT_VERSION = 6
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
 _PEAK_COPY_COUNT = 5  # copies of the resized images that are in memory at once while building
-_MAX_SCALE_RATIO = 100  # between the integer and the floating-point images of one source
 _DIGEST_BYTES = 16
 
 
@@ -209,7 +209,7 @@ def _read_source(data: DataSettings) -> _Source:
     labelled = zip(listing.labels, images, strict=True)
     label_names = [name for name, image in labelled if image.missing_share < 1]
     images = [image for image in images if image.missing_share < 1]
-    _require_common_scale(images)
+    require_common_scale(images)
     class_names = _list_classes(data.source, label_names, notices)
     name, widest, *_ = max(images, key=lambda image: image.pixels.shape[2])
     stacked = stack_images(images, widest.shape[2], widest.dtype == np.uint8, name)
@@ -229,30 +229,6 @@ def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tup
         )
         raise InputError("\n  ".join([cause, *notices]))
     return tuple(names)
-
-
-def _require_common_scale(images: Sequence[LoadedImage]) -> None:
-    """Raise InputError for a mix such as digital numbers and reflectances from 0 to 1."""
-    if other := next((image for image in images if image.scaling != images[0].scaling), None):
-        raise InputError(
-            f"{images[0].name} declares {images[0].scaling or 'no scale or offset'}, but "
-            f"{other.name} {other.scaling or 'none'}. Apply them with "
-            "`gdal_translate -unscale -ot Float32`"
-        )
-    depths = {i.bit_depth: i.name for i in reversed(images) if i.bit_depth and not i.is_float}
-    if len(depths) > 1:
-        first, second = (f"{name} has {depth} bits" for depth, name in [*depths.items()][:2])
-        raise InputError(f"{first}, but {second}: the images differ in bit depth")
-    groups = [[image for image in images if image.is_float == flag] for flag in (False, True)]
-    if not all(groups):
-        return
-    peaks = [np.median([float(abs(image.pixels).max()) for image in group]) for group in groups]
-    if max(peaks) > _MAX_SCALE_RATIO * min(peaks):
-        raise InputError(
-            f"{groups[0][0].name} and {groups[1][0].name} differ in bit depth and scale: the "
-            f"integer images reach about {peaks[0]:g}, and the floating-point images "
-            f"{peaks[1]:g}. Convert them to one unit"
-        )
 
 
 def _describe_images(images: Sequence[LoadedImage]) -> list[str]:

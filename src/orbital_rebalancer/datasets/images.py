@@ -19,6 +19,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 
 _IMAGES_PER_WORKER = 500
 _LISTED_ERROR_COUNT = 10
+_MAX_SCALE_RATIO = 100  # between images in the same unit
 _ALPHA_SAMPLE_COUNT = 32
 _MIN_GRADED_SHARE = 0.25
 """An opacity band has its lowest or highest value everywhere except along edges."""
@@ -145,6 +146,49 @@ def stack_images(
     return stacked
 
 
+def require_common_scale(images: Sequence[LoadedImage]) -> None:
+    """Raise InputError for a mix such as digital numbers and reflectances from 0 to 1."""
+    if other := next((image for image in images if image.scaling != images[0].scaling), None):
+        raise InputError(
+            f"{images[0].name} declares {images[0].scaling or 'no scale or offset'}, but "
+            f"{other.name} {other.scaling or 'none'}. Apply them with "
+            "`gdal_translate -unscale -ot Float32`"
+        )
+    depths = {i.bit_depth: i.name for i in reversed(images) if i.bit_depth and not i.is_float}
+    if len(depths) > 1:
+        first, second = (f"{name} has {depth} bits" for depth, name in [*depths.items()][:2])
+        raise InputError(f"{first}, but {second}: the images differ in bit depth")
+    groups = [[image for image in images if image.is_float == flag] for flag in (False, True)]
+    if not all(groups):
+        return
+    peaks = [np.median([float(abs(image.pixels).max()) for image in group]) for group in groups]
+    if max(peaks) > _MAX_SCALE_RATIO * min(peaks):
+        raise InputError(
+            f"{groups[0][0].name} and {groups[1][0].name} differ in bit depth and scale: the "
+            f"integer images reach about {peaks[0]:g}, and the floating-point images "
+            f"{peaks[1]:g}. Convert them to one unit"
+        )
+
+
+def _require_training_unit(
+    images: Sequence[LoadedImage], source_ranges: Sequence[tuple[float, float]]
+) -> None:
+    """Raise InputError if the typical image is far outside the values of the training images.
+
+    Only floating-point images can be too small: small integers are those of a dark scene.
+    """
+    expected = float(np.abs(source_ranges).max())
+    peak = float(np.median([abs(image.pixels).max() for image in images]))
+    median = float(np.median([np.median(abs(image.pixels)) for image in images]))
+    is_small = 0 < _MAX_SCALE_RATIO * peak < expected and any(image.is_float for image in images)
+    if is_small or median > _MAX_SCALE_RATIO * expected > 0:
+        raise InputError(
+            f"the pixels of {summarize_names([image.name for image in images])} reach about "
+            f"{peak:g}, but those of the model's training data {expected:g}. Convert the images "
+            "to the unit of the training data"
+        )
+
+
 def scale_images(images: Pixels, source_ranges: Sequence[tuple[float, float]] | None) -> ByteArray:
     """Map each band's source range to 0..255, clipping values outside it."""
     if source_ranges is None:
@@ -177,4 +221,7 @@ def load_tiles(paths: Sequence[Path], spec: TileSpec) -> ByteArray:
         spec.source_ranges is None,
         "the model's training data",
     )
+    if spec.source_ranges is not None:
+        require_common_scale(loaded)
+        _require_training_unit(loaded, spec.source_ranges)
     return crop_center_tiles(scale_images(images, spec.source_ranges), spec)
