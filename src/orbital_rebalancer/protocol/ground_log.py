@@ -1,6 +1,7 @@
 """The commit log as one term's coordinator has replayed and extended it."""
 
 import hashlib
+from dataclasses import replace
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.protocol.attempt import ConflictError
@@ -89,7 +90,8 @@ class GroundLog:
         elif isinstance(record, Finish):
             self.finish = record
         elif isinstance(record, Continuation):
-            self.finish = None
+            spent_wh = max(self.committed.spent_wh, record.debited_wh - self.committed.reserved_wh)
+            self.finish, self.committed = None, replace(self.committed, spent_wh=spent_wh)
             self.stopping.poll_satellites()
         elif isinstance(record, Genesis):
             if record.job_id != self._config.genesis.job_id:

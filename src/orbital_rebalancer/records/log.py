@@ -284,6 +284,8 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
 
     format_version: int = FORMAT_VERSION
     previous_hash: bytes
+    debited_wh: float = 0.0
+    """Under a budget, all debits in the history. Leases without a limit have not counted theirs."""
 
 
 LogRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery

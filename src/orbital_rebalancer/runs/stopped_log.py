@@ -13,9 +13,17 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
-from orbital_rebalancer.records.history import Appended, Elected, HostStarted, HostStopped
+from orbital_rebalancer.records.history import (
+    Appended,
+    Debited,
+    Elected,
+    HostStarted,
+    HostStopped,
+    LoadDebited,
+)
 from orbital_rebalancer.records.log import (
     Continuation,
     Finish,
@@ -23,6 +31,7 @@ from orbital_rebalancer.records.log import (
     LogRecord,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
     collect_evidence,
@@ -193,7 +202,11 @@ class StoppedLog:
 
         def append_continuation(log: CommitLog) -> None:
             if log.get_length():
-                self._append_entry(log, Continuation(previous_hash=b""))
+                self._append_entry(log, Continuation(previous_hash=b"", debited_wh=debited_wh))
+
+        debited_wh = 0.0
+        if self.scenario.training.energy_budget_wh and self.deployment.host_index == 0:
+            debited_wh = sum_energy_wh(read_loads(self.directory, Debited, LoadDebited))
 
         for host_index in range(len(self.deployment.hosts) or 1):
             remove_inventory(self.directory, host_index)

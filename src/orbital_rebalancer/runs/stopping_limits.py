@@ -13,7 +13,14 @@ from orbital_rebalancer.constellation.energy import EnergyModel, sum_energy_wh
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.arrays import LOAD
 from orbital_rebalancer.records.history import Debited, LoadDebited
-from orbital_rebalancer.records.log import Commit, Lease, Plan, decode_log_record
+from orbital_rebalancer.records.log import (
+    Commit,
+    Continuation,
+    Finish,
+    Lease,
+    Plan,
+    decode_log_record,
+)
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runtime.gauge_file import read_gauges
@@ -35,6 +42,8 @@ class LoggedEnergy(NamedTuple):
     ground_levels: Levels
     """After the last plan before any lease. Later levels in the log are only estimates."""
     last_lease: Lease | None
+    is_at_finish: bool
+    """Whether the last entry is a Finish or a Continuation. See Continuation.debited_wh."""
 
 
 def _apply_loads(
@@ -47,20 +56,21 @@ def _apply_loads(
 
 def _replay_energy(energy: EnergyModel, payloads: Iterable[bytes]) -> LoggedEnergy:
     planned_wh, time_s, levels_wh, lease = 0.0, 0.0, energy.initial_wh, None
-    open_loads = np.empty(0, LOAD)
+    open_loads, is_at_finish = np.empty(0, LOAD), False
     for record in map(decode_log_record, payloads):
+        is_at_finish = isinstance(record, Finish | Continuation)
         if isinstance(record, Lease):
             lease = record
         elif isinstance(record, Plan):
             schedule = record.schedule
-            computations = np.concatenate((schedule.training, schedule.build_step_rows()))
-            loads = energy.build_loads(schedule.hops, computations)
+            loads = energy.build_loads(schedule.hops, schedule.build_compute_rows())
             planned_wh += sum_energy_wh(loads)
             if lease is None:
                 open_loads = np.concatenate((open_loads, loads), dtype=LOAD)
         elif isinstance(record, Commit) and lease is None:
             time_s, levels_wh, open_loads = record.time_s, record.levels_wh, open_loads[:0]
-    return LoggedEnergy(planned_wh, _apply_loads(energy, levels_wh, time_s, open_loads), lease)
+    levels = _apply_loads(energy, levels_wh, time_s, open_loads)
+    return LoggedEnergy(planned_wh, levels, lease, is_at_finish)
 
 
 def _read_gauge_levels(directory: RunDirectory, satellite_count: int) -> Levels:
@@ -145,3 +155,8 @@ def require_feasible_limits(
         and (previous_wh is None or budget_wh < previous_wh)
     ):
         _require_budget(directory, logged, budget_wh)
+        if previous_wh is None and logged.last_lease and not logged.is_at_finish:
+            raise InputError(
+                "training.energy_budget_wh cannot be added to an unfinished run that satellites "
+                "have led without one. Run `resume --finish`, and then repeat this command."
+            )

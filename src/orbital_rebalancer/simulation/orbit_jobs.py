@@ -62,6 +62,23 @@ ORBIT_OVERRIDES: tuple[dict[str, Any], ...] = (
     _SHORT_LEASE,
     {"training.algorithm": "scaffold"},
 )
+AMPLE_BUDGET_WH = 1e6
+_BUDGET, _HORIZON = "training.energy_budget_wh", "training.horizon_s"
+_SLOW_STEP = {"training.flops": 4e7}
+BUDGET_OVERRIDES: tuple[tuple[dict[str, Any], dict[str, Any]], ...] = (
+    ({_BUDGET: 12} | _SLOW_STEP, {}),
+    ({_BUDGET: 12} | _SLOW_GROUND, {}),
+    ({_BUDGET: 12}, {_HORIZON: 45}),
+    ({_BUDGET: 16} | _SLOW_GROUND | _SLOW_STEP, {_HORIZON: 150}),
+    ({_BUDGET: 12} | _SHORT_LEASE, {_BUDGET: 4}),
+    ({_BUDGET: AMPLE_BUDGET_WH}, {}),
+    ({_BUDGET: AMPLE_BUDGET_WH} | _SLOW_GROUND, {_HORIZON: 150}),
+    ({_BUDGET: AMPLE_BUDGET_WH} | ORBIT_OVERRIDES[5], {}),
+)
+"""Each job's settings, and those that differ until it is extended."""
+_ALL_OVERRIDES = (*ORBIT_OVERRIDES, *(overrides for overrides, _ in BUDGET_OVERRIDES))
+
+Settings = tuple[tuple[str, Any], ...]
 
 
 class FiniteShuttlePolicy(ShuttlePolicy):
@@ -74,8 +91,8 @@ class FiniteShuttlePolicy(ShuttlePolicy):
 
 
 @cache
-def build_orbit_job(index: int) -> Job:
-    overrides = _COMMON | {"seed": index} | ORBIT_OVERRIDES[index]
+def build_orbit_job(index: int, settings: Settings = ()) -> Job:
+    overrides = _COMMON | {"seed": index} | _ALL_OVERRIDES[index] | dict(settings)
     is_pretrained = bool(overrides.pop("is_pretrained", False))
     job = build_custom_job(overrides)
     job.trainer.model.layout = replace_fields(job.trainer.model.layout, is_pretrained=is_pretrained)
@@ -83,8 +100,8 @@ def build_orbit_job(index: int) -> Job:
 
 
 @cache
-def _build_variant_planner(index: int, is_in_orbit: bool) -> EpochPlanner:
-    job = build_orbit_job(index)
+def _build_variant_planner(index: int, settings: Settings, is_in_orbit: bool) -> EpochPlanner:
+    job = build_orbit_job(index, settings)
     scenario = job.scenario
     if not is_in_orbit:
         scenario = replace(scenario, training=replace(scenario.training, aggregator="ground"))
@@ -95,9 +112,9 @@ _SNAPSHOT_DECODER = build_decoder(PlannerInput)
 
 
 @lru_cache(maxsize=4096)
-def _schedule_epoch(index: int, is_in_orbit: bool, snapshot: bytes) -> Schedule:
+def _schedule_epoch(index: int, settings: Settings, is_in_orbit: bool, snapshot: bytes) -> Schedule:
     """Many seeds share their first epochs, which are the slowest to plan."""
-    return _build_variant_planner(index, is_in_orbit).schedule_epoch(
+    return _build_variant_planner(index, settings, is_in_orbit).schedule_epoch(
         _SNAPSHOT_DECODER.decode(snapshot)
     )
 
@@ -119,6 +136,7 @@ class RotatingPlanner:
         self._handover_probability = rng.choice([0, 0.15, 0.4])
         self._ground_probability = 1 if is_led_by_ground else rng.choice([0, 0.5])
         self._reviews_strategy = rng.random() < 0.2
+        self.settings: Settings = ()
         self.is_settling = False
         """Once set, the leader changes only when it has to."""
 
@@ -127,7 +145,7 @@ class RotatingPlanner:
         is_in_orbit = snapshot.leader is not None or rng.random() >= self._ground_probability
         if snapshot.leader is not None and not self._reviews_strategy:
             snapshot = _skip_searches(snapshot, snapshot.leader)
-        schedule = _schedule_epoch(self._job_index, is_in_orbit, encode(snapshot))
+        schedule = _schedule_epoch(self._job_index, self.settings, is_in_orbit, encode(snapshot))
         if schedule.successor is not None or not is_in_orbit:
             return schedule
         if snapshot.leader is None:
@@ -143,5 +161,5 @@ class RotatingPlanner:
         return replace(schedule, standbys=tuple(members[:2]))
 
     def schedule_amendment(self, snapshot: PlannerInput, targets: BoolArray) -> Schedule | None:
-        planner = _build_variant_planner(self._job_index, False)
+        planner = _build_variant_planner(self._job_index, self.settings, False)
         return planner.schedule_amendment(snapshot, targets)

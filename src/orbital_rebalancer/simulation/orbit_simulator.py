@@ -54,9 +54,11 @@ EARLY_FINISH_PROBABILITY = 0.1
 class OrbitSimulation(Simulation):
     """Scheduled faults go through a FaultSchedule, as on a host, and so outlast their epoch."""
 
-    def __init__(self, seed: int) -> None:
-        self._job_index = seed % len(ORBIT_OVERRIDES)
-        super().__init__(seed, build_orbit_job(self._job_index), ORBIT_FAULT_RATES)
+    def __init__(
+        self, seed: int, job_index: int | None = None, rates: dict[str, float] = ORBIT_FAULT_RATES
+    ) -> None:
+        self._job_index = seed % len(ORBIT_OVERRIDES) if job_index is None else job_index
+        super().__init__(seed, build_orbit_job(self._job_index, ()), rates)
         scheduled_kinds = (
             "scheduled",
             "fork_partition",
@@ -86,7 +88,7 @@ class OrbitSimulation(Simulation):
     def _evaluate_model(self, parameters: Float32Array) -> FloatArray:
         return np.full(self.job.dataset.spec.class_count, 1.0 if self._is_accurate else 0.5)
 
-    def _update_phase(self, step: int) -> bool:
+    def _limit_faults(self, step: int) -> None:
         leader = self.coordinators[-1].leader
         is_late = step >= FAULT_STEP_COUNT or leader.journal.time_s >= FAULT_PHASE_S
         if is_late or self._armed_tag.epoch >= FAULT_EPOCH_COUNT:
@@ -96,10 +98,13 @@ class OrbitSimulation(Simulation):
             self._cut_links.clear()
             for node in self.satellites:
                 node.is_disk_full = False
+
+    def _update_phase(self, step: int) -> bool:
+        self._limit_faults(step)
         if self._recovery is None:
             if not self._rates and self._time_s >= self._fault_end_s:
                 self._recovery = OrbitRecoveryMonitor(self.satellites, self._armed_tag.epoch)
-        elif self._recovery.has_recovered(leader.committed):
+        elif self._recovery.has_recovered(self.coordinators[-1].leader.committed):
             if not (self._must_finish or self._is_accurate):
                 return True
             self._is_accurate = True

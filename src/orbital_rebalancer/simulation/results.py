@@ -12,6 +12,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import Rewound
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.transfers import get_spans
+from orbital_rebalancer.simulation.budget_simulator import FIRST_BUDGET_SEED, BudgetSimulation
 from orbital_rebalancer.simulation.custody_simulator import FIRST_CUSTODY_SEED, CustodySimulation
 from orbital_rebalancer.simulation.driver import split_history
 from orbital_rebalancer.simulation.orbit_coverage import list_orbit_features
@@ -54,6 +55,8 @@ def _build_simulation(seed: int) -> Simulation:
         return build_storage_simulation(seed)
     if seed >= FIRST_CUSTODY_SEED:
         return CustodySimulation(seed)
+    if seed >= FIRST_BUDGET_SEED:
+        return BudgetSimulation(seed)
     return OrbitSimulation(seed) if seed >= FIRST_ORBIT_SEED else Simulation(seed)
 
 

@@ -18,10 +18,12 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.planning.spending import compute_schedule_energy
-from orbital_rebalancer.protocol.orbit.calls import Acknowledge
+from orbital_rebalancer.protocol.orbit.calls import Acknowledge, SaveParts, Status, Wake
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
-from orbital_rebalancer.records.history import Debited, LoadDebited, ParcelSent
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.history import Debited, ParcelSent
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
+from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
 
 AMPLE_BUDGET_WH = 1e5
 STATIONS = (4, 5)
@@ -37,20 +39,14 @@ def run_until(cluster, is_done=lambda: False):
         pass
 
 
-def sum_debited_wh(cluster):
-    debits = {
-        (event.satellite, event.key if isinstance(event, LoadDebited) else event.epoch): event.loads
-        for event in cluster.events
-        if isinstance(event, Debited | LoadDebited)
-    }
-    loads = (load for debit in debits.values() for load in debit)
-    return sum((end_s - start_s) * power_w for start_s, end_s, power_w in loads) / 3600
-
-
 def assert_debits_are_counted(cluster):
     committed = cluster.leader.committed
     counted_wh = committed.spent_wh + committed.reserved_wh
-    assert sum_debited_wh(cluster) <= counted_wh <= cluster.job.scenario.training.energy_budget_wh
+    assert (
+        sum_debited_wh(cluster.events)
+        <= counted_wh
+        <= cluster.job.scenario.training.energy_budget_wh
+    )
     assert get_violation_codes(cluster) == set()
 
 
@@ -63,20 +59,20 @@ def get_finish(cluster):
     return list_records(cluster, Finish)[-1]
 
 
-def kill_leader_in_epoch(cluster, plan_count):
-    """Restart sat0 and the coordinator once the satellites have debited that many plans."""
+def kill_leader_in_epoch(cluster, epoch):
+    """Restart sat0 and the coordinator once every satellite has debited the plan of epoch."""
 
     def has_begun():
-        plans, event = list_records(cluster, Plan)[1:], cluster.events[-1]
-        return len(plans) >= plan_count and (event.satellite, event.epoch) == (3, plans[-1].epoch)
+        return (
+            sum(isinstance(event, Debited) and event.epoch == epoch for event in cluster.events)
+            == 4
+        )
 
-    run_until(cluster, lambda: is_debit(cluster) and has_begun())
+    run_until(cluster, has_begun)
+    assert has_begun()
+    assert list_records(cluster, Commit)[-1].epoch < epoch
     cluster.satellites[0] = cluster.start_satellite(0)
     cluster.start_leader()
-
-
-def is_debit(cluster):
-    return isinstance(cluster.events[-1], Debited)
 
 
 @pytest.mark.parametrize("budget_wh", [0.3, 0.9, 1.5, 2.1])
@@ -100,7 +96,7 @@ def test_reason_states_the_debited_energy(tmp_path, rate_bps):
     assert cluster.leader.committed.round_count > 1
     assert count_lost_rounds(cluster) == 0
     assert_debits_are_counted(cluster)
-    assert stated_wh == pytest.approx(sum_debited_wh(cluster), rel=0.01)
+    assert stated_wh == pytest.approx(sum_debited_wh(cluster.events), rel=0.01)
 
 
 def test_surplus_rounds_count_before_a_restoration(tmp_path):
@@ -120,11 +116,30 @@ def test_surplus_rounds_count_before_a_restoration(tmp_path):
     assert_debits_are_counted(cluster)
 
 
-@pytest.mark.parametrize("plan_counts", [(1,), (2, 3), (1, 2, 3, 4)])
-def test_restarted_leader_keeps_its_lease_and_charges_every_plan(tmp_path, plan_counts):
+@pytest.mark.parametrize(
+    ("unsaved_s", "killed_epochs"),
+    [
+        pytest.param((1, 1.5), [], id="in its first epoch"),
+        pytest.param((20, 30), [5], id="and then with the coordinator"),
+        pytest.param((10, 24), [], id="in consecutive epochs"),
+        pytest.param((0, 0), [2, 3, 4, 5], id="with the coordinator in every epoch"),
+    ],
+)
+def test_restarted_leader_keeps_its_lease_and_charges_every_plan(
+    tmp_path, monkeypatch, unsaved_s, killed_epochs
+):
+    @wrap_function(monkeypatch, OrbitRole, "handle_call")
+    def crash_before_saving(original, self, call, term, slot, time_s):
+        if not (isinstance(call, Wake) and unsaved_s[0] <= time_s < unsaved_s[1]):
+            return (yield from original(self, call, term, slot, time_s))
+        handler, result = original(self, call, term, slot, time_s), None
+        while not isinstance(effect := handler.send(result), SaveParts):
+            result = yield effect
+        return Status(is_durable=False)
+
     cluster = build_cluster(build_budget_job(tmp_path, 3))
-    for plan_count in plan_counts:
-        kill_leader_in_epoch(cluster, plan_count)
+    for epoch in killed_epochs:
+        kill_leader_in_epoch(cluster, epoch)
     run_until(cluster)
     assert [lease.reason for lease in list_records(cluster, Lease)] == [
         "granted",
@@ -185,7 +200,7 @@ def test_leader_waits_at_its_limit_and_loses_no_round_in_a_station_outage(tmp_pa
     assert not any(300 < plan.schedule.start_s < 600 for plan in plans)
     assert plans[-1].schedule.start_s > 600
     assert count_lost_rounds(cluster) == 0
-    assert sum_debited_wh(cluster) > 2.5
+    assert sum_debited_wh(cluster.events) > 2.5
     assert_debits_are_counted(cluster)
 
 
@@ -213,7 +228,7 @@ def test_revoked_leader_that_returns_releases_its_reservation(tmp_path):
     job = build_budget_job(tmp_path, 10, 2000)
     cluster = run_job(job, [build_fault("partition", (0, 1), 15, 100)])
     assert len(list_records(cluster, Lease)) > 2
-    assert sum_debited_wh(cluster) > 9
+    assert sum_debited_wh(cluster.events) > 9
     assert_debits_are_counted(cluster)
 
 
@@ -248,13 +263,20 @@ def test_leader_that_restarts_before_it_publishes_its_plan_does_not_block_the_de
     assert_debits_are_counted(cluster)
 
 
-def test_rewound_plan_charges_the_plans_that_an_old_disk_has_undone(tmp_path):
-    job, faults = build_budget_job(tmp_path, None, 80), [build_fault("stale_disk", (0,), 35, 55)]
-    expected = run_job(job, faults)
-    commit = max(list_records(expected, Commit), key=lambda commit: commit.bundle_energy_wh)
-    assert commit.bundle_energy_wh > commit.energy_wh
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [("stale_disk", 23, 28), ("pause", 20, 30)],
+        [("stale_disk", 23, 41), ("pause", 22, 37)],
+    ],
+)
+def test_restart_does_not_change_the_charges_of_a_leader_with_an_old_disk(tmp_path, faults):
+    job = build_budget_job(tmp_path, None, 70)
+    faults = [build_fault(kind, (0,), start_s, end_s) for kind, start_s, end_s in faults]
     cluster = build_cluster(job, faults)
-    run_until(cluster, lambda: len(list_records(cluster, Plan)) == commit.epoch)
-    cluster.restart_job()
+    for plan_count in range(3, 7):
+        run_until(cluster, lambda count=plan_count: len(list_records(cluster, Plan)) == count)
+        cluster.restart_job()
     run_until(cluster)
-    assert cluster.leader.committed.spent_wh == expected.leader.committed.spent_wh
+    expected = list_records(run_job(job, faults), Commit)
+    assert list(map(encode, list_records(cluster, Commit))) == list(map(encode, expected))

@@ -15,6 +15,7 @@ from orbit_support import (
 
 from orbital_rebalancer.protocol.effects import run_effects
 from orbital_rebalancer.records.log import Commit, Continuation, Finish, Lease
+from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
 
 PASSES = ["gs0,sat0,0,10,1e8", "gs0,sat0,200,9000,1e8"]
 
@@ -22,7 +23,8 @@ PASSES = ["gs0,sat0,0,10,1e8", "gs0,sat0,200,9000,1e8"]
 def extend_job(cluster, job):
     """Reopen the finished job with the settings of job, and run it to its end."""
     log = cluster.leader._log
-    handler = log.append_record(Continuation(previous_hash=log.head_hash))
+    debited_wh = sum_debited_wh(cluster.events)
+    handler = log.append_record(Continuation(previous_hash=log.head_hash, debited_wh=debited_wh))
     run_effects(handler, cluster._execute_leader_effect)
     cluster.job = job
     cluster.leader_config = dataclasses.replace(
@@ -91,4 +93,15 @@ def test_lease_ends_with_the_last_downlink_of_a_table(tmp_path, table):
     finish = list_records(cluster, Finish)[-1]
     assert (finish.status, "table is exhausted" in finish.reason) == ("infeasible", True)
     assert list_records(cluster, Lease)[-1].time_s == pytest.approx(60, abs=0.1)
+    assert get_violation_codes(cluster) == set()
+
+
+def test_budget_that_is_added_later_counts_the_steps_of_the_standbys(tmp_path):
+    settings = {"planner.policy": "none", "training.flops": 2e7}
+    cluster = run_job(build_mesh_job(tmp_path, **settings), standbys=(1, 2))
+    debited_wh = sum_debited_wh(cluster.events)
+    assert debited_wh > cluster.leader.committed.spent_wh + 0.5
+    settings |= {"training.horizon_s": 400, "training.energy_budget_wh": debited_wh + 2}
+    extend_job(cluster, build_mesh_job(tmp_path, **settings))
+    assert debited_wh + 0.5 < sum_debited_wh(cluster.events) <= debited_wh + 2
     assert get_violation_codes(cluster) == set()

@@ -149,6 +149,7 @@ class OrbitLeader:
         if plan is not None and not is_rewound and plan.previous_hash == replica.head_hash:
             self._charge_lost_plans(plan, is_kept=True)
             append_entry(replica, call.entries[0])
+            return True  # saved first, since the next plan replaces it in Wake.entries
         free_s = 0.0 if is_rewound else max(account.time_s, account.compute_end_s)
         if replica.has_open_plan:
             free_s = max(free_s, get_open_plan(replica).schedule.deadline_s)
