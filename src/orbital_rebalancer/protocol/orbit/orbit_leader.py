@@ -78,6 +78,7 @@ class OrbitLeader:
         self._replica, self._tenure = replica, tenure
         self._satellite, self._time_s = courier.node, courier.time_s
         self._outbox = LeaderOutbox(config, courier, server, replica, tenure)
+        self._allowance = self._outbox.allowance
         self._budget_wh = config.scenario.training.energy_budget_wh
         self.last_sum = last_sum
         """The sum of the round that the standbys lack. They get it with the next plan."""
@@ -107,7 +108,7 @@ class OrbitLeader:
         return False
 
     def _awaits_limit(self) -> bool:
-        return self._outbox.limit_wh < self._tenure.required_wh <= self._outbox.max_limit_wh
+        return self._allowance.limit_wh < self._tenure.required_wh <= self._allowance.max_limit_wh
 
     def _wait_for_limit(self) -> Effects[bool]:
         """Go on reporting. A notice with a sufficient limit ends the wait earlier."""
@@ -180,10 +181,10 @@ class OrbitLeader:
             if not isinstance(result, Plan):
                 return (yield from self._return_lease(result))
             plan, journaled = result, []
-            required_wh = self._outbox.spent_wh + plan.lease_energy_wh[1] - replica.planned_wh
-            required_wh += self._outbox.estimate_reserve_wh()
-            if required_wh > self._outbox.limit_wh:
-                tenure.required_wh = min(required_wh, self._outbox.max_limit_wh)
+            required_wh = self._allowance.spent_wh + plan.lease_energy_wh[1] - replica.planned_wh
+            required_wh += self._allowance.estimate_reserve_wh()
+            if required_wh > self._allowance.limit_wh:
+                tenure.required_wh = min(required_wh, self._allowance.max_limit_wh)
                 tenure.downlink.next_heartbeat = None
                 return (yield from self._wait_for_limit())
         # Encoding a rewound plan again would change its hash if Plan has gained a field since.
@@ -198,7 +199,7 @@ class OrbitLeader:
         tenure, notice = self._tenure, self._replica.notice
         yield from self._outbox.dismiss_standbys(self._replica.state.epoch)
         tenure.due_s = math.inf
-        limits = self._config.scenario.training.horizon_s, self._outbox.max_limit_wh
+        limits = self._config.scenario.training.horizon_s, self._allowance.max_limit_wh
         tenure.lease_return = LeaseReturn(stop, limits, self._time_s >= notice.expiry_s)
         yield from self._outbox.send_final_report(tenure.lease_return)
         return True
@@ -230,8 +231,8 @@ class OrbitLeader:
             yield from self._append_record(succession)
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
-        reserved_wh = self._outbox.estimate_reserve_wh()
-        reserved_wh += self._budget_wh - self._outbox.max_limit_wh if self._budget_wh else 0.0
+        reserved_wh = self._allowance.estimate_reserve_wh()
+        reserved_wh += self._budget_wh - self._allowance.max_limit_wh if self._budget_wh else 0.0
         return replace(
             replace_fields(state, reserved_wh=reserved_wh).build_snapshot(),
             leader=self._satellite,
@@ -242,13 +243,13 @@ class OrbitLeader:
 
     def _plan_epoch(self, epoch: int) -> Effects[Plan | Stop]:
         replica, scenario = self._replica, self._config.scenario
-        spent_wh = self._outbox.spent_wh if self._budget_wh else replica.state.spent_wh
+        spent_wh = self._allowance.spent_wh if self._budget_wh else replica.state.spent_wh
         state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
         result: PlanResult = yield AskService(PlanRequest(self._build_snapshot(state)))
         if (schedule := result.schedule) is None:
             reason = result.reason
             if reason.startswith(EPOCH_NEED_PREFIX):  # the ground adds what is spent in the end
-                reserve_wh = self._outbox.estimate_reserve_wh()
+                reserve_wh = self._allowance.estimate_reserve_wh()
                 reason += f", besides a reserve of {reserve_wh:.4g} Wh for reports"
             return "infeasible", reason
         if schedule.deadline_s > scenario.training.horizon_s:

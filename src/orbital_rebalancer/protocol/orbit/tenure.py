@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
+from orbital_rebalancer.protocol.orbit.allowance import FINAL_REPORT_COUNT, Allowance
 from orbital_rebalancer.protocol.orbit.bundles import (
-    NOTICE_BUDGET_SHARE,
     Bundle,
     DownlinkState,
     Heartbeat,
@@ -40,10 +40,6 @@ RESEND_DELAY_S = 5.0
 MIN_TAKEOVER_DELAY_S = 1.5
 TAKEOVER_LATENCY_FACTOR = 3
 """A standby waits for MIN_TAKEOVER_DELAY_S, and for this many times the last bundle's latency."""
-
-FINAL_REPORT_COUNT = 2
-HEARTBEAT_BUDGET_SHARE = 0.002
-"""Plans and checkpoints leave the energy for this many final reports, and this for heartbeats."""
 
 Cause = Literal["lease", "handover", "takeover", "restart"]
 
@@ -95,35 +91,7 @@ class LeaderOutbox:
     ) -> None:
         self._courier, self._server, self._replica, self._tenure = courier, server, replica, tenure
         self._ground, self._lease = len(replica.state.silent), replica.notice.lease
-        self._budget_wh = config.scenario.training.energy_budget_wh or math.inf
-        self._next_plan_wh = 0.0
-
-    @property
-    def spent_wh(self) -> float:
-        """The chain's spent_wh, with what no commit has counted yet."""
-        replica = self._replica
-        return replica.state.spent_wh + replica.open_plan_wh + self._tenure.bundle_energy_wh
-
-    @property
-    def max_limit_wh(self) -> float:
-        """The ground will not raise limit_wh beyond this."""
-        budget_wh = self._budget_wh
-        return min(
-            budget_wh - self._replica.notice.withheld_wh, (1 - NOTICE_BUDGET_SHARE) * budget_wh
-        )
-
-    @property
-    def limit_wh(self) -> float:
-        return min(self._replica.notice.limit_wh, (1 - NOTICE_BUDGET_SHARE) * self._budget_wh)
-
-    def estimate_reserve_wh(self, report_count: int = FINAL_REPORT_COUNT) -> float:
-        """Return what a budget must leave for heartbeats, and for reports of the whole tail."""
-        if not self._courier.has_budget:
-            return 0.0
-        tensor_byte_count, wh_per_bit = self._tenure.downlink.checkpoint_size or (0, 0.0)
-        byte_count = tensor_byte_count + sum(len(entry) for _, entry in self._replica.tail)
-        report_wh = wh_per_bit * self._courier.count_bits(byte_count, tensor_byte_count)
-        return report_count * report_wh + HEARTBEAT_BUDGET_SHARE * max(self.max_limit_wh, 0.0)
+        self.allowance = Allowance(config, courier, replica, tenure)
 
     def measure_checkpoint(self) -> Effects[None]:
         """Route a checkpoint without sending it, if a budget needs its cost before the first."""
@@ -134,12 +102,9 @@ class LeaderOutbox:
             if (routing := (yield from courier.route_request(request))).routes:
                 downlink.checkpoint_size = len(bundle.tensors), routing.energy_wh / request.bits
 
-    def _can_afford(self, energy_wh: float) -> bool:
-        return self.spent_wh + self._next_plan_wh + energy_wh <= self.limit_wh
-
     def _post_bundle(self, destination: int, bundle: Bundle, routing: Routing) -> float:
         """Return the planned arrival, which is infinite without a route or the energy for it."""
-        if not self._can_afford(routing.energy_wh):
+        if not self.allowance.can_afford(routing.energy_wh):
             return math.inf
         self._tenure.bundle_energy_wh += routing.energy_wh
         self._courier.post_bundle(destination, bundle, routing)
@@ -156,12 +121,14 @@ class LeaderOutbox:
         send_s = busy_until_s + compute_heartbeat_interval_s(courier.time_s)
         self._tenure.downlink.next_heartbeat = leader, send_s
         arrival_s = yield from courier.predict_arrival_s(leader, self._ground, send_s)
-        required_wh = max(self.spent_wh + self._next_plan_wh, self._tenure.required_wh)
+        required_wh = max(
+            self.allowance.spent_wh + self.allowance.next_plan_wh, self._tenure.required_wh
+        )
         heartbeat = Heartbeat(
             lease=self._lease,
             leader=leader,
             next_arrival_s=arrival_s,
-            required_wh=required_wh + self.estimate_reserve_wh(FINAL_REPORT_COUNT + 1),
+            required_wh=required_wh + self.allowance.estimate_reserve_wh(FINAL_REPORT_COUNT + 1),
         )
         routing = yield from courier.route_bundle(self._ground, heartbeat, self._replica.state)
         return heartbeat, routing
@@ -176,7 +143,7 @@ class LeaderOutbox:
         routing = yield from self._courier.route_bundle(
             self._ground, heartbeat, self._replica.state
         )
-        total_wh = self.spent_wh + routing.energy_wh if knows_total else None
+        total_wh = self.allowance.spent_wh + routing.energy_wh if knows_total else None
         self._post_bundle(self._ground, replace(heartbeat, total_wh=total_wh), routing)
 
     def withdraw_reports(self) -> Effects[None]:
@@ -186,7 +153,7 @@ class LeaderOutbox:
 
     def report_progress(self, deadline_s: float, plan_wh: float = 0.0) -> Effects[None]:
         """Send what is due before an epoch that lasts until deadline_s, and spends plan_wh."""
-        self._next_plan_wh = plan_wh
+        self.allowance.next_plan_wh = plan_wh
         downlink, satellite = self._tenure.downlink, self._courier.node
         round_count = self._replica.state.round_count
         sender, send_s = downlink.next_heartbeat or (None, 0.0)
@@ -200,7 +167,7 @@ class LeaderOutbox:
             is_due = is_heartbeat_due
         if is_due and not (downlink.in_flight and self._courier.time_s < downlink.pause_end_s):
             yield from self._send_report()
-        self._next_plan_wh = 0.0
+        self.allowance.next_plan_wh = 0.0
 
     def send_final_report(self, lease_return: LeaseReturn) -> Effects[None]:
         """Send everything that is not known to be committed, or ask for the limit to do so.
@@ -212,7 +179,7 @@ class LeaderOutbox:
         if (yield from self._post_final_report(self._build_report(), lease_return)):
             return
         tenure.downlink = previous
-        if self.limit_wh < tenure.required_wh <= self.max_limit_wh:
+        if self.allowance.limit_wh < tenure.required_wh <= self.allowance.max_limit_wh:
             yield from self.send_heartbeat(self._courier.node, self._courier.time_s)
         else:
             self._forget_reports(is_all=False)
@@ -237,10 +204,10 @@ class LeaderOutbox:
         arrivals_s = [routing.arrival_s, *(item[1] for item in tenure.downlink.in_flight)]
         heartbeat, beat_routing = yield from self._route_heartbeat(report.leader, max(arrivals_s))
         energy_wh = routing.energy_wh + beat_routing.energy_wh
-        if not self._can_afford(energy_wh):
-            tenure.required_wh = self.spent_wh + energy_wh + beat_routing.energy_wh
+        if not self.allowance.can_afford(energy_wh):
+            tenure.required_wh = self.allowance.spent_wh + energy_wh + beat_routing.energy_wh
             return False
-        report = replace(report, total_wh=self.spent_wh + energy_wh)
+        report = replace(report, total_wh=self.allowance.spent_wh + energy_wh)
         lease_return.notice_s = report.notice_s
         yield from self._post_report(report, request, routing)
         self._post_bundle(self._ground, heartbeat, beat_routing)
@@ -310,7 +277,9 @@ class LeaderOutbox:
                 later: Routing = yield AskService(replace(request, ready_s=later_s))
                 if later.arrival_s < routing.arrival_s + interval_s:
                     return
-        if routing.routes and self._can_afford(routing.energy_wh + self.estimate_reserve_wh()):
+        if routing.routes and self.allowance.can_afford(
+            routing.energy_wh + self.allowance.estimate_reserve_wh()
+        ):
             yield from self._post_report(report, request, routing)
 
     def _post_report(
@@ -339,7 +308,8 @@ class LeaderOutbox:
         )
         routing = yield from self._courier.route_bundle(successor, bundle, replica.state)
         if not (
-            routing.routes and self._can_afford(routing.energy_wh + self.estimate_reserve_wh())
+            routing.routes
+            and self.allowance.can_afford(routing.energy_wh + self.allowance.estimate_reserve_wh())
         ):
             return False
         yield from self.send_heartbeat(successor, routing.arrival_s)
