@@ -29,6 +29,7 @@ def install_hooks(directory, copies):
             path = Path(os.fsdecode(arguments[event == "os.rename"]))
             is_result = path.parent in (Path(directory), Path(directory, "history"))
             is_result |= path.name == "version-00002.safetensors"
+            is_result |= path.name.startswith("volatile-")
             is_change = event == "os.rename" or path.exists()
             if is_result and is_change and path.name not in CONCURRENT_NAMES:
                 copy_run(f"before-{event[3:]}-{path.name}")

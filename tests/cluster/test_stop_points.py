@@ -10,20 +10,20 @@ from stop_points import record_stop_points
 
 KEYS = ("outcome", "model_sha256", "mission_time_s", "round_count", "energy_wh", "fault_count")
 KEYS += ("missing_tile_counts", "unscheduled_fault_count")
+SETTINGS = {
+    "training.horizon_s": 130,
+    "training.target_accuracy": 0.99,
+    "planner.policy": "none",
+    "data.tiles_per_satellite": 100,
+    "ground.archive": "false",
+}
 EXTENSION = ("--set", "training.horizon_s=260")
 
 
 @pytest.fixture(params=["ground", "orbit"])
 def run_arguments(request, tmp_path):
     """The arguments of `run` up to --output. The disk fault takes effect after the horizon."""
-    settings = {
-        "training.aggregator": request.param,
-        "training.horizon_s": 130,
-        "training.target_accuracy": 0.99,
-        "planner.policy": "none",
-        "data.tiles_per_satellite": 100,
-        "ground.archive": "false",
-    }
+    settings = SETTINGS | {"training.aggregator": request.param}
     settings |= write_faults(tmp_path / "faults.csv", ["160,stale_disk,sat4,100"])
     return ["run", SCENARIO, *build_options(settings), "--output"]
 
@@ -70,3 +70,15 @@ def test_extension_is_completed_or_absent_after_any_stop(run_arguments, tmp_path
         repeated = shutil.copytree(copies[label], tmp_path / f"repeated-{label}")
         assert complete_run("resume", repeated, *EXTENSION) == expected, label
         assert complete_run("resume", copies[label]) in (short, expected), label
+
+
+def test_live_fault_of_the_leader_has_the_same_effect_after_a_stop(tmp_path):
+    settings = SETTINGS | write_faults(tmp_path / "faults.csv", ["30,wipe_live_disk,leader,0"])
+    settings |= {"training.aggregator": "orbit", "ground.archive": "true"}
+    directory = tmp_path / "run"
+    arguments = "run", SCENARIO, *build_options(settings), "--output", directory
+    copies = record_stop_points(directory, tmp_path / "copies", *arguments)
+    # The last copy with this label follows the wipe, and precedes the satellite's next save.
+    (copy,) = (path for label, path in copies.items() if label.startswith("before-rename-volatile"))
+    summary = run_json_command("resume", copy, exit_status=3)
+    assert select_result(summary) == read_result(directory)

@@ -104,6 +104,7 @@ def test_each_kind_of_file_reveals_a_rollback_by_itself(runs, witness):
     shutil.copytree(runs / "extended" / witness, directory.root / witness)
     with pytest.raises(ViolationError, match=f"short/{witness}/"):
         verify_finished_run(directory, job_id)
+    assert "appended-entry-lost" in str(orbital.check(directory.root).violations)
 
 
 def test_log_of_another_job_is_refused(runs):

@@ -18,6 +18,11 @@ from orbital_rebalancer.checker.inventory import read_inventories, start_verific
 from orbital_rebalancer.checker.observed import check_observed_entries
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.replay import Replay
+from orbital_rebalancer.checker.rollback import (
+    LogPosition,
+    collect_file_evidence,
+    describe_rollback,
+)
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import check_summary
 from orbital_rebalancer.records.history import HistoryEvent
@@ -106,6 +111,9 @@ def check_run(run_directory: Path | str, observed_path: Path | None = None) -> C
         if log is None:
             findings.add_violation("log-malformed", "the log has no Genesis entry")
             return findings.build_result(0)
+        position = LogPosition(len(log.entry_terms), len(log.versions), len(log.epochs))
+        if cause := describe_rollback(position, collect_file_evidence(directory)):
+            findings.add_violation("appended-entry-lost", cause)
         ownership = Ownership(log, findings)
         history = History(history_files, log.satellite_count, findings)
     local_files, satellites = history.hosts.get(0), range(log.satellite_count)

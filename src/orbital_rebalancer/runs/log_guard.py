@@ -1,68 +1,26 @@
 """Verifies a commit log before a command appends to it or publishes its results (P2)."""
 
-import contextlib
-import os
-import re
 from collections.abc import Iterable, Iterator
-from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError, ViolationError
+from orbital_rebalancer.checker.rollback import (
+    Evidence,
+    LogPosition,
+    collect_file_evidence,
+    describe_rollback,
+)
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.log import Commit, Delivery, Genesis, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.records.store import FRAME_HEADER, JOURNAL_NAME, find_frames
-from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN
 from orbital_rebalancer.runs.fault_history import find_last_appends
-
-JOURNAL_TAIL_BYTES = 2**16
-"""A satellite appends an Account for each plan, so the newest one is near the end."""
-
-
-class LogPosition(NamedTuple):
-    """How far a log extends. No field decreases when an entry is appended."""
-
-    entry_count: int = 0
-    model_version: int = 0
-    epoch: int = 0
-
-
-Evidence = dict[Path, LogPosition]
-"""Per file of a run directory, a position that the log is known to have reached."""
-
-
-class _RecordEpoch(msgspec.Struct):
-    type: str
-    epoch: int = 0
-
-
-def _read_account_epoch(journal_path: Path) -> int:
-    """Return the epoch of the journal's last debit, or 0 if none is readable."""
-    epoch = 0
-    with contextlib.suppress(OSError, msgspec.DecodeError), journal_path.open("rb") as file:
-        file.seek(max(os.fstat(file.fileno()).st_size - JOURNAL_TAIL_BYTES, 0))
-        tail = file.read()
-        for first, stop in find_frames(tail):
-            payload = tail[first + FRAME_HEADER.size : stop]
-            if (record := msgspec.msgpack.decode(payload, type=_RecordEpoch)).type == "account":
-                epoch = record.epoch
-    return epoch
 
 
 def collect_evidence(directory: RunDirectory) -> Evidence:
     """Call this before the log is read, since other hosts may be appending to it."""
-    evidence = {}
-    for path in sorted(directory.models.glob("version-*"), reverse=True):
-        if match := re.fullmatch(r"version-(\d+)\.safetensors", path.name):
-            evidence[path] = LogPosition(model_version=int(match[1]))
-    for path in sorted(directory.tensors.glob("*"), reverse=True):
-        if match := FILE_NAME_PATTERN.fullmatch(path.name):  # stored before its version commits
-            evidence[path] = LogPosition(model_version=int(match[1]) - 1)
-    for path in sorted(directory.satellites.glob(f"*/{JOURNAL_NAME}")):
-        evidence[path] = LogPosition(epoch=_read_account_epoch(path))
+    evidence = collect_file_evidence(directory)
     for path, appended in find_last_appends(directory).items():
         evidence[path] = LogPosition(entry_count=appended.entry_index + 1)
     return evidence
@@ -110,13 +68,10 @@ def build_violation(cause: str) -> ViolationError:
 def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> None:
     """Raise InputError for another job's log, and ViolationError for a damaged or older one."""
     position = _replay_payloads(payloads, job_id)
-    for path, minimum in evidence.items():
-        for name, value, minimum_value in zip(LogPosition._fields, position, minimum, strict=True):
-            if value < minimum_value:
-                raise build_violation(
-                    f"it ends at {name} = {value}, but {path} shows that it had reached "
-                    f"{minimum_value}"
-                )
+    if cause := describe_rollback(position, evidence):
+        if position.entry_count == 0:
+            cause = f"the commit log is empty, although the job has begun: {cause}"
+        raise build_violation(cause)
 
 
 def read_stored_payloads(directory: RunDirectory) -> Iterator[bytes]:

@@ -1,0 +1,68 @@
+"""What a host leaves behind when it is refused or started again."""
+
+import signal
+
+from cli_runner import wait_until
+from cluster_support import HOST_COUNT
+from etcd_support import SECRET
+
+SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
+
+
+def read_settings_files(directory):
+    return [(directory / name).read_bytes() for name in ("run.json", "scenario.toml")]
+
+
+def test_refused_horizon_changes_no_setting_and_the_host_rejoins(start_host):
+    settings = {"cluster.failure_timeout_s": 2}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    expected = read_settings_files(launchers[2].directory)
+    start_host(2, settings | {"training.horizon_s": 20000}).wait(exit_status=2)
+    assert read_settings_files(launchers[2].directory) == expected
+    returned = start_host(2, settings)
+    wait_until(lambda: returned.process.poll() is not None or returned.find_satellite(8))
+    for launcher in launchers:
+        launcher.release()
+    returned.wait()
+
+
+def test_first_launch_that_is_refused_can_be_repeated_with_other_settings(start_host):
+    refused = [start_host(0, SETTINGS), start_host(2, SETTINGS | {"seed": 2})]
+    for launcher in refused:
+        launcher.wait(exit_status=2)
+    launchers = [start_host(index, SETTINGS) for index in range(HOST_COUNT)]
+    assert launchers[0].wait()["verdict"] == "passed"
+
+
+def test_extension_replaces_each_inventory_and_every_host_exits_0(start_host, start_launcher):
+    settings = SETTINGS | {"training.horizon_s": 150}
+    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    for launcher, exit_status in zip(launchers, (3, 0, 0), strict=True):
+        launcher.wait(exit_status)
+    directories = [launcher.directory for launcher in launchers]
+    name = "history/host-2.inventory.json"
+    # A longer file of an earlier execution would keep the new one from being fetched.
+    stale_content = (directories[2] / name).read_bytes() + b" " * 2**20
+    options = "--set", "training.horizon_s=10000"
+    environment = {"ORBITAL_REBALANCER_SECRET": SECRET}
+
+    def resume_host(index):
+        arguments = "resume", directories[index], *options
+        return start_launcher(
+            directories[index], *arguments, environment=environment, is_gated=True
+        )
+
+    (directories[2] / name).write_bytes(stale_content)
+    launchers = list(map(resume_host, (2, 1, 0)))
+    launchers[2].advance_to_epoch(7)
+    assert not (directories[2] / name).exists()
+    (directories[0] / name).write_bytes(stale_content)
+    launchers[0].stop(signal.SIGKILL)
+    launchers[0] = resume_host(2)
+    wait_until(lambda: not (directories[0] / name).exists())
+    for launcher in launchers:
+        launcher.release()
+    assert [launcher.wait().get("host_index") for launcher in launchers] == [2, 1, None]
+    assert (directories[0] / name).read_bytes() == (directories[2] / name).read_bytes()
