@@ -93,7 +93,6 @@ class Injector:
                 self._supervisor.kill_child(satellite)
                 self._history.write(DiskDamaged(satellite, "replaced"))
                 replace_directory(self._host.directory.get_satellite_directory(satellite), path)
-        self._is_first_attempt = False
 
     def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
         if fault.kind in PROCESS_FAULT_KINDS:
@@ -107,12 +106,14 @@ class Injector:
     @contextmanager
     def _keep_volatile_state(self, satellite: int) -> Iterator[None]:
         """If the satellite's process survives the damage, store what it still has in memory."""
-        if satellite not in self._supervisor.children:
+        path = self._host.get_volatile_state_path(satellite)
+        if satellite not in self._supervisor.children and not path.exists():
             yield
             return
-        path = self._host.get_volatile_state_path(satellite)
         in_memory = self._read_saved_state(satellite, self._host.read_volatile_state(satellite))
         _write_struct(path, VolatileState(in_memory))
+        if self._is_first_attempt:  # It may still read its disk. Its successor reads path.
+            self._supervisor.kill_child(satellite)
         yield
         _write_struct(path, VolatileState(in_memory, self._read_saved_state(satellite, None)))
 
@@ -157,6 +158,7 @@ class Injector:
             if fault.kind in DISK_FAULT_KINDS and begin.is_led_by_ground and begin.tag.attempt:
                 self._copy_once(f"undo-{begin.tag.epoch}", satellite)
             self._apply_fault(key, fault, satellite)
+        self._is_first_attempt = False
         _write_struct(self._checkpoint_path, self.schedule.checkpoint)
         for key, fault, satellite in boundary.fired:
             if fault.kind == "corrupt_disk":
