@@ -29,7 +29,7 @@ checksums, and a rejoining member discarded its own copy without reading any oth
 - A first version compared only while a peer was stopped. That state can last less than one poll, and the corrupt head
   key then stayed for 60 s. Any change of a peer's status now starts a comparison.
 
-With `HashKV` and the crash rule, all 78 trials of that test ended with three intact members.
+With `HashKV` and the crash rule, all 249 trials of that test ended with three intact members.
 
 **Cost.** A rejoin reads every log once more, and hashes the databases. With 500 MB on a loaded machine it takes 6.5 to 8.5 s,
 against 3.3 to 8.2 s before. Members hash in turn, since one may apply no write meanwhile. Each supervisor's periodic comparison

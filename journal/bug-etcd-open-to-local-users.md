@@ -22,6 +22,6 @@ bits, so guessing them is infeasible, and a secret below 16 characters is refuse
 
 **Cost.** TLS on loopback, which every benchmark of the etcd log already had. A client of an `http://` or bare endpoint
 loses one failed connection when it opens. `etcdctl` needs the files in `DIRECTORY/tls-*`. The first start of an old directory
-takes three rejoins, during which its peer ports still accept plain HTTP.
+takes three rejoins, during which its peer ports still accept plain HTTP. A launcher of an earlier release cannot reach such an etcd.
 
 **Tests.** `tests/runtime/test_etcd_access.py`.
