@@ -1,8 +1,13 @@
 """Which scheduled faults have stopped the ground's leader follows from the commit log."""
 
+from dataclasses import replace
+
+import pytest
 from orbit_support import build_cluster, build_mesh_job, list_records
 
-from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.chain import decode_entry
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import Commit, Continuation, Plan
 from orbital_rebalancer.scenario.faults import Fault
 
 OUTAGE_S = 30
@@ -26,3 +31,30 @@ def test_restart_after_any_commit_charges_each_outage_once(tmp_path):
     assert expected[-1][0] > FAULTS[-1].end_s
     for restart_epoch in range(1, 6):
         assert list_commit_times(restart_epoch) == expected, restart_epoch
+
+
+def test_outage_that_the_horizon_cuts_short_is_charged_in_full_by_an_extension(tmp_path):
+    def build_job(horizon_s):
+        settings = {"training.aggregator": "ground", "training.horizon_s": horizon_s}
+        return build_mesh_job(tmp_path, **settings)
+
+    job = build_job(50)
+    cluster = build_cluster(job, [Fault(5, "crash", (), True, 100)], job.planner)
+    while cluster.run_step():
+        pass
+    assert list_records(cluster, Commit)[-1].time_s == 50
+    *_, finish = cluster.log.read_entries()
+    continuation = Continuation(previous_hash=decode_entry(finish.payload).digest)
+    cluster.log.append(finish.term, finish.index + 1, encode(continuation))
+    job = build_job(200)
+    cluster.leader_config = replace(
+        cluster.leader_config, scenario=job.scenario, planner=job.planner
+    )
+    cluster.restart_job()
+    while cluster.run_step():
+        pass
+    commits = list_records(cluster, Commit)
+    assert commits[-1].time_s > 150
+    plans = [plan.schedule for plan in list_records(cluster, Plan)]
+    planned_s = sum(schedule.deadline_s - schedule.start_s for schedule in plans)
+    assert commits[-1].time_s - planned_s == pytest.approx(100)

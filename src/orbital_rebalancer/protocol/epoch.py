@@ -43,7 +43,7 @@ class EpochOutcome:
         self._energy = energy
         self.plans: list[Plan] = []
         self.total = PartialSum()
-        self.outage_s = 0.0
+        self.outage_s = self._deferred_outage_s = 0.0
         """The coordinator outage that follows the last plan's deadline."""
         self._missed_hops: dict[int, tuple[MissedHop, ...]] = {}
         self._failures = KnownFailures(committed.silent, committed.suspects, committed.failed_links)
@@ -62,6 +62,7 @@ class EpochOutcome:
         for previous, plan in pairwise(self.plans):
             outage_s -= plan.schedule.start_s - previous.schedule.deadline_s
         self.outage_s = max(min(outage_s, horizon_s - self.deadline_s), 0.0)
+        self._deferred_outage_s = max(outage_s - self.outage_s, 0.0)
 
     def add_missed_hops(self, missed_hops: list[MissedHop]) -> None:
         """Infer failures from the hops of the last plan that are known to have timed out."""
@@ -204,6 +205,7 @@ class EpochOutcome:
             ),
             time_s=time_s,
             outage_s=self.outage_s,
+            deferred_outage_s=self._deferred_outage_s or msgspec.UNSET,
             model=model,
             handoffs=handoffs,
             handoff_epochs=handoff_epochs,

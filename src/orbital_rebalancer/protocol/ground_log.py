@@ -58,6 +58,8 @@ class GroundLog:
         """Of this term's last attempt."""
         self._charged_until_s = -1.0
         """See BeginAttempt. A fault during a commit's outage_s belongs to the next epoch."""
+        self.deferred_outage_s = 0.0
+        """That of the last Commit, unless a Lease follows it."""
 
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""
@@ -83,6 +85,8 @@ class GroundLog:
         if isinstance(record, Commit | Lease):
             lease_s = record.time_s if isinstance(record, Lease) else -1.0
             self._charged_until_s = max(self._charged_until_s, self.journal.deadline_s, lease_s)
+            deferred_s = record.deferred_outage_s if isinstance(record, Commit) else None
+            self.deferred_outage_s = deferred_s or 0.0
         if isinstance(record, Plan):
             self.open_plans.append((upgrade_plan(record, self._config.scenario.training), prefix))
             if record.schedule.leader is None:

@@ -260,7 +260,8 @@ class Leader:
             parts = build_parts(pending, committed, ledger, levels_wh)
         outcome.plans.append(plan)
         conditions = yield from self._log.begin_attempt(tag, plan)
-        outcome.set_total_outage(conditions.outage_s, config.scenario.training.horizon_s)
+        outage_s = conditions.outage_s + self._log.deferred_outage_s
+        outcome.set_total_outage(outage_s, config.scenario.training.horizon_s)
         if plan_id in self._inherited_plan_ids:
             if conditions.may_have_started or not _has_current_codecs(outcome.plans[0]):
                 return  # the plan is charged, and an amendment collects what was computed

@@ -145,6 +145,8 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True, tag="commit"):
     time_s: float
     """The last attempt's deadline_s plus outage_s."""
     outage_s: float
+    deferred_outage_s: float | msgspec.UnsetType = msgspec.UNSET
+    """The part of the outage after the horizon, if any. An extension's first epoch charges it."""
     model: ModelVersion | None
     handoffs: RecordArray
     """SHIPMENT rows with a receipt. The transfer's target now owns and holds these tiles."""
