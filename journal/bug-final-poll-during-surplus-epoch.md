@@ -15,7 +15,7 @@ that falls silent during the polling is awaited too, which matters without an ar
 Delaying the confirmation to the deadline would save the refused polls, but not if the confirmation is lost.
 
 ## Cost
-The refused polls are charged to `restoration_energy_wh`. In the case above, the restoration ends 1,028 s after the target.
+The refused polls are charged to `restoration_energy_wh`. In the case above, the restoration ends 1,397 s after the target.
 
 ## Test
 `test_polling_outlasts_a_surplus_epoch_in_orbit` in `tests/protocol/test_final_polling.py`.
