@@ -13,8 +13,8 @@ satellite takes each of the two from that file, unless its disk has changed sinc
 itself stays damaged, so a later crash or `stale_disk` copy sees what it would have seen.
 
 In the in-process cluster, with two random faults per epoch and restarts at random steps, the log differed in 30 of 40 seeds
-before, in 10 of 40 with the stored state alone, and in 3 of 200 with the changes below. Those three had stale disks, and at the
-time 5 of 100 seeds without any live fault differed likewise, because of a regression in the lease's energy accounting.
+before, in 10 of 40 with the stored state alone, and in 0 of 200 with the changes below. The same seeds exposed a regression in
+the lease's new energy accounting, which made 5 of 100 seeds differ without any live fault. It was fixed before that last count.
 
 ## What failed or is left
 Telling the satellite to save at once was rejected: the fault exists to test that it notices the damage by itself.
