@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from orbital_rebalancer.checker import run_files
 from orbital_rebalancer.checker.check import check_history
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import EpochStarted, HostStopped, Sent, read_events
+from orbital_rebalancer.records.history import (
+    BundleReceived,
+    EpochStarted,
+    HostStopped,
+    Sent,
+    read_events,
+)
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 
@@ -88,7 +94,21 @@ class Recording:
 
     def check(self, entries=None):
         entries = self.build_entries() if entries is None else entries
-        arguments = (self.terms, self.files, self.world, self.contacts, self.stores)
+        hashes = {
+            digest.hex(): hashlib.sha256(entries[index][2]).hexdigest()
+            for digest, index in self.entry_indices.items()
+            if index < len(entries)
+        }
+        files = [
+            [
+                replace(event, head_hash=hashes.get(event.head_hash, event.head_hash))
+                if type(event) is BundleReceived
+                else event
+                for event in events
+            ]
+            for events in self.files
+        ]
+        arguments = (self.terms, files, self.world, self.contacts, self.stores)
         return check_history(self.scenario, entries, *arguments, self.tensor_files)
 
     def find_event(self, event_type, predicate=lambda event: True):

@@ -3,6 +3,7 @@
 import dataclasses
 from functools import partial
 
+import msgspec
 import numpy as np
 import pytest
 from checker.recording import Recording, get_codes, register_edit, split_hosts
@@ -442,6 +443,89 @@ def change_algorithm_without_search(run):
     for plan in [record for record in run.records if isinstance(record, Plan)]:
         run.edit_record(plan, schedule=replace(plan.schedule, strategy_search_s=0.0))
     edit_later_round(run, lambda schedule: {"recipe": replace(schedule.recipe, algorithm="other")})
+
+
+@expect_code("uncharged-planning-time")
+def backdate_strategy_search_to_an_earlier_plan(run):
+    plans = [record for record in run.records if type(record) is Plan]
+    searches_s = {plan.schedule.strategy_search_s for plan in plans}
+    start_s = next(
+        item.schedule.start_s for item in plans if item.schedule.start_s not in searches_s
+    )
+    for plan in plans[-3:]:
+        state = msgspec.msgpack.decode(plan.schedule.planner_state)
+        state["decision"]["search_s"] = start_s
+        changes = {"strategy_search_s": start_s, "planner_state": msgspec.msgpack.encode(state)}
+        run.edit_record(plan, schedule=replace(plan.schedule, **changes))
+
+
+@expect_code("uncharged-planning-time")
+def apply_another_strategy_than_was_searched(run):
+    plan = [record for record in run.records if type(record) is Plan][-1]
+    state = msgspec.msgpack.decode(plan.schedule.planner_state)
+    state["decision"]["action"][1] += 1  # its option_index
+    schedule = replace(plan.schedule, planner_state=msgspec.msgpack.encode(state))
+    run.edit_record(plan, schedule=schedule)
+
+
+def replace_bundle_chains(run, kind):
+    """The bundles of kind keep their sizes and times, but hold the chain of the first lease."""
+    names = {item.bundle for item in run.events if type(item) is ParcelSent and item.kind == kind}
+    head_hash = find_succession(run, "lease").previous_hash.hex()
+    run.edit_events(
+        BundleReceived, lambda event: {"head_hash": head_hash} if event.bundle in names else {}
+    )
+
+
+@expect_code("commit-before-arrival")
+def commit_on_an_unrelated_report(run):
+    replace_bundle_chains(run, "Report")
+
+
+@expect_code("leader-without-lease")
+def take_over_on_an_unrelated_replication(run):
+    replace_bundle_chains(run, "Replication")
+
+
+@expect_code("leader-without-state")
+def hand_over_an_unrelated_model(run):
+    replace_bundle_chains(run, "Replication")
+
+
+@expect_code("causality")
+def repeat_step_with_an_unrelated_sum(run):
+    replace_bundle_chains(run, "Replication")
+
+
+@expect_code("causality")
+def omit_all_parcels_of_a_heartbeat(run):
+    _, parcel = run.find_event(ParcelSent, lambda event: event.kind == "Heartbeat")
+    run.remove_events(ParcelSent, lambda event: event.bundle == parcel.bundle)
+
+
+@expect_code("causality")
+def omit_first_hop_of_a_notice(run):
+    _, parcel = run.find_event(ParcelSent, lambda event: event.kind == "Notice")
+    run.remove_events(ParcelSent, lambda event: event == parcel)
+
+
+@expect_code("wrong-nominal-size")
+def halve_charge_of_a_heartbeat(run):
+    _, parcel = run.find_event(ParcelSent, lambda event: event.kind == "Heartbeat")
+    run.edit_event(parcel, bits=parcel.bits / 2)
+
+
+@expect_code("wrong-server-step")
+def misname_the_sum_of_a_step_that_a_standby_repeats(run):
+    checksums = [event.update_checksum for event in run.events if type(event) is Stepped]
+    _, step = run.find_event(Stepped, lambda event: checksums.count(event.update_checksum) > 1)
+    run.edit_event(step, update_checksum=step.update_checksum ^ 1)
+
+
+@expect_code("deleted-absent-tile")
+def delete_tiles_that_the_store_lacks(run):
+    _, event = run.find_event(Deleted, lambda event: event.ranges)
+    run.edit_event(event, ranges=[(first + 10**6, stop + 10**6) for first, stop in event.ranges])
 
 
 @expect_code("processor-overlap")

@@ -18,13 +18,31 @@ def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may still have the descriptor
 
 
+@contextmanager
+def share_lock(path: Path) -> Iterator[bool]:
+    """Hold a shared lock on path, and yield whether path exists.
+
+    Raise BlockingIOError if a process holds an exclusive lock.
+    """
+    try:
+        file = path.open("rb")
+    except FileNotFoundError:
+        file = None
+    if file is None:
+        yield False
+        return
+    with file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        try:
+            yield True
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)
+
+
 def is_locked(path: Path) -> bool:
     """Whether a process holds an exclusive lock on path. False if path is absent."""
     try:
-        with path.open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except FileNotFoundError:
-        return False
+        with share_lock(path):
+            return False
     except BlockingIOError:
         return True
-    return False

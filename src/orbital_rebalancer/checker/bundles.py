@@ -12,12 +12,19 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.history import BundleReceived, LoadDebited, ParcelSent
 
+PARCEL_HEADER_BYTES = 1024
+"""Each parcel is charged this much besides its data."""
+
 
 def describe_parcel(parcel: ParcelSent) -> str:
     return (
         f"parcel {parcel.index} of the {parcel.kind} {parcel.bundle!r} from node {parcel.source} "
         f"to node {parcel.target} at {parcel.segments} s"
     )
+
+
+def _get_receive_load(parcel: ParcelSent) -> tuple[int, str, float, float]:
+    return parcel.target, f"receive {parcel.bundle}.{parcel.index}", *parcel.segments[0]
 
 
 @dataclass
@@ -77,6 +84,7 @@ class BundleCheck:
                 self._add_parcel(parcel, self._check_contact(parcel))
         for event in history.list_events(BundleReceived):
             self._check_reception(event)
+        self._check_senders()
         if parcels:
             findings.counts.update(parcel_count=len(self.parcels), bundle_count=len(self.bundles))
 
@@ -105,6 +113,7 @@ class BundleCheck:
         """Return the parcel's arrival time."""
         start_s, end_s = parcel.segments[0][0], parcel.segments[-1][1]
         required_bytes = parcel.byte_count + (self._nominal_ratio - 1) * parcel.tensor_byte_count
+        required_bytes += PARCEL_HEADER_BYTES
         if not parcel.bits >= (1 - RELATIVE_TOLERANCE) * 8 * required_bytes:
             phrase = f"is charged {parcel.bits:g} bits, not {8 * required_bytes:g}"
             self._report_parcel("wrong-nominal-size", parcel, phrase)
@@ -134,8 +143,7 @@ class BundleCheck:
         if bundle.get_arrival_s(source, parcel.index) > start_s:
             message = f"{describe_parcel(parcel)} leaves before it has reached its sender"
             self.report_absent("causality", message, bundle.departure_s, start_s)
-        receive_load = target, f"receive {parcel.bundle}.{parcel.index}", *parcel.segments[0]
-        is_received = target == ground or receive_load in self._first_loads
+        is_received = target == ground or _get_receive_load(parcel) in self._first_loads
         if is_received and not self._is_cut(parcel, arrival_s):
             self.received_parcels.append(parcel)
             arrival_s = min(arrival_s, bundle.get_arrival_s(target, parcel.index))
@@ -154,9 +162,19 @@ class BundleCheck:
             if fault.time_s <= start_s and end_s < fault.time_s + fault.duration_s
         )
 
+    def _check_senders(self) -> None:
+        """A parcel is recorded before it leaves, so each debit for a reception has one."""
+        unsent = self._first_loads - set(map(_get_receive_load, self.parcels))
+        for satellite, key, start_s, end_s in sorted(unsent):
+            if key.startswith("receive "):
+                message = f"satellite {satellite} debited {key!r} at {start_s} s, an unsent parcel"
+                self.report_absent("causality", message, start_s, end_s)
+
     def _check_reception(self, event: BundleReceived) -> None:
         """An origin may open a bundle that it could not send. Such a bundle justifies nothing."""
         bundle = self.bundles.get(event.bundle)
-        if bundle and bundle.find_completion_s(event.node) > event.time_s:
+        if bundle is None and event.node == self._log.satellite_count:
+            self.report_absent("causality", f"{event} has no parcel", 0.0, event.time_s)
+        elif bundle and bundle.find_completion_s(event.node) > event.time_s:
             message = f"{event} precedes the arrival of one of its parcels"
             self.report_absent("causality", message, bundle.departure_s, event.time_s)

@@ -13,6 +13,7 @@ from orbital_rebalancer.records.log import (
     RoundSpec,
     Succession,
 )
+from orbital_rebalancer.records.searches import SearchResults
 
 TIME_TOLERANCE_S = 1e-6
 
@@ -51,6 +52,15 @@ class ChainState:
             state = state.parent
         return states[::-1]
 
+    def extends_state(self, other: "ChainState") -> bool:
+        """Whether other is this state or one of its ancestors."""
+        state: ChainState | None = self
+        while state is not None and state.time_s >= other.time_s - TIME_TOLERANCE_S:
+            if state is other:
+                return True
+            state = state.parent
+        return False
+
     def has_open_transfers(self, plan_epoch: int) -> bool:
         """Whether the chain has the plan of plan_epoch, and no later entry closes all transfers."""
         state = self
@@ -80,6 +90,7 @@ class Epoch:
     commit: Commit | None = None
     """The commit by the plan's author, without its model."""
     round: RoundOutcome | None = None
+    search_results: SearchResults = field(default_factory=dict)
 
     def count_update_bytes(self) -> int:
         """Return the real size of one satellite's update."""

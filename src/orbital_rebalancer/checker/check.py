@@ -9,7 +9,7 @@ from pathlib import Path
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import run_files
-from orbital_rebalancer.checker.commit_log import Entry, Term, replay_log
+from orbital_rebalancer.checker.commit_log import Entry, LogReplay, Term, replay_log
 from orbital_rebalancer.checker.event_tables import build_memory_file
 from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
 from orbital_rebalancer.checker.history import History
@@ -83,20 +83,39 @@ def check_history(
     return findings.build_result(history.event_count)
 
 
+def _check_published_models(
+    directory: RunDirectory, log: LogReplay, last_version: object, findings: Findings
+) -> None:
+    """models/ must have the versions up to the result, and no damaged later one."""
+    names = {
+        model.version: model.files.model
+        for model in (version.model for version in log.versions)
+        if directory.get_model_path(model.version).exists()
+        or (isinstance(last_version, int) and model.version <= last_version)
+    }
+    for path in run_files.list_damaged_models(directory, names):
+        findings.add_violation("tensor-file-lost", f"models/{path.name} is missing or damaged")
+
+
 @_suspend_garbage_collection()
 def check_run(run_directory: Path | str, observed_path: Path | None = None) -> CheckResult:
     """Check a finished or stopped run. Raise InputError if its directory cannot be read."""
-    directory, findings = RunDirectory(Path(run_directory)), Findings()
-    scenario, world = run_files.read_scenario(directory), run_files.read_world(directory)
-    run_files.require_stopped(directory)
-    summary, contacts = run_files.read_summary(directory), run_files.read_contacts(directory)
+    directory = RunDirectory(Path(run_directory))
+    with run_files.exclude_launchers(directory):
+        return _check_directory(directory, observed_path)
+
+
+def _check_directory(directory: RunDirectory, observed_path: Path | None) -> CheckResult:
+    scenario, findings = run_files.read_scenario(directory), Findings()
+    summary = run_files.read_summary(directory)
     if summary is not None and summary.get("host_index"):
         raise InputError(f"{directory.root} is one host's part of a run. Check host 0's directory.")
-    if scenario.cluster.etcd_endpoints and not directory.commit_log.exists():
-        raise InputError(
-            f"{directory.commit_log} is absent: a run on etcd copies its log there when it ends. "
-            "Resume the run first."
-        )
+    if not run_files.has_started_log(directory, scenario):
+        if observed_path is not None:
+            check_observed_entries(observed_path, iter(()), findings)
+        findings.unverified["final-store-incomplete"] += 1  # only a Genesis says who owns what
+        return findings.build_result(0)
+    world, contacts = run_files.read_world(directory), run_files.read_contacts(directory)
 
     def report_damage(index: int) -> None:
         findings.add_violation("log-malformed", f"log entry {index} does not match its checksum")
@@ -132,7 +151,8 @@ def check_run(run_directory: Path | str, observed_path: Path | None = None) -> C
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        check_summary(summary, log, scenario, world.reserve_wh, debits, findings)
+        check_summary(summary, log, history, scenario, world.reserve_wh, debits, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
+        _check_published_models(directory, log, summary.get("model_version"), findings)
     return findings.build_result(history.event_count)

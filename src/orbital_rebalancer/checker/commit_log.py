@@ -37,6 +37,7 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
     upgrade_plan,
 )
+from orbital_rebalancer.records.searches import decode_search_results
 from orbital_rebalancer.records.tensor_files import TensorFiles
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import TrainingSettings
@@ -250,6 +251,7 @@ class LogReplay:
         if plan.attempt == 0:
             spec = plan.round if plan.format_version > 1 else _describe_version_1_round(self._files)
             self.epochs.append(Epoch(plan.epoch, parent, spec, self.head.base_epoch))
+            self.epochs[-1].search_results = decode_search_results(schedule.planner_state)
             self.ground_epoch_count += self.first_lease is None
         plan = replace(plan, schedule=replace(schedule, planner_state=b""))
         self.epochs[-1].plans.append(plan)

@@ -68,7 +68,7 @@ class Custody:
         """Copies from a damaged disk, whose recorded arrival epoch may be an old one."""
         self._is_damaged = False
         """A fault struck after the last recovery, which reads every tile."""
-        self._follows_gap = self._has_frozen_weights = False
+        self._follows_gap = self._follows_lost_file = self._has_frozen_weights = False
         self._journal_byte_count = 0
 
     def replay_events(self) -> list[Debited | LoadDebited]:
@@ -77,6 +77,7 @@ class Custody:
         for restart, events in self._history.read_timeline(self._satellite):
             self._epoch = max(self._epoch, restart.epoch)
             self._follows_gap |= restart.follows_gap
+            self._follows_lost_file |= restart.follows_lost_file
             for host_epoch, event in events:
                 if host_epoch > self._epoch:
                     self._epoch = host_epoch
@@ -192,6 +193,9 @@ class Custody:
 
     def _apply_deletion(self, event: Deleted) -> None:
         epoch, ranges = self._epoch, event.ranges
+        if self._log.genesis.format_version >= FIRST_RELEASE_FORMAT_VERSION:
+            absent = self._held.find_absent(ranges)
+            self._require_empty(absent, "deleted-absent-tile", epoch, "deleted without holding")
         self._held.remove(ranges)
         if not self._log.genesis.has_archive:
             self._check_last_copies(ranges)
@@ -269,14 +273,15 @@ class Custody:
         has_evidence = self._shows_damage(event)
         if event.journal_byte_count is not None:
             self._journal_byte_count = event.journal_byte_count
-        if self._is_damaged or has_evidence:
+        if self._is_damaged or has_evidence or self._follows_lost_file:
             self._rolled_back = TileSet(event.ranges)
         # After a power loss, a missing sync leaves the same evidence as a damaged disk.
         is_explained = self._is_damaged or (has_evidence and not self._follows_gap)
         if not is_explained and (unexplained := self._missing.find_absent(absent)):
             message = self._format_message(self._epoch, "had no disk fault, but lost", unexplained)
             is_in_gap = (self._has_faults or has_evidence) and self._follows_gap
+            is_in_gap |= self._follows_lost_file  # the whole directory is then an older copy
             self._findings.add_missing_evidence("tile-lost", message, is_in_gap)
         self._missing = TileSet(absent)
         self._ever_missing.add(absent)
-        self._is_damaged = self._follows_gap = False
+        self._is_damaged = self._follows_gap = self._follows_lost_file = False

@@ -12,7 +12,7 @@ _CODES = {
     "receipt-before-sync stored-twice delete-before-commit deleted-owned-tile tile-lost "
     "unexplained-loss-report final-store-incomplete checksum-sum-mismatch "
     "delete-before-release deleted-last-copy storage-exceeded restored-without-archive "
-    "stored-other-bytes removed-unreleased-tile",
+    "stored-other-bytes removed-unreleased-tile deleted-absent-tile",
     "P2": "log-malformed broken-hash-chain entry-out-of-order stale-term-entry election-mismatch "
     "appended-entry-lost version-not-consecutive time-not-increasing published-before-durable "
     "wrong-base-model wrong-server-step tensor-file-lost target-not-met wrong-broadcast "

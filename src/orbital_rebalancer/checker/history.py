@@ -40,6 +40,8 @@ class HostFile(NamedTuple):
     first_epoch: int | None
     last_epoch: int | None
     is_stopped: bool
+    terms: set[int]
+    """Of its EpochStarted events."""
     read_events: Callable[[IntArray], Iterator[Any]]
 
 
@@ -48,6 +50,7 @@ class Restart(NamedTuple):
 
     epoch: int
     follows_gap: bool
+    follows_lost_file: bool
 
 
 class LinkFault(NamedTuple):
@@ -71,6 +74,8 @@ class History:
         self.hosts: dict[int, list[HostFile]] = defaultdict(list)
         self.leader_events: list[HistoryEvent] = []
         self._events_by_type: dict[type, list[Any]] = defaultdict(list)
+        self.fault_ids: dict[int, set[str]] = defaultdict(set)
+        """By host, the scheduled faults that it recorded."""
         self.link_faults: list[LinkFault] = []
         self._satellite_count = satellite_count
         self._findings = findings
@@ -149,6 +154,7 @@ class History:
                 self._attempt_rows.append((index, *tag, epoch))
                 epoch_marks.append((index, epoch))
             elif isinstance(event, FaultInjected):
+                self.fault_ids[start.host_index].add(event.fault_id)
                 if event.kind in ("partition", "link_drop"):
                     self.link_faults.append(LinkFault(event, index, self.event_count))
                 elif stations := [node for node in event.targets if node >= self._satellite_count]:
@@ -160,8 +166,9 @@ class History:
                 self._events_by_type[type(event)].append(event)
         first_epoch = next((mark for _, mark in sorted(epoch_marks) if mark), None)
         is_stopped = host_events[-1] == (self.event_count - 1, HostStopped())
+        terms = {event.term for _, event in host_events if isinstance(event, EpochStarted)}
         self._files.append(
-            HostFile(start, first_epoch, epoch or None, is_stopped, file.read_events)
+            HostFile(start, first_epoch, epoch or None, is_stopped, terms, file.read_events)
         )
         self._file_offsets.append(self.event_count)
         self.hosts[start.host_index].append(self._files[-1])
@@ -258,11 +265,25 @@ class History:
         for index, file in enumerate(files):
             last_epoch = file.last_epoch or last_epoch
             next_epoch = _find_first_epoch(files[index + 1 :])
-            if not file.is_stopped:
+            if not file.is_stopped or self._follows_lost_file(files, index + 1):
                 gaps.append((last_epoch, next_epoch))
             elif host_index > 0:  # a later start may never have reached host 0
                 gaps.append((last_epoch + 1, next_epoch - 1))
         return gaps
+
+    def _follows_lost_file(self, files: list[HostFile], index: int) -> bool:
+        """Whether a start of host 0 may be absent before files[index], as after a restored backup.
+
+        The job must then have gone on meanwhile: by an epoch, or in a term that no host recorded.
+        """
+        if self.is_single_host or files[0].start.host_index or not 0 < index < len(files):
+            return False
+        earlier, file = [other for other in files[:index] if other.terms], files[index]
+        if not (earlier and file.terms and files[index - 1].is_stopped):
+            return False
+        elected = {event.term for event in self.leader_events if isinstance(event, Elected)}
+        skipped_terms = set(range(max(earlier[-1].terms) + 1, min(file.terms) + 1)) - elected
+        return bool(skipped_terms) or (file.first_epoch or 0) > (earlier[-1].last_epoch or 0) + 1
 
     def _build_restart(self, file: HostFile) -> Restart:
         files = self.hosts[file.start.host_index]
@@ -271,7 +292,8 @@ class History:
         for previous, current in pairwise(files):
             if current is file:
                 follows_gap = not previous.is_stopped
-        return Restart(_find_first_epoch(files[index:]), follows_gap)
+        is_lost = self._follows_lost_file(files, index)
+        return Restart(_find_first_epoch(files[index:]), follows_gap or is_lost, is_lost)
 
     def has_gap(self, node: int | None, epoch: int) -> bool:
         """Whether events of node in epoch may be lost. A station or None means any host's."""

@@ -32,6 +32,18 @@ class _DecodedBlock(NamedTuple):
     ends_at_hole: bool
 
 
+def is_partial_line(line: bytes) -> bool:
+    """Whether line is the start of a JSON value, as a killed writer leaves it."""
+    text = line.removesuffix(b"\n")
+    for suffix in (b"", b"0"):  # A number that is cut after its sign or point needs a digit.
+        try:
+            msgspec.json.decode(text + suffix, type=msgspec.Raw)
+        except msgspec.DecodeError as error:
+            if "truncated" in str(error):
+                return True
+    return False
+
+
 def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
     """Decode the lines that start in the BLOCK_BYTES from an offset."""
     path, first = task
@@ -51,8 +63,12 @@ def _decode_block(task: tuple[Path, int]) -> _DecodedBlock:
                 except msgspec.ValidationError as error:
                     findings.add_violation("history-malformed", f"{path.name}: {error}")
                 except (msgspec.DecodeError, UnicodeDecodeError):
-                    findings.counts["partial_line_count"] += 1
-                    if ends_at_hole := b"\0" in line:
+                    if (ends_at_hole := b"\0" in line) or is_partial_line(line):
+                        findings.counts["partial_line_count"] += 1
+                    else:
+                        message = f"{path.name}: the line at byte {offset} is not valid JSON"
+                        findings.add_violation("history-malformed", message)
+                    if ends_at_hole:
                         return
             offset += len(line)
 

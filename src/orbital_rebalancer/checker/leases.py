@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
@@ -23,24 +23,28 @@ class Reception(NamedTuple):
     kind: str
     origin: int
     tensor_byte_count: int
+    head_hash: str | None
+    """See BundleReceived."""
 
 
 class LeaseCheck:
-    """A bundle can hold only what its origin knew when its first parcel left."""
+    """A bundle holds the chain that it names, if its origin knew it when the first parcel left."""
 
     def __init__(
         self, log: LogReplay, history: History, bundles: BundleCheck, findings: Findings
     ) -> None:
         self._log, self._history, self._bundles, self._findings = log, history, bundles, findings
         self._ground = log.satellite_count
+        self._states = {digest.hex(): state for digest, state in log.states.items()}
         self._receptions: dict[int, list[Reception]] = defaultdict(list)
         """By node, in the order of departure."""
         for event in history.list_events(BundleReceived):
             if bundle := bundles.bundles.get(event.bundle):
                 fields = bundle.departure_s, event.time_s, bundle.kind, bundle.origin
-                self._receptions[event.node].append(Reception(*fields, bundle.count_tensor_bytes()))
+                reception = Reception(*fields, bundle.count_tensor_bytes(), event.head_hash)
+                self._receptions[event.node].append(reception)
         for receptions in self._receptions.values():
-            receptions.sort()
+            receptions.sort(key=_get_departure_s)
         self._encodings = {event.data_hash: event for event in history.list_events(ModelEncoded)}
         element_counts = (event.element_count for event in self._encodings.values())
         self._model_byte_count = 4 * max(element_counts, default=0)
@@ -48,10 +52,13 @@ class LeaseCheck:
         self._step_ends_s: dict[tuple[int, int], float] = {}
         """By standby and epoch."""
         self._uplinks = sorted(
-            reception
-            for receptions in self._receptions.values()
-            for reception in receptions
-            if reception.origin == self._ground
+            (
+                reception
+                for receptions in self._receptions.values()
+                for reception in receptions
+                if reception.origin == self._ground
+            ),
+            key=_get_departure_s,
         )
 
     def check_entries(self) -> None:
@@ -64,10 +71,10 @@ class LeaseCheck:
                 self._check_succession(state.record, state.parent)
                 self._findings.counts["succession_count"] += 1
         for time_s, states in self._log.deliveries:
-            if not self._has_bundle(self._ground, "Report", states[-1].time_s, time_s):
+            if not self._has_bundle(self._ground, "Report", states[-1], time_s):
                 message = (
                     f"at {time_s} s the ground commits an entry of {states[-1].time_s} s, but no "
-                    "Report that left after that had arrived"
+                    "Report with that entry had arrived"
                 )
                 self._bundles.report_absent(
                     "commit-before-arrival", message, states[-1].time_s, time_s
@@ -83,12 +90,29 @@ class LeaseCheck:
     def _list_receptions(self, node: int, start_s: float, end_s: float) -> Iterator[Reception]:
         return _select_receptions(self._receptions[node], start_s, end_s)
 
-    def _has_bundle(self, node: int, kind: str, start_s: float, end_s: float) -> bool:
-        return any(item.kind == kind for item in self._list_receptions(node, start_s, end_s))
+    def _matches_head(self, reception: Reception, predicate: Callable[[ChainState], bool]) -> bool:
+        """Apply predicate to the bundle's chain. A history before format 4 does not name it."""
+        if reception.head_hash is None:
+            return True
+        head = self._states.get(reception.head_hash)
+        return head is not None and predicate(head)
 
-    def _has_tensor(self, node: int, byte_count: int, start_s: float, end_s: float) -> bool:
-        receptions = self._list_receptions(node, start_s, end_s)
-        return any(reception.tensor_byte_count >= byte_count for reception in receptions)
+    def _has_bundle(self, node: int, kind: str, state: ChainState, end_s: float) -> bool:
+        """Whether node had received the entry of state by end_s."""
+        return any(
+            item.kind == kind and self._matches_head(item, lambda head: head.extends_state(state))
+            for item in self._list_receptions(node, state.time_s, end_s)
+        )
+
+    def _has_tensor(
+        self, node: int, round_epoch: int, byte_count: int, start_s: float, end_s: float
+    ) -> bool:
+        """Whether node had received a tensor of the round of round_epoch by end_s."""
+        return any(
+            item.tensor_byte_count >= byte_count
+            and self._matches_head(item, lambda head: head.round_epoch == round_epoch)
+            for item in self._list_receptions(node, start_s, end_s)
+        )
 
     def _get_commit_time_s(self, epoch: int) -> float:
         return self._log.epochs[epoch - 1].plans[-1].schedule.deadline_s if epoch else 0.0
@@ -102,14 +126,14 @@ class LeaseCheck:
         if self._step_ends_s.get((node, round_epoch), math.inf) <= time_s + TIME_TOLERANCE_S:
             return True
         start_s = self._get_commit_time_s(round_epoch)
-        return self._has_tensor(node, self._model_byte_count, start_s, time_s)
+        return self._has_tensor(node, round_epoch, self._model_byte_count, start_s, time_s)
 
     def _has_version(self, node: int, round_epoch: int, lease_s: float, time_s: float) -> bool:
         """Whether the model of a lease came with its Grant, or node has relayed that checkpoint."""
         if round_epoch == 0:
             return self._has_state(node, 0, time_s)
         byte_count = min((event.byte_count for event in self._encodings.values()), default=0)
-        return self._has_tensor(node, byte_count, lease_s, time_s) or any(
+        return self._has_tensor(node, round_epoch, byte_count, lease_s, time_s) or any(
             bundle.find_completion_s(node) <= time_s
             for version in self._log.versions
             if version.checkpoint and version.state.round_epoch == round_epoch
@@ -121,9 +145,9 @@ class LeaseCheck:
             self._findings.add_violation("unlogged-plan", f"the log has no plan for {step}")
             return
         epoch, node = self._log.epochs[step.epoch - 1], step.satellite
-        commit_s = self._get_commit_time_s(step.epoch)
+        commit_s, byte_count = self._get_commit_time_s(step.epoch), epoch.count_update_bytes()
         for subject, has_arrived in (
-            ("sum", self._has_tensor(node, epoch.count_update_bytes(), commit_s, step.start_s)),
+            ("sum", self._has_tensor(node, step.epoch, byte_count, commit_s, step.start_s)),
             ("previous state", self._has_state(node, epoch.base.round_epoch, step.start_s)),
         ):
             if not has_arrived:
@@ -179,7 +203,7 @@ class LeaseCheck:
             if (hops["end_s"][hops["target"] == node] <= time_s).any():
                 return True
         kind = "Grant" if isinstance(state.record, Lease) else "Replication"
-        return self._has_bundle(node, kind, state.time_s, time_s)
+        return self._has_bundle(node, kind, state, time_s)
 
     def _check_checkpoint(self, version: Version, checkpoint: Checkpoint) -> None:
         bundle, subject = self._bundles.bundles.get(checkpoint.bundle), version.model.version
@@ -200,11 +224,16 @@ class LeaseCheck:
             )
 
 
+def _get_departure_s(reception: Reception) -> float:
+    return reception.departure_s
+
+
 def _select_receptions(
     receptions: list[Reception], start_s: float, end_s: float
 ) -> Iterator[Reception]:
     """Yield the receptions that left after start_s and had arrived by end_s."""
-    first = bisect_left(receptions, (start_s - TIME_TOLERANCE_S,))
-    for reception in islice(receptions, first, bisect_left(receptions, (end_s,))):
+    first = bisect_left(receptions, start_s - TIME_TOLERANCE_S, key=_get_departure_s)
+    stop = bisect_left(receptions, end_s, key=_get_departure_s)
+    for reception in islice(receptions, first, stop):
         if reception.arrival_s <= end_s + TIME_TOLERANCE_S:
             yield reception

@@ -1,5 +1,7 @@
 """Checks the time that steps and planning take, and that a processor does one thing at a time."""
 
+from collections import defaultdict
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
@@ -9,6 +11,7 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.links import find_overlaps
+from orbital_rebalancer.records.searches import SearchKind
 from orbital_rebalancer.scenario.schema import Scenario
 
 ORBIT_PLANNING_FACTOR = 4
@@ -95,14 +98,20 @@ def _check_searches(required_s: float, log: LogReplay, findings: Findings) -> No
     """A search starts with a plan. In orbit, its result applies at least required_s later."""
     schedules = {epoch.number: epoch.plans[0].schedule for epoch in log.epochs}
     starts_s = {schedule.start_s for schedule in schedules.values()}
+    begun_results = defaultdict(list)  # as logged by the plan with which each search began
+    for epoch in log.epochs:
+        for (kind, start_s), result in epoch.search_results.items():
+            if start_s == schedules[epoch.number].start_s:
+                begun_results[kind, start_s].append(result)
     for epoch in log.epochs:
         schedule, lease = schedules[epoch.number], epoch.base.lease
         if lease is None:
             continue
-        for name, search_s, used_s in (
+        searches: list[tuple[SearchKind, float | None, float]] = [
             ("strategy", schedule.strategy_search_s, schedule.start_s),
             ("successor", schedule.path_search_s, schedule.deadline_s),
-        ):
+        ]
+        for name, search_s, used_s in searches:
             if search_s is None:
                 continue
             is_early = (
@@ -113,6 +122,12 @@ def _check_searches(required_s: float, log: LogReplay, findings: Findings) -> No
                     "uncharged-planning-time",
                     f"epoch {epoch.number} applies at {used_s} s a {name} that was searched at "
                     f"{search_s} s, but a search starts with a plan and takes {required_s} s",
+                )
+            elif epoch.search_results.get((name, search_s)) not in begun_results[name, search_s]:
+                findings.add_violation(
+                    "uncharged-planning-time",
+                    f"epoch {epoch.number} applies a {name} that was searched at {search_s} s, "
+                    "but the plan of that time records no search with this result",
                 )
         previous = schedules.get(epoch.base.round_epoch, schedule)
         if (

@@ -1,29 +1,38 @@
 """Readers of a run directory's files. They never change it."""
 
 import hashlib
+import mmap
 import re
 import sqlite3
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.file_lock import is_locked
+from orbital_rebalancer.base.file_lock import share_lock
 from orbital_rebalancer.checker.commit_log import Entry, Term
+from orbital_rebalancer.checker.rollback import (
+    LogPosition,
+    collect_file_evidence,
+    describe_rollback,
+)
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.chain import matches_checksum
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
+from orbital_rebalancer.records.history import Appended, EpochStarted, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
-from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN
+from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
+
+_Event = TypeVar("_Event", Appended, EpochStarted)
 
 
 @contextmanager
@@ -35,11 +44,45 @@ def translate_errors(path: Path) -> Iterator[None]:
         raise InputError(f"cannot read {path}: {error}") from error
 
 
-def require_stopped(directory: RunDirectory) -> None:
-    """Raise InputError while a launcher changes the directory."""
-    with translate_errors(directory.lock):
-        if is_locked(directory.lock):
-            raise InputError(f"{directory.root} is in use by a running launcher.")
+@contextmanager
+def exclude_launchers(directory: RunDirectory) -> Iterator[None]:
+    """Keep a launcher from starting in directory. Raise InputError if one has started."""
+    error = InputError(f"{directory.root} is in use by a running launcher.")
+    with ExitStack() as stack:
+        with translate_errors(directory.lock):
+            try:
+                has_lock_file = stack.enter_context(share_lock(directory.lock))
+            except BlockingIOError:
+                raise error from None
+        yield
+    if not has_lock_file and directory.lock.exists():  # a copy without that file was resumed
+        raise error
+
+
+def has_started_log(directory: RunDirectory, scenario: Scenario) -> bool:
+    """Whether the log has an entry, or another file shows that it had one.
+
+    Raise InputError if the log is still in etcd.
+    """
+    if scenario.cluster.etcd_endpoints and not directory.commit_log.exists():
+        raise InputError(
+            f"{directory.commit_log} is absent: a run on etcd copies its log there when it ends. "
+            "Resume the run first."
+        )
+    if directory.summary.exists():
+        return True
+    with suppress(InputError):  # a log is unreadable for an instant while it is created
+        if directory.commit_log.exists():
+            with open_log(directory, lambda index: None) as (entries, _):
+                if next(entries, None) is not None:
+                    return True
+    if describe_rollback(LogPosition(), collect_file_evidence(directory)):
+        return True
+    for path in list_history_files(directory):
+        with translate_errors(path):
+            if any(isinstance(event, Appended | EpochStarted) for event in read_events(path)):
+                return True
+    return False
 
 
 def read_scenario(directory: RunDirectory) -> Scenario:
@@ -80,6 +123,22 @@ def read_tensor_file(directory: RunDirectory, name: str) -> bytes | None:
         return path.read_bytes() if FILE_NAME_PATTERN.fullmatch(name) and path.exists() else None
 
 
+def list_damaged_models(directory: RunDirectory, names: Mapping[int, str]) -> list[Path]:
+    """Return the files in models/ that are absent or differ from their file in tensors/.
+
+    names has the name of that file by version. If it is lost too, the version is not listed again.
+    """
+    paths = []
+    for version, name in names.items():
+        path, source = directory.get_model_path(version), directory.tensors / name
+        with translate_errors(path):
+            if not source.is_file() or (path.exists() and path.samefile(source)):
+                continue
+            if not (path.is_file() and is_intact(name, path.read_bytes())):
+                paths.append(path)
+    return paths
+
+
 def hash_model(directory: RunDirectory) -> str:
     """Return the SHA-256 of the final model's file."""
     path = directory.root / "model.safetensors"
@@ -89,7 +148,9 @@ def hash_model(directory: RunDirectory) -> str:
 
 @contextmanager
 def open_log(
-    directory: RunDirectory, on_damage: Callable[[int], None] | None = None
+    directory: RunDirectory,
+    on_damage: Callable[[int], None] | None = None,
+    is_reversed: bool = False,
 ) -> Iterator[tuple[Iterator[Entry], list[Term]]]:
     """Yield a stream of the SQLite log's entries, and its terms.
 
@@ -120,14 +181,37 @@ def open_log(
         if "checksums" in tables:
             source = "checksum FROM entries LEFT JOIN checksums USING (entry_index)"
         query = f"SELECT entry_index, term, payload, {source} ORDER BY entry_index"
-        yield read_entries(query), terms
+        yield read_entries(f"{query} DESC" if is_reversed else query), terms
+
+
+def find_last_event(path: Path, event_type: type[_Event]) -> _Event | None:
+    """Return the last complete event of event_type in a history file."""
+    if (stop := path.stat().st_size) == 0:
+        return None
+    prefix = f'{{"event":"{event_type.__name__}"'.encode()
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        while (stop := data.rfind(prefix, 0, stop)) >= 0:
+            data.seek(stop)
+            with suppress(msgspec.DecodeError):  # a partial line
+                return msgspec.json.decode(data.readline(), type=event_type)
+    return None
 
 
 def list_history_files(directory: RunDirectory) -> dict[Path, int]:
-    """Return the event files with their host index, by host and start time."""
+    """Return the event files with their host index, by host and in the order of their starts.
+
+    A replacement host's clock may be behind, so the files' last terms and epochs decide. A file
+    without any follows the one that precedes it by name.
+    """
     matches = (
         (re.fullmatch(r"host-(\d+)-(\d+)\.jsonl", path.name), path)
         for path in directory.history.glob("host-*.jsonl")
     )
     files = sorted((int(match[1]), int(match[2]), path) for match, path in matches if match)
-    return {path: host_index for host_index, _, path in files}
+    keys, positions = {}, dict[int, tuple[int, int]]()
+    for host_index, _, path in files:
+        with translate_errors(path):
+            if event := find_last_event(path, EpochStarted):
+                positions[host_index] = event.term, event.epoch
+        keys[path] = host_index, positions.get(host_index, (0, 0))
+    return {path: keys[path][0] for path in sorted(keys, key=keys.__getitem__)}

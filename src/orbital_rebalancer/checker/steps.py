@@ -53,6 +53,7 @@ class StepCheck:
         """By epoch, the state that the ground stored for its round."""
 
     def check_rounds(self, trained_epochs: Collection[int]) -> None:
+        self._check_applied_sums()
         versions = {version.state.round_epoch: version for version in self._log.versions}
         for epoch in self._log.epochs:
             has_evidence = epoch.plans[0].format_version >= FIRST_FORMAT_WITH_EVIDENCE
@@ -91,19 +92,27 @@ class StepCheck:
         is_in_gap = self._history.has_gap_between(epoch.number, last_epoch)
         self._findings.add_missing_evidence(code, message, is_in_gap)
 
+    def _check_applied_sums(self) -> None:
+        """Every step applies its own sum once, also a standby's and one that no commit names."""
+        epochs = {
+            item.round.update_checksum: item.number for item in self._log.epochs if item.round
+        }
+        for checksum, steps in self._steps.items():
+            subject = f"epoch {epochs[checksum]}" if checksum in epochs else "outside any round"
+            for before, after in sorted((step.before, step.after) for step in steps):
+                step_count = after.step_count - before.step_count
+                applied = (after.checksum_sum - before.checksum_sum) % 2**64
+                if step_count != 1 or applied != checksum:
+                    self._findings.add_violation(
+                        "wrong-server-step",
+                        f"{subject}: the server took {step_count} steps with a total "
+                        f"checksum of {applied}, not one with the round's checksum {checksum}",
+                    )
+
     def _check_step(self, epoch: Epoch, checksum: int) -> None:
         code, steps, bases = "wrong-server-step", self._steps[checksum], self._get_bases(epoch)
         if not steps:
             self._report_absent(code, epoch, "the server's step")
-        for before, after in sorted((step.before, step.after) for step in steps):
-            step_count = after.step_count - before.step_count
-            applied = (after.checksum_sum - before.checksum_sum) % 2**64
-            if step_count != 1 or applied != checksum:
-                self._findings.add_violation(
-                    code,
-                    f"epoch {epoch.number}: the server took {step_count} steps with a total "
-                    f"checksum of {applied}, not one with the round's checksum {checksum}",
-                )
         restart_hashes = self._list_restart_hashes(epoch)
         results = {
             step.after

@@ -11,15 +11,17 @@ from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
 from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.records.log import Commit, Succession
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.schema import Scenario
 
 
-def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int]:
-    """Return the tiles handed from satellite to satellite, and their hops."""
-    tile_count = tile_hop_count = 0
+def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, int]:
+    """Return the tiles handed from satellite to satellite, their hops, and the restored tiles."""
+    tile_count = tile_hop_count = restored_count = 0
     for commit in (state.record for state in states if isinstance(state.record, Commit)):
         epochs = commit.get_handoff_ids() >> ROW_BITS
         for epoch in np.unique(epochs).tolist():
@@ -30,7 +32,42 @@ def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int]:
             sizes = (rows["stop"] - rows["first"]) * is_move
             tile_count += int(sizes.sum())
             tile_hop_count += int(sizes @ hop_counts)
-    return tile_count, tile_hop_count
+            restored_count += int((rows["stop"] - rows["first"])[~is_move].sum())
+    return tile_count, tile_hop_count, restored_count
+
+
+def _bound_fault_counts(
+    log: LogReplay, history: History, states: list[ChainState], has_faults: bool
+) -> dict[str, tuple[float, float]]:
+    """Return the closed interval in which each count of faults and their effects must lie."""
+    min_missed_count = max_missed_count = failed_count = silenced_count = amendment_count = 0
+    suspects, silent, has_lost = np.zeros((3, log.satellite_count), bool)
+    for commit in (state.record for state in states if isinstance(state.record, Commit)):
+        epoch = log.epochs[commit.epoch - 1]
+        plans, outcome = epoch.plans, epoch.round if epoch.commit is commit else None
+        trainers = plans[0].schedule.training["satellite"]
+        if outcome:
+            is_expected, is_absent = suspects.copy(), np.ones(log.satellite_count, bool)
+            is_expected[trainers], is_absent[outcome.contributions["satellite"]] = True, False
+            min_missed_count += int((is_expected & is_absent).sum())
+            # The summary also counts a satellite for as long as it has lost all of its tiles.
+            max_missed_count += int(((is_expected | has_lost) & is_absent).sum())
+        failed_count += outcome is None and len(trainers) > 0
+        silenced_count += int((commit.silent & ~silent).sum())
+        amendment_count += len(plans) - 1
+        suspects, silent = commit.get_suspects(), commit.silent
+        has_lost[commit.lost["satellite"]] = True
+    fault_count = len(history.fault_ids[0]) if has_faults else 0
+    is_complete = all(file.is_stopped for file in history.hosts.get(0, ()))
+    return {
+        "missed_update_count": (min_missed_count, max_missed_count),
+        "failed_round_count": (failed_count, failed_count),
+        "silenced_count": (silenced_count, silenced_count),
+        "amendment_count": (amendment_count, amendment_count),
+        "fault_count": (fault_count, fault_count if is_complete else math.inf),
+        # The summary also counts damaged stores.
+        "unscheduled_fault_count": (len(history.list_events(UnscheduledFault)), math.inf),
+    }
 
 
 def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
@@ -86,6 +123,7 @@ def select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], 
 def check_summary(
     summary: Mapping[str, object],
     log: LogReplay,
+    history: History,
     scenario: Scenario,
     reserve_wh: FloatArray,
     debits: DebitSummary,
@@ -102,10 +140,9 @@ def check_summary(
     round_epochs = {state.round_epoch for state in states}
     rounds = [epoch.round for epoch in log.epochs if epoch.round and epoch.number in round_epochs]
     # Before format version 4, a summary omitted the handoffs after its result.
-    moved_states = (
-        states if summary.get("format_version") in (1, 2, 3) else log.head.list_ancestors()
-    )
-    moved_tile_count, tile_hop_count = _count_moves(log, moved_states)
+    is_earlier_format = summary.get("format_version") in (1, 2, 3)
+    moved_states = states if is_earlier_format else log.head.list_ancestors()
+    moved_tile_count, tile_hop_count, restored_count = _count_moves(log, moved_states)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
     energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s)
     expected = energies_wh | {
@@ -146,6 +183,17 @@ def check_summary(
                 ("restoration_energy_wh", epoch.commit.energy_wh),
             ):
                 expected[key] = expected.get(key, 0.0) + value
+    has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
+    bounds = _bound_fault_counts(log, history, states, has_faults)
+    bounds["restored_tile_count"] = restored_count, _count_moves(log, log.head.list_ancestors())[2]
+    bounds["term_count"] = (findings.counts["term_count"],) * 2
+    for key, (minimum, maximum) in bounds.items():
+        if (actual := summary.get(key)) is None and is_earlier_format:
+            continue
+        if not (isinstance(actual, int | float) and minimum <= actual <= maximum):
+            span = f"{minimum}" if minimum == maximum else f"{minimum} to {maximum}"
+            message = f"summary.json has {key} = {actual}, but the records give {span}"
+            findings.add_violation("summary-mismatch", message)
     for key, value in expected.items():
         actual = summary.get(key)
         if isinstance(actual, float) and is_lower_bound and key in energies_wh:

@@ -102,6 +102,11 @@ class BundleReceived(HistoryEvent, frozen=True):
     node: int
     bundle: str
     time_s: float
+    head_hash: str | None = None
+    """The hexadecimal SHA-256 of the log entry up to which the bundle holds a chain or a model.
+
+    It is empty for a bundle that holds neither, and None before format version 4.
+    """
 
 
 class LoadDebited(SatelliteEvent, frozen=True):

@@ -101,6 +101,10 @@ class RunDirectory:
     def satellites(self) -> Path:
         return self.root / "satellites"
 
+    def get_model_path(self, version: int) -> Path:
+        """Return the file in models/ of this version."""
+        return self.models / f"version-{version:05d}.safetensors"
+
     def get_satellite_directory(self, satellite: int) -> Path:
         """Return the directory of the satellite with this index."""
         return self.satellites / str(satellite)

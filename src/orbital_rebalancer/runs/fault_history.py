@@ -13,6 +13,7 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.checker.inventory import read_inventories
+from orbital_rebalancer.checker.run_files import find_last_event, list_history_files
 from orbital_rebalancer.records.arrays import HOP, LOAD, HopKind
 from orbital_rebalancer.records.history import (
     EVENT_DECODER,
@@ -37,8 +38,8 @@ def _find_events(
     """Yield the events of these types, without decoding the others."""
     names = "|".join(event_type.__name__ for event_type in types)
     line_pattern = re.compile(rf'\{{"event":"(?:{names})".*'.encode())
-    for path in sorted(directory.history.glob(file_pattern)):
-        if path.stat().st_size == 0:
+    for path in list_history_files(directory):
+        if not path.match(file_pattern) or path.stat().st_size == 0:
             continue
         with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
             lines = line_pattern.findall(data)
@@ -49,16 +50,8 @@ def _find_events(
 
 def find_last_appends(directory: RunDirectory) -> dict[Path, Appended]:
     """Return the last complete Appended event of each history file that has one."""
-    events = {}
-    for path in sorted(directory.history.glob("host-*.jsonl")):
-        if (stop := path.stat().st_size) == 0:
-            continue
-        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
-            while path not in events and (stop := data.rfind(b'{"event":"Appended"', 0, stop)) >= 0:
-                data.seek(stop)
-                with contextlib.suppress(msgspec.DecodeError):  # a partial line
-                    events[path] = msgspec.json.decode(data.readline(), type=Appended)
-    return events
+    events = {path: find_last_event(path, Appended) for path in list_history_files(directory)}
+    return {path: event for path, event in events.items() if event is not None}
 
 
 def read_injected_faults(directory: RunDirectory) -> list[FaultInjected]:

@@ -111,8 +111,7 @@ def write_results(job: Job, directory: RunDirectory) -> dict[str, Any]:
             model = record.model
             if result_hash.hexdigest() in model.files.model:  # result_path is replaced below
                 _recover_model(store, model.files.model, result_path)
-            path = directory.models / f"version-{model.version:05d}.safetensors"
-            _link_model(job, store, model.files, path)
+            _link_model(job, store, model.files, directory.get_model_path(model.version))
     _complete_contacts(job, directory, summary)
     with write_result(directory.root / "rounds.csv") as path:
         write_table(path, RoundRow._fields, summary.rounds)

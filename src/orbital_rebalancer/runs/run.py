@@ -337,7 +337,7 @@ def _lock_directory(directory: RunDirectory) -> Iterator[None]:
             except BlockingIOError:
                 time.sleep(0.05)
         else:
-            raise InputError(f"{directory.root} is in use by a running launcher.")
+            raise InputError(f"{directory.root} is in use by a running launcher or `check`.")
         yield
 
 

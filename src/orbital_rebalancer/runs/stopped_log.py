@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import secrets
-import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -43,7 +42,7 @@ from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
 from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers
 from orbital_rebalancer.runtime.history_sync import remove_inventory
-from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.runtime.history_writer import HistoryWriter, choose_history_path
 from orbital_rebalancer.runtime.log_state import LogState
 from orbital_rebalancer.runtime.tensor_replication import collect_handover
 from orbital_rebalancer.runtime.topology import Deployment
@@ -256,7 +255,7 @@ class StoppedLog:
     @contextlib.contextmanager
     def _open_history(self) -> Iterator[HistoryWriter]:
         """Write the history file of a start of host 0 that runs no satellite."""
-        path = self.directory.history / f"host-0-{time.time_ns()}.jsonl"
+        path = choose_history_path(self.directory.history, 0)
         with contextlib.closing(HistoryWriter(path)) as history:
             first, stop = self.satellites.start, self.satellites.stop
             history.write(HostStarted(FORMAT_VERSION, 0, first, stop, None))

@@ -33,7 +33,11 @@ from orbital_rebalancer.runtime.control import Progress, StopRun
 from orbital_rebalancer.runtime.gauge_file import initialize_gauges
 from orbital_rebalancer.runtime.history_handover import list_handover_names, write_history_handover
 from orbital_rebalancer.runtime.history_sync import remove_inventory
-from orbital_rebalancer.runtime.history_writer import HistoryWriter, truncate_at_holes
+from orbital_rebalancer.runtime.history_writer import (
+    HistoryWriter,
+    choose_history_path,
+    truncate_at_holes,
+)
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.log_state import LogState, read_log_state
@@ -99,21 +103,34 @@ def call_in_child(function: Callable[[], bytes], failure_timeout_s: float) -> by
     return wait_for_result(task)
 
 
+def _count_descriptors(satellite_count: int, host_count: int) -> int:
+    descriptor_count = DESCRIPTORS_PER_SATELLITE + (host_count > 1)
+    return descriptor_count * (satellite_count // host_count + 1) + DESCRIPTOR_RESERVE
+
+
+def describe_descriptor_shortfall(satellite_count: int, host_count: int) -> str | None:
+    """Return None if the hard limit of open files suffices for one host's share of satellites."""
+    required_count = _count_descriptors(satellite_count, host_count)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if hard_limit >= required_count:
+        return None
+    return (
+        f"{-(-satellite_count // host_count)} satellites need {required_count} open files, but "
+        f"`ulimit -Hn` is {hard_limit}"
+    )
+
+
 def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> ClusterTopology:
     """Bind this host's ports. Raise InputError if the host cannot hold its satellites.
 
     The ports refuse every host with another fingerprint, or with another etcd cluster.
     """
     satellite_count = job.world.satellite_count
-    local_count = satellite_count // max(len(deployment.hosts), 1) + 1
-    descriptor_count = DESCRIPTORS_PER_SATELLITE + (len(deployment.hosts) > 1)
-    required_count = descriptor_count * local_count + DESCRIPTOR_RESERVE
+    host_count = max(len(deployment.hosts), 1)
+    if shortfall := describe_descriptor_shortfall(satellite_count, host_count):
+        raise InputError(shortfall)
+    required_count = _count_descriptors(satellite_count, host_count)
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit < required_count:
-        raise InputError(
-            f"{local_count} satellites need {required_count} open files, but `ulimit -Hn` is "
-            f"{hard_limit}"
-        )
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, required_count), hard_limit))
     if len(deployment.hosts) > 1 and job.scenario.cluster.etcd_endpoints:
         # Bad options are reported before the wait for etcd.
@@ -231,7 +248,7 @@ def run_host(
     """
     directory.history.mkdir(exist_ok=True)
     truncate_at_holes(directory.history)
-    history_path = directory.history / f"host-{topology.host_index}-{time.time_ns()}.jsonl"
+    history_path = choose_history_path(directory.history, topology.host_index)
     counters = SharedCounters(len(topology.routes), topology.host_count)
     workers = None
     if worker_count := count_model_workers(job.trainer.model):

@@ -34,6 +34,15 @@ _UNBUFFERED_EVENTS = (
 SYNC_INTERVAL_S = 0.25
 
 
+def choose_history_path(directory: Path, host_index: int) -> Path:
+    """Return a new file's path, which follows the host's others even if the clock was set back."""
+    numbers = (
+        path.stem.rpartition("-")[2] for path in directory.glob(f"host-{host_index}-*.jsonl")
+    )
+    last_ns = max(map(int, filter(str.isdecimal, numbers)), default=0)
+    return directory / f"host-{host_index}-{max(time.time_ns(), last_ns + 1)}.jsonl"
+
+
 def truncate_at_holes(directory: Path) -> None:
     """Cut each history file where a power loss kept its size but not its data.
 

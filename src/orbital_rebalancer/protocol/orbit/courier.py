@@ -15,6 +15,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
     Bundle,
     Grant,
+    Heartbeat,
     Replication,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
@@ -227,7 +228,7 @@ class Courier:
         fragments = [self.data[key] for key in keys] if self.data.keys() >= set(keys) else []
         if fragments:
             bundles.remove(parcel.bundle)
-            yield Record(BundleReceived(self.node, parcel.bundle, self.time_s))
+            yield self._record_reception(parcel, fragments)
         for other in list(mailbox.inbox):
             if other.bundle not in bundles[-MAX_INBOX_BUNDLE_COUNT:]:
                 mailbox.inbox.remove(other)
@@ -265,8 +266,12 @@ class Courier:
                 self.data[parcel.key] = data
                 return []
         if may_open:
-            yield Record(BundleReceived(self.node, parcel.bundle, self.time_s))
+            yield self._record_reception(parcel, [data])
         return [data] if may_open else []
+
+    def _record_reception(self, parcel: Parcel, fragments: list[bytes]) -> Record:
+        head_hash = _get_head_hash(join_fragments(fragments))
+        return Record(BundleReceived(self.node, parcel.bundle, self.time_s, head_hash.hex()))
 
     def _reroute_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[Parcel | None]:
         nodes, contacts = parcel.avoided_nodes, parcel.avoided_contacts
@@ -307,6 +312,17 @@ def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float
     if sent.is_urgent and not waiting.is_urgent:
         return replace(waiting, pauses=(*waiting.pauses, *segments))
     return replace(waiting, ready_s=max(waiting.ready_s, segments[-1][1]))
+
+
+def _get_head_hash(bundle: AnyBundle) -> bytes:
+    """Return the digest of the log entry up to which bundle holds a chain, or b"" for none."""
+    if isinstance(bundle, Grant):
+        return bundle.notice.head_hash
+    if isinstance(bundle, Replication):
+        if bundle.replica is not None:
+            return bundle.replica.head_hash
+        return bundle.entries[-1][0] if bundle.entries else bundle.parent_hash
+    return b"" if isinstance(bundle, Heartbeat) else bundle.head_hash
 
 
 def _encode_fields(bundle: Bundle) -> bytes:
