@@ -8,7 +8,7 @@ import numpy as np
 import pandas
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.checker.run_files import read_world
+from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
@@ -21,10 +21,23 @@ from orbital_rebalancer.runs.time_series import (
     SatelliteColumns,
     compute_satellite_columns,
 )
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.tables import unescape_text
 
 NODE_COLUMNS = ("satellite", "source", "target")
 TEXT_COLUMNS = (*NODE_COLUMNS, "class_name", "leader")
+COLUMN_NAMES: dict[str, tuple[str, ...]] = {
+    "epochs": (
+        "epoch", "leader", "start_s", "mission_time_s", "ground_time_s", "energy_wh", "round",
+        "contributor_count", "sample_count", "training_loss",
+    ),
+    "links": ("epoch", "mission_time_s", *LinkColumns._fields),
+    "move_reasons": ("epoch", "reason", *MoveReason.__struct_fields__),
+    "rounds": RoundRow._fields,
+    "satellites": ("epoch", "mission_time_s", *SatelliteColumns._fields),
+    "transfers": TransferRow._fields,
+    "uncommitted_epochs": UncommittedEpoch._fields,
+}  # fmt: skip
 
 
 def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
@@ -36,6 +49,9 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
         return pandas.read_csv(
             csv_path, converters=converters, keep_default_na=False, na_values=[""]
         )
+    scenario = read_stored_scenario(directory.scenario)
+    if not directory.summary.exists() and not has_started_log(directory, scenario):
+        return pandas.DataFrame(columns=COLUMN_NAMES[table_name])
     if not directory.commit_log.exists():
         raise InputError(
             f"{directory.commit_log} is absent, and the table {table_name} needs it. A grid keeps "
@@ -43,9 +59,9 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
         )
     reader = LogReader(directory)
     if table_name == "satellites":
-        return _read_series(reader, SatelliteColumns._fields, compute_satellite_columns)
+        return _read_series(reader, table_name, compute_satellite_columns)
     if table_name == "links":
-        return _read_series(reader, LinkColumns._fields, LinkSeries(directory).compute_columns)
+        return _read_series(reader, table_name, LinkSeries(directory).compute_columns)
     if table_name == "epochs":
         return _read_epochs(reader)
     if table_name == "move_reasons":
@@ -76,7 +92,7 @@ def _read_epochs(reader: LogReader) -> pandas.DataFrame:
             "training_loss": outcome.loss if outcome else None,
         }
         rows.append(row)
-    return pandas.DataFrame(rows)
+    return pandas.DataFrame(rows, columns=COLUMN_NAMES["epochs"])
 
 
 def _read_move_reasons(reader: LogReader) -> pandas.DataFrame:
@@ -89,12 +105,12 @@ def _read_move_reasons(reader: LogReader) -> pandas.DataFrame:
         has_plan = (schedule.transfers["source"] < len(schedule.eligible)).any()
         if has_plan or epoch.committed.moved_tile_count > epoch.previous.moved_tile_count:
             rows.append({"epoch": epoch.commit.epoch, **values})
-    return pandas.DataFrame(rows, columns=["epoch", "reason", *MoveReason.__struct_fields__])
+    return pandas.DataFrame(rows, columns=COLUMN_NAMES["move_reasons"])
 
 
 def _read_series(
     reader: LogReader,
-    column_names: tuple[str, ...],
+    table_name: str,
     compute_columns: Callable[[LoggedEpoch], SatelliteColumns | LinkColumns],
 ) -> pandas.DataFrame:
     node_names, frames = np.array(reader.genesis.node_names, object), []
@@ -106,5 +122,5 @@ def _read_series(
         times = {"epoch": epoch.commit.epoch, "mission_time_s": epoch.commit.time_s}
         frames.append(pandas.DataFrame({**times, **columns}))
     if not frames:
-        return pandas.DataFrame(columns=["epoch", "mission_time_s", *column_names])
+        return pandas.DataFrame(columns=COLUMN_NAMES[table_name])
     return pandas.concat(frames, ignore_index=True)

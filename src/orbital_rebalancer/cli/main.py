@@ -37,6 +37,8 @@ from orbital_rebalancer.cli.output import (
 )
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 
+EXIT_INTERRUPTED = 130
+INTERRUPT_MESSAGE = "interrupted by a signal"
 COMMANDS: dict[str, dict[str, Callable[..., object]]] = {
     "One run": {
         "run": run.run_job,
@@ -101,6 +103,14 @@ def main() -> None:
     try:
         with translate_file_errors(), HEARTBEAT.run_timer():
             app(prog_name="orbital-rebalancer")
+    except KeyboardInterrupt:
+        _exit_with_error("stopped", INTERRUPT_MESSAGE, EXIT_INTERRUPTED)
+    except SystemExit as error:  # typer has handled an interrupt, or printed a usage error
+        if error.code == EXIT_INTERRUPTED:
+            _print_error_object(INTERRUPT_MESSAGE, EXIT_INTERRUPTED)
+        elif format_message := getattr(error.__context__, "format_message", None):
+            _print_error_object(format_message(), EXIT_BAD_INPUT)
+        raise
     except InputError as error:
         _exit_with_error("error", error, EXIT_BAD_INPUT)
     except InfeasibleError as error:
@@ -112,8 +122,12 @@ def main() -> None:
         _exit_with_error("failure", error, EXIT_FAILURE)
 
 
-def _exit_with_error(label: str, error: Exception, exit_status: int) -> None:
-    print(f"{label}: {error}", file=sys.stderr)
+def _print_error_object(message: str, exit_status: int) -> None:
     if "--json" in sys.argv:
-        print_json({"error": str(error), "exit_status": exit_status})
+        print_json({"error": message, "exit_status": exit_status})
+
+
+def _exit_with_error(label: str, error: Exception | str, exit_status: int) -> None:
+    print(f"{label}: {error}", file=sys.stderr)
+    _print_error_object(str(error), exit_status)
     sys.exit(exit_status)

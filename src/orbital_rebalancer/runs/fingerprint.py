@@ -4,6 +4,7 @@ import ast
 import codecs
 import hashlib
 import importlib.metadata
+import io
 import os
 from contextlib import suppress
 from functools import cached_property
@@ -16,6 +17,7 @@ from xxhash import xxh3_128, xxh3_128_hexdigest
 
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.sources import list_directory
+from orbital_rebalancer.runs.table_comments import remove_comments
 from orbital_rebalancer.runs.user_code import find_user_code, list_root_modules, parse_module
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
@@ -68,7 +70,7 @@ class Fingerprinter:
     """Reads each file once, however many scenarios name it."""
 
     def __init__(self) -> None:
-        self._input_hashes: dict[str, str] = {}
+        self._input_hashes: dict[tuple[str, str], str] = {}
         self._code_descriptions: dict[tuple[str, ...], tuple[dict[str, str], dict[str, str]]] = {}
 
     @cached_property
@@ -85,19 +87,19 @@ class Fingerprinter:
         paths, input_hashes = get_input_paths(scenario), {}
         if dataset is not None:
             paths.pop("data.source", None)
-            input_hashes["data.source"] = _hash_dataset(dataset)
+            input_hashes["data.source"] = hash_dataset(dataset)
         for key, path in paths.items():
-            if path not in self._input_hashes:
-                self._input_hashes[path] = _hash_input(key, Path(path))
-            input_hashes[key] = self._input_hashes[path]
+            if (key, path) not in self._input_hashes:
+                self._input_hashes[key, path] = _hash_input(key, Path(path))
+            input_hashes[key] = self._input_hashes[key, path]
         roots = (*list_root_modules(scenario), *scenario.import_directories)
         if roots not in self._code_descriptions:
-            self._code_descriptions[roots] = _describe_user_code(scenario)
+            self._code_descriptions[roots] = describe_user_code(scenario)
         code_description = self._code_descriptions[roots]
         return JobDescription(describe_settings(scenario), input_hashes, *code_description)
 
 
-def _describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:
+def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:
     code = find_user_code(scenario)
     module_hashes = {name: _hash_module(path) for name, path in code.module_paths.items()}
     distributions = importlib.metadata.packages_distributions() if code.library_names else {}
@@ -116,7 +118,7 @@ def _hash_module(path: Path) -> str:
     return hash_file(path)
 
 
-def _hash_dataset(dataset: Dataset) -> str:
+def hash_dataset(dataset: Dataset) -> str:
     digest = xxh3_128(ascii(dataset.spec.class_names).encode())
     arrays = [dataset.training_images, dataset.training_labels]
     for split in (dataset.validation, dataset.test):
@@ -126,7 +128,12 @@ def _hash_dataset(dataset: Dataset) -> str:
     return digest.hexdigest()
 
 
-def _hash_input(key: str, path: Path) -> str:
+def has_input_hash(key: str, path: Path, expected: str) -> bool:
+    """Whether the input of key has the hash expected. Before format version 4, comments counted."""
+    return any(_hash_input(key, path, has_comments) == expected for has_comments in (False, True))
+
+
+def _hash_input(key: str, path: Path, has_comments: bool = False) -> str:
     digest = xxh3_128()
     if path.is_dir():
         for name in list_directory(path):
@@ -135,7 +142,8 @@ def _hash_input(key: str, path: Path) -> str:
     elif key in ("data.source", "data.landcover", "training.initial_model"):
         return hash_file(path)
     else:  # Text, in which no reader gives a meaning to blank lines or to the line ending.
-        with path.open("rb") as lines:
+        data = path.read_bytes()
+        with io.BytesIO(data if has_comments else remove_comments(key, path, data)) as lines:
             for line in lines:
                 if not line.isspace():
                     digest.update(line.removeprefix(codecs.BOM_UTF8).rstrip(b"\r\n") + b"\n")

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from orbital_rebalancer.checker.run_files import read_world
+from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
@@ -27,6 +27,7 @@ from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow, update_tra
 from orbital_rebalancer.runs.missing_tiles import count_missing_tiles
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.paths import encode_path, map_paths
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 BEST_MODEL_STATUSES = ("plateau", "diverged")
 EPOCH_TIME_NAMES = (*TimeUse._fields, "recovery_s")
@@ -46,6 +47,16 @@ TOTAL_NAMES = (
     "missed_update_count",
     *EPOCH_TIME_NAMES,
 )
+FINAL_NAMES = ("model_sha256", "provisioning_wall_s", "wall_time_s")
+"""The keys that only a finished run has values for."""
+_UNSTARTED_ZERO_NAMES = """mission_time_s model_version moved_tile_count moved_bits
+    restored_tile_count restoration_s restoration_energy_wh energy_after_target_wh
+    store_and_forward_s abandoned_round_count surplus_round_count leader_change_count
+    max_planning_wall_s max_plan_age_s fault_count unscheduled_fault_count term_count
+    recoverable_tile_count"""
+_UNSTARTED_UNKNOWN_NAMES = """outcome predicted_mission_time_s predicted_interval_s
+    ground_training_s prediction_reason validation_accuracy test_accuracy min_class_recall
+    test_recalls satellite_count tile_count min_reserve_margin_wh logged_reserve_margin_wh"""
 
 
 class LogSummary:
@@ -287,6 +298,7 @@ class LogSummary:
             "term_count": reader.term_count,
             "silent_satellites": [names[index] for index in np.flatnonzero(self.final.silent)],
             **self._summarize_missing_tiles(),
+            **dict.fromkeys(FINAL_NAMES),
         }
 
 
@@ -301,4 +313,17 @@ def read_summary(directory: RunDirectory) -> dict[str, Any]:
     """Return summary.json, or for a run that has not finished the summary of its log so far."""
     if directory.summary.exists():
         return read_json(directory.summary)
+    scenario = read_stored_scenario(directory.scenario)
+    if not has_started_log(directory, scenario):
+        return {
+            "format_version": FORMAT_VERSION,
+            "reached_target": False,
+            "reason": "the run has not finished",
+            "policy": map_paths(scenario, encode_path).planner.policy,
+            "seed": scenario.seed,
+            **dict.fromkeys((*_UNSTARTED_ZERO_NAMES.split(), *TOTAL_NAMES), 0),
+            **dict.fromkeys((*_UNSTARTED_UNKNOWN_NAMES.split(), *FINAL_NAMES)),
+            "silent_satellites": [],
+            "missing_tile_counts": {},
+        }
     return summarize_log(LogReader(directory)).build_summary()

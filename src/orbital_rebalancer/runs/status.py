@@ -38,18 +38,19 @@ def read_status(directory: Path) -> dict[str, Any]:
     is_running = is_locked(run_directory.lock)  # First: the run may finish meanwhile.
     if (summary := _read_verified_summary(run_directory)) is not None:
         return {"kind": "run", "state": "finished", **summary}
-    return {
-        "kind": "run",
-        "state": "running" if is_running else "stopped",
-        **read_progress(directory),
-    }
+    progress = read_progress(directory)
+    if run_directory.commit_log.exists():
+        from orbital_rebalancer.runs.logged_progress import update_progress
+
+        progress = update_progress(run_directory, progress, is_running)
+    return {"kind": "run", "state": "running" if is_running else "stopped", **progress}
 
 
 def _read_verified_summary(directory: RunDirectory) -> dict[str, Any] | None:
     """Return None unless the run has finished. Raise ViolationError if its log has rolled back."""
     if not directory.summary.exists():
         return None
-    # Imported here, so that the status of a live run or of a grid loads no solver or checker.
+    # Imported here, so that the status of a grid loads no solver or checker.
     from orbital_rebalancer.runs.identity import read_identity
     from orbital_rebalancer.runs.log_guard import verify_finished_run
 

@@ -1,6 +1,7 @@
 """Verifies that a run continues with the settings, inputs and user code that it started with."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 
@@ -10,10 +11,11 @@ from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_w
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.store import get_segment_name
-from orbital_rebalancer.runs.fingerprint import JobDescription
+from orbital_rebalancer.runs.fingerprint import JobDescription, has_input_hash
 from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
+from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
 from orbital_rebalancer.runs.user_code import find_user_code
 from orbital_rebalancer.scenario.validation import get_input_paths
 
@@ -47,18 +49,21 @@ def _list_changes(
             yield f"{key} was {settings[key]!r} and is {value!r}"
     paths = get_input_paths(job.scenario)
     for key, content_hash in current.input_hashes.items():
-        if stored.input_hashes.get(key, content_hash) == content_hash:
+        if (expected := stored.input_hashes.get(key, content_hash)) == content_hash:
+            continue
+        if key in REQUIRED_COLUMNS and has_input_hash(key, Path(paths[key]), expected):
             continue
         if key == "training.model":
             yield f"the weights that {job.scenario.training.model} ({key}) loads have changed"
         else:
             yield f"the content of {paths.get(key, 'synthetic')} ({key}) has changed"
+    for name in sorted(stored.module_hashes.keys() - current.module_hashes.keys()):
+        yield f"the module {name} has been removed"
+    # Format version 1 recorded no module.
     for name, path in find_user_code(job.scenario).module_paths.items():
-        if (
-            name in stored.module_hashes
-            and stored.module_hashes[name] != current.module_hashes[name]
-        ):
-            yield f"the code in {path} has changed"
+        if stored.module_hashes and stored.module_hashes.get(name) != current.module_hashes[name]:
+            change = "changed" if name in stored.module_hashes else "been added"
+            yield f"the code in {path} has {change}"
 
 
 def _describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:

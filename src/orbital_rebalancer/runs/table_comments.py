@@ -1,0 +1,64 @@
+"""Removes from an input file the comments that its reader skips."""
+
+import contextlib
+import re
+from pathlib import Path
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.constellation.contact_table import detect_contact_format
+from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
+from orbital_rebalancer.planning.policies.table import COLUMN_NAMES
+from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
+from orbital_rebalancer.scenario.table_rows import find_header, split_rows
+
+REQUIRED_COLUMNS = {
+    "constellation.contacts": CSV_COLUMNS,
+    "constellation.elements": ("MEAN_MOTION", "ECCENTRICITY", "INCLINATION"),
+    "constellation.overrides": ("satellite",),
+    "constellation.sunlight": ("satellite", "start_s", "end_s"),
+    "data.label_counts": ("satellite",),
+    "faults.schedule": FAULT_COLUMNS,
+    "planner.policy": COLUMN_NAMES,
+}
+"""By scenario key, the columns that identify the header of its table."""
+
+_COMMENT_PATTERN = re.compile(r' *"?#')
+_ELEMENT_COMMENT_PATTERN = re.compile(r"\s*#")
+_KVN_COMMENT_PATTERN = re.compile(r"\s*(#|COMMENT\b)")
+
+
+def remove_comments(key: str, path: Path, data: bytes) -> bytes:
+    """Return data, the content of path, without comments. key is its scenario key."""
+    if key not in REQUIRED_COLUMNS or not (b"#" in data or b"COMMENT" in data):
+        return data
+    with contextlib.suppress(InputError, UnicodeDecodeError):  # a workbook, or a malformed table
+        text = data.decode("utf-8-sig").replace("\r\n", "\n").replace("\n\ufeff", "\n")
+        if "\r" not in text:
+            return "\n".join(_list_content_lines(key, path, text)).encode()
+    return data
+
+
+def _list_content_lines(key: str, path: Path, text: str) -> list[str]:
+    lines = text.split("\n")
+    if key == "constellation.contacts" and detect_contact_format(path) == "ion":
+        return [line.partition("#")[0].rstrip() if "#" in line else line for line in lines]
+    try:
+        header = find_header(path, text, REQUIRED_COLUMNS[key])
+    except InputError:
+        if key != "constellation.elements":
+            raise
+        pattern = _KVN_COMMENT_PATTERN if "CCSDS_OMM_VERS" in text else _ELEMENT_COMMENT_PATTERN
+        return [line for line in lines if not pattern.match(line)]
+    # A header, a row and a line inside a quoted cell can all start with a number sign.
+    rows = split_rows(path, text, header, is_workbook=False)
+    cells, column_count, numbers = rows.cells, len(header.names), {header.line_number}
+    for index, last_number in enumerate(rows.line_numbers):
+        newline_count = "".join(cells[index * column_count : (index + 1) * column_count]).count(
+            "\n"
+        )
+        numbers.update(range(last_number - newline_count, last_number + 1))
+    return [
+        line
+        for number, line in enumerate(lines, 1)
+        if number in numbers or not _COMMENT_PATTERN.match(line)
+    ]

@@ -1,0 +1,124 @@
+"""Which changes of its inputs and modules a stored run accepts, and where it finds them."""
+
+import json
+import shutil
+
+import pytest
+from cli_runner import run_command, run_json_command
+from cluster_support import SCENARIO, build_options
+
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs import fingerprint
+from orbital_rebalancer.runs.relocation import read_relocated_scenario
+
+HEADER = "time_s,kind,target,duration_s\n"
+ROW = "9000,pause,sat1,5\n"
+POLICY = """
+from gated_policy import *
+try:
+    import local_settings, absent_settings
+except ImportError:
+    pass
+"""
+ELEMENTS = "1 25544U\n2 25544\n"
+ION_PLAN = "a contact +0 +60 1 2 1000\n"
+
+
+def hash_text(tmp_path, key, name, text):
+    (tmp_path / name).write_text(text)
+    return fingerprint._hash_input(key, tmp_path / name)
+
+
+@pytest.mark.parametrize(
+    ("key", "name", "text", "commented_text"),
+    [
+        ("faults.schedule", "a.csv", HEADER + ROW, f'# a "title\n{HEADER}# {ROW}{ROW}"# a, b"\n'),
+        ("data.label_counts", "a.csv", "# satellite,a\nx,1\n", "# satellite,a\n# b\nx,1\n"),
+        ("constellation.contacts", "a.ionrc", ION_PLAN, f"# a\n{ION_PLAN.strip()}  # b\n"),
+        ("constellation.elements", "a.tle", ELEMENTS, f"# a\n{ELEMENTS}"),
+        ("constellation.elements", "a.kvn", "CCSDS_OMM_VERS=2\n", "CCSDS_OMM_VERS=2\nCOMMENT a\n"),
+    ],
+)
+def test_comment_changes_no_hash(tmp_path, key, name, text, commented_text):
+    assert hash_text(tmp_path, key, name, text) == hash_text(tmp_path, key, name, commented_text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# satellite,{}\nx,1\n",
+        "#,satellite,{}\n1,x,1\n",
+        "note,satellite,a\n# first,x,{}\n",
+        'satellite,note,a\nx,"first\n# second",{}\n',
+        'satellite,a\n"# x",{}\n',
+    ],
+)
+def test_header_or_row_that_starts_like_a_comment_is_hashed(tmp_path, text):
+    hashes = {hash_text(tmp_path, "data.label_counts", "a.csv", text.format(n)) for n in (1, 2)}
+    assert len(hashes) == 2
+
+
+@pytest.fixture(scope="module")
+def original_project(tmp_path_factory):
+    project = tmp_path_factory.mktemp("inputs") / "project"
+    project.mkdir()
+    shutil.copy(SCENARIO, project)
+    shutil.copy(SCENARIO.with_name("gated_policy.py"), project)
+    (project / "user_policy.py").write_text(POLICY)
+    (project / "local_settings.py").write_text("FLOOR = 1\n")
+    (project / "faults.csv").write_text(f"{HEADER}# first\n{ROW}")
+    policy = read_policy_name(project)
+    settings = {"training.horizon_s": 30, "training.target_accuracy": 0.99}
+    settings |= {"planner.policy": f"user_policy:{policy}", "data.tiles_per_satellite": 100}
+    options = build_options(settings | {"faults.schedule": project / "faults.csv"})
+    run_command(
+        "run", project / SCENARIO.name, *options, "--output", project / "run", exit_status=3
+    )
+    return project
+
+
+def read_policy_name(project):
+    return (project / SCENARIO.name).read_text().partition("gated_policy:")[2].partition('"')[0]
+
+
+@pytest.fixture
+def project(original_project, tmp_path):
+    """A copy, whose original is out of reach during the test."""
+    hidden_project = original_project.rename(original_project.with_name("hidden"))
+    yield shutil.copytree(hidden_project, tmp_path / "copy")
+    hidden_project.rename(original_project)
+
+
+def extend_run(directory, exit_status):
+    arguments = "resume", directory, "--set", "training.horizon_s=60"
+    return run_json_command(*arguments, exit_status=exit_status)
+
+
+def test_removed_or_added_module_is_refused(project):
+    (project / "local_settings.py").rename(project / "absent_settings.py")
+    message = extend_run(project / "run", 2)["error"]
+    assert "local_settings has been removed" in message
+    assert "absent_settings.py has been added" in message
+
+
+def test_run_resumes_after_a_comment_was_edited(project):
+    (project / "faults.csv").write_text(f"{HEADER}{ROW}# second\n")
+    assert extend_run(project / "run", 3)["outcome"] == "horizon"
+
+
+def test_run_resumes_with_a_stored_hash_that_covers_comments(project):
+    path = project / "run/run.json"
+    identity = json.loads(path.read_text())
+    released_hash = fingerprint.xxh3_128_hexdigest((project / "faults.csv").read_bytes())
+    identity["description"]["input_hashes"]["faults.schedule"] = released_hash
+    path.write_text(json.dumps(identity))
+    assert extend_run(project / "run", 3)["outcome"] == "horizon"
+
+
+def test_moved_run_ignores_unrelated_files_with_the_names_of_its_own(original_project, tmp_path):
+    directory = shutil.copytree(original_project / "run", tmp_path / "run")
+    (tmp_path / "faults.csv").write_text(HEADER + ROW.replace("sat1", "sat2"))
+    (tmp_path / "user_policy.py").write_text("raise RuntimeError\n")
+    scenario = read_relocated_scenario(RunDirectory(directory))
+    assert scenario.faults.schedule == str(original_project / "faults.csv")
+    assert extend_run(directory, 3)["outcome"] == "horizon"
