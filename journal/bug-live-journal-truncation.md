@@ -23,3 +23,8 @@ None without damage.
 `test_running_store_repairs_its_journal_from_memory` and `test_power_loss_during_a_repair_loses_no_tile` in
 `tests/storage/test_damaged_store.py`; the simulator's `truncated_journal`; and the fault check's `journals`.
 `test_open_store_confirms_only_what_a_restart_finds` had required the loss, and now requires the tiles whose file exists.
+
+## A false violation that the fix caused
+Simulator seed 6000115 reported `tile-lost`. The running store recorded its recovery from memory, which ended the
+damage for the checker, and crashed before it had rewritten the journal. The store now records that the journal is still
+damaged, and the recovery after the rewrite ends that. The seed is pinned in `tests/simulation/test_simulator.py`.

@@ -43,6 +43,7 @@ def test_quick_seeds_pass_and_cover_every_fault():
         pytest.param(2025836, id="replaced disk cannot be read"),
         pytest.param(2022149, id="sync fails on a disk that was just emptied"),
         pytest.param(20265, id="moves compete with restorations for energy"),
+        pytest.param(6000115, id="crash before a truncated journal is repaired"),
     ],
 )
 def test_rare_interleaving_passes(seed):

@@ -85,17 +85,19 @@ class TileStore:
         """Rebuild the index. If must_verify, read every tile."""
         self._initial_ranges, self._is_open, self._staged = initial_ranges, False, None
         self.held = []
-        self._rebuild_index()
+        has_lost_segments = self._rebuild_index()
         indexed = self._index.ranges
         self.held = self._find_intact(indexed) if must_verify else indexed
         self._is_open = True
         has_damage = self.held != indexed or self._journal.has_damage
         self._record_recovery(has_damage, self._index.group_ranges())
+        if has_lost_segments:  # Until the repair, a restart finds fewer tiles than that event has.
+            self._record_event(DiskDamaged(self._satellite, "journal"))
         self._repair_journal()
         self._remove_released_segments()
 
-    def _rebuild_index(self) -> None:
-        """Replay the journal. If it has lost segments that this process knows, add those."""
+    def _rebuild_index(self) -> bool:
+        """Replay the journal. Return whether it has lost known segments, and add those."""
         self.disk.open_directory()
         journal, index, buffer = (
             Journal(self.disk),
@@ -116,7 +118,7 @@ class TileStore:
                 index.remove_tiles(record.ranges)
         present = set(self._files.list_segments())
         known = [record for key, record in self._index.segments.items() if key in present]
-        if any(record.segment not in index.segments for record in known):
+        if has_lost_segments := any(record.segment not in index.segments for record in known):
             unreleased = merge_ranges(index.ranges + self._index.ranges)
             for record in known:
                 index.add_segment(record)
@@ -128,6 +130,7 @@ class TileStore:
         self._files.reserve_segment(max(index.segments))
         self._journal, self._index = journal, index
         self._scrubbed_byte_count = journal.synced_byte_count
+        return has_lost_segments
 
     def _record_recovery(
         self, has_bad_tiles: bool, segments: dict[int, Ranges] | None = None
