@@ -17,7 +17,13 @@ FLAT = np.minimum(0.02 * ROUNDS, 0.7)
 
 
 def find_stop(
-    accuracies, overrides=(), moved_per_round=0, is_silent=False, min_recalls=None, loss_slope=0
+    accuracies,
+    overrides=(),
+    moved_per_round=0,
+    is_silent=False,
+    min_recalls=None,
+    loss_slope=0,
+    standbys=(),
 ):
     """Return the status and round at which the rule stops, or None."""
     counts = np.stack([np.full((2, 10), 100), np.zeros((2, 10), int)])
@@ -25,7 +31,9 @@ def find_stop(
     state = SimpleNamespace(silent=silent, ownership=Ownership.from_counts(counts[0]))
     state.retained = build_retained([])
     state.restorable_counts, state.has_archive = counts[1], True
-    plan = SimpleNamespace(schedule=SimpleNamespace(sample_counts=counts[0], eligible=~silent))
+    eligible = ~silent & ~np.isin(np.arange(2), standbys)
+    schedule = SimpleNamespace(sample_counts=counts[0], eligible=eligible, standbys=standbys)
+    plan = SimpleNamespace(schedule=schedule)
     rule = StoppingRule(load_scenario(None, overrides), state)
     for number in range(1, len(accuracies) + 1):
         state.accuracies = accuracies[:number]
@@ -53,6 +61,10 @@ def test_flat_curve_is_a_plateau_and_at_chance_a_divergence():
     assert find_stop(FLAT) == ("plateau", 200)
     assert find_stop([0.6] * 10 + [0.1] * 500) == ("diverged", 200)
     assert find_stop(FLAT, {"training.stop_on_plateau": False}) is None
+
+
+def test_standby_that_never_trains_does_not_postpone_the_plateau():
+    assert find_stop(FLAT, standbys=(1,)) == ("plateau", 200)
 
 
 def test_plateau_near_the_target_runs_longer():

@@ -34,6 +34,28 @@ def test_version_may_span_many_rounds():
     assert find_plateau_round(lambda _: 10, rounds_per_version=100) == 2000
 
 
+def find_checkpoint_plateau(get_accuracy, count_eligible=lambda _: 10):
+    """Return the round of the plateau, if a version is due whenever the rounds grow by 2%."""
+    detector, due_number = PlateauDetector(10, 2), 1
+    for number in range(1, 5001):
+        eligible = np.arange(10) < count_eligible(number)
+        detector.add_round(COUNTS, np.zeros(10, bool), eligible, np.outer(eligible, [1, 1]))
+        if number >= due_number:
+            due_number = 1.02 * number
+            if detector.add_version(VersionResult(get_accuracy(number), 0, -0.1, 1, 0, number)):
+                return number
+    return None
+
+
+def test_windows_of_sparse_versions_are_measured_in_rounds():
+    assert 200 <= find_checkpoint_plateau(lambda number: 0.7 * min(number / 80, 1)) <= 360
+    assert find_checkpoint_plateau(lambda number: 0.3 + 0.01 * np.log2(number)) is None
+
+
+def test_growth_of_the_reach_is_measured_in_rounds():
+    assert 1000 <= find_checkpoint_plateau(lambda _: 0.7, lambda n: 7 if n < 500 else 10) <= 1150
+
+
 def test_every_class_must_be_sampled_but_not_in_every_round():
     assert find_plateau_round(lambda _: 10, get_classes=lambda _: [1, 0]) is None
     assert find_plateau_round(lambda _: 10, get_classes=lambda n: [n % 2, 1 - n % 2]) == 200

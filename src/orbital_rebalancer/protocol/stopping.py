@@ -199,9 +199,9 @@ class StoppingRule:
     def _add_round(self, plan: Plan) -> None:
         committed, schedule = self._committed, plan.schedule
         counts = np.stack((committed.ownership.counts[0], committed.restorable_counts))
-        self._detector.add_round(
-            counts, committed.silent, schedule.eligible, schedule.sample_counts
-        )
+        is_reached = schedule.eligible.copy()
+        is_reached[list(schedule.standbys)] = True
+        self._detector.add_round(counts, committed.silent, is_reached, schedule.sample_counts)
 
     def _find_plateau(self, margin: float, loss: float) -> Stop | None:
         """Pass the newest version to the detector."""

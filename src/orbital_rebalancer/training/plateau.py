@@ -7,6 +7,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.training.convergence import (
     MIN_PLATEAU_ROUND_COUNT,
+    find_windows,
     is_stationary,
     is_still_fitting,
 )
@@ -18,7 +19,7 @@ PLATEAU_TEST_GROWTH = 1.1
 MAX_UNAVAILABLE_SHARE = 0.2
 """Rounds say nothing of a plateau if more of a class is lost, silent or out of reach."""
 MAX_RECENT_SHARE = 0.05
-"""The data is still changing if the second half of the versions moved or reached a larger share."""
+"""The data is still changing if the second half of the rounds moved or reached a larger share."""
 REACH_TIMEOUT_S = 86_400.0
 """One rotation of the Earth. After it, unreached satellites do not defer the plateau test."""
 NEAR_TARGET_MARGIN = 0.01
@@ -49,11 +50,12 @@ class PlateauDetector:
     def __init__(self, satellite_count: int, class_count: int) -> None:
         self._was_eligible: BoolArray = np.zeros(satellite_count, bool)
         self._reached_share = 0.0
-        """Of the class with the least: the share on satellites that have been eligible."""
+        """Of the class with the least: the share on satellites that were eligible or standbys."""
         self._round_count, self._next_test_count = 0, MIN_PLATEAU_ROUND_COUNT
         self._last_sampled_rounds = np.zeros(class_count, np.int64)
         self._versions: list[VersionResult] = []
         self._reached_shares: list[float] = []
+        self._version_rounds: list[int] = []
 
     def add_round(
         self, counts: IntArray, silent: BoolArray, eligible: BoolArray, sample_counts: IntArray
@@ -76,6 +78,7 @@ class PlateauDetector:
             return None
         self._versions.append(version)
         self._reached_shares.append(self._reached_share)
+        self._version_rounds.append(self._round_count)
         if (
             self._round_count < self._next_test_count
             or len(self._versions) < MIN_PLATEAU_VERSION_COUNT
@@ -87,11 +90,15 @@ class PlateauDetector:
     def _clear_window(self) -> None:
         self._round_count, self._next_test_count = 0, MIN_PLATEAU_ROUND_COUNT
         self._last_sampled_rounds.fill(0)
-        self._versions, self._reached_shares = [], []
+        self._versions, self._reached_shares, self._version_rounds = [], [], []
+
+    def _find_middle_index(self) -> int:
+        """Return the index of the first version in the second half of the rounds."""
+        return int(find_windows(len(self._versions), self._version_rounds)[1].start)
 
     def _is_data_settled(self) -> bool:
         """Whether the second half of the window had all the data that the job can expect."""
-        index = len(self._versions) // 2
+        index = self._find_middle_index()
         middle, last = self._versions[index], self._versions[-1]
         has_reach_grown = self._reached_shares[index] < (1 - MAX_RECENT_SHARE) * self._reached_share
         is_reached = self._reached_share >= 1 - MAX_UNAVAILABLE_SHARE
@@ -104,13 +111,13 @@ class PlateauDetector:
 
     def _find_plateau(self) -> Plateau | None:
         accuracies, min_recalls, margins, losses, *_ = zip(*self._versions, strict=True)
-        half_count = len(accuracies) // 2
-        is_near_target = max(margins[-half_count:]) > -NEAR_TARGET_MARGIN
+        rounds, index = self._version_rounds, self._find_middle_index()
+        is_near_target = max(margins[index:]) > -NEAR_TARGET_MARGIN
         if (
             (is_near_target and self._round_count < NEAR_TARGET_ROUND_COUNT)
-            or is_still_fitting(losses)
-            or not is_stationary(accuracies, MIN_PLATEAU_VERSION_COUNT)
-            or not is_stationary(min_recalls, MIN_PLATEAU_VERSION_COUNT)
+            or not is_stationary(accuracies, MIN_PLATEAU_VERSION_COUNT, rounds)
+            or not is_stationary(min_recalls, MIN_PLATEAU_VERSION_COUNT, rounds)
+            or is_still_fitting(losses, rounds)
         ):
             return None
-        return Plateau(float(np.mean(accuracies[-half_count:])), self._round_count // 2)
+        return Plateau(float(np.mean(accuracies[index:])), self._round_count // 2)
