@@ -77,9 +77,10 @@ def test_unconfirmed_satellite_trains_but_is_not_eligible():
     [(3, False, False), (4, False, True), (3, True, True)],
 )
 def test_deadline_admits_spare_trainers(late_count, has_suspect, is_awaited):
-    contacts = connect_star(21, range(late_count), 200) + connect_star(21, range(late_count, 20))
+    contacts = connect_star(21, range(late_count), 20) + connect_star(21, range(late_count, 20))
     schedule = schedule_first_epoch(21, contacts, silent=has_suspect & (np.arange(21) == 20))
-    assert (schedule.deadline_s > 200) == is_awaited
+    assert (schedule.deadline_s > 20) == is_awaited
+    assert len(schedule.training) == 20 - late_count * (not is_awaited)
 
 
 def test_amendment_may_take_only_half_a_round_if_a_relay_may_have_failed():

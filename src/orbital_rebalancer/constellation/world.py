@@ -39,6 +39,8 @@ class World:
     """Satellites, then ground stations."""
     satellite_count: int
     contacts: ContactPlan
+    uplink_rate_bps: float
+    """The rate of every uplink, if contacts.is_computed."""
     energy: EnergyModel
     tiles_per_s: FloatArray
     storage_bytes: FloatArray
@@ -92,6 +94,7 @@ def build_world(scenario: Scenario) -> World:
         node_names=names + topology.station_names,
         satellite_count=len(names),
         contacts=contacts.result(),
+        uplink_rate_bps=scenario.ground.uplink_rate_bps or scenario.ground.rate_bps,
         energy=energy,
         tiles_per_s=tiles_per_s,
         storage_bytes=storage_bytes,

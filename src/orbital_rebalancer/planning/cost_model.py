@@ -107,7 +107,8 @@ class CostModel:
         if action.target_name == IDEAL:
             counts = first_counts = np.broadcast_to(self.max_floor_counts, counts.shape)
         is_trainer = select_trainers(self.snapshot.held_counts, action.trainer_share)
-        radio_wh = self._bit_wh * (cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits)
+        radio_wh = self.budget.leaf_wh / (8 * self.scenario.training.model_bytes)
+        radio_wh *= cost.broadcast_bits + cost.update_bits + 2 * cost.carry_bits
         leader_wh = server_s * self.world.energy.compute_w.mean() / HOUR_S + 1e-30
         leader_wh += min(self.cohorts.mean_size - 1, LEADER_LINK_COUNT) * radio_wh.mean()
         radio_wh = radio_wh / is_trainer.mean() ** 0.15  # Sparse trainers need relays.
@@ -171,7 +172,7 @@ class CostModel:
         else:  # A job that outlasts the timeline goes on as in its later periods.
             sums.append(sums[-1] + 1e12 * (sums[-1] - sums[len(sums) // 2]))
         if sums[-1][0] < LENGTH_RATIOS[-1] * remaining:
-            return Outcome(round_s=round_s)
+            return Outcome(round_s=float(round_s))
         progresses, active_s, *columns = np.transpose(sums)
         ends_s = np.interp(remaining * np.append(1, LENGTH_RATIOS), progresses, active_s)
         time_s, *times_s = (self._predict_arrival(end_s) - start_s + 1e-9 for end_s in ends_s)
@@ -200,7 +201,9 @@ class CostModel:
     @cached_property
     def direct(self) -> "CostModel":
         """The model of the rounds that use no inter-satellite link."""
-        return replace(self, cohorts=Cohorts(self.cohorts.timeline, self.cohorts.path, True))
+        cohorts = Cohorts(self.cohorts.timeline, self.cohorts.path, True)
+        budget = self.budget.get_direct_budget(cohorts.path is not None)
+        return replace(self, cohorts=cohorts, budget=budget)
 
     @cached_property
     def max_floor_counts(self) -> FloatArray:
@@ -214,7 +217,8 @@ class CostModel:
         (satellites, bits), tile_bytes = self.cohorts.meshes[period], self.scenario.data.tile_bytes
         start_s, end_s = self.cohorts.bounds_s[period : period + 2]
         surpluses = (counts - self.compute_targets(action, start_s, end_s))[satellites]
-        tile_wh, energy_wh = 8 * tile_bytes * self._bit_wh + 1e-30, np.zeros(len(counts))
+        bit_wh = self.budget.mesh_leaf_wh / (8 * self.scenario.training.model_bytes)
+        tile_wh, energy_wh = 8 * tile_bytes * bit_wh + 1e-30, np.zeros(len(counts))
         if surpluses.min(initial=0) > -0.5:
             return counts, energy_wh, 0.0
         changes, energy_wh[satellites], time_share = estimate_delivery(
@@ -285,11 +289,6 @@ class CostModel:
     def _period_members(self) -> list[BoolArray]:
         bounds_s = pairwise(self.cohorts.bounds_s)
         return [self.cohorts.measure_presence(start, end - start) > 1e-9 for start, end in bounds_s]
-
-    @cached_property
-    def _bit_wh(self) -> FloatArray:
-        """Each satellite's energy to receive and send one bit."""
-        return self.budget.leaf_wh / (8 * self.scenario.training.model_bytes)
 
     @cached_property
     def _tiles_per_s(self) -> float:

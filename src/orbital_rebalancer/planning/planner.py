@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import product
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from orbital_rebalancer.planning.redistribution import Redistributor
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
 from orbital_rebalancer.planning.routing.router import PackedTransfers
 from orbital_rebalancer.planning.scheduling.amendment import draft_amendment
+from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.epoch import (
     RoundDraft,
     TransferReservation,
@@ -32,6 +34,7 @@ from orbital_rebalancer.planning.scheduling.waiting import (
     choose_wait,
     require_feasibility,
     require_ground_capacity,
+    require_training_speed,
 )
 from orbital_rebalancer.planning.snapshots import (
     apply_transfers,
@@ -141,10 +144,12 @@ class Planner:
 
     def _build_schedule(self, snapshot: PlannerInput) -> Schedule:
         require_feasibility(self.world, snapshot)
+        require_training_speed(self._training, self.world)
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
         strategy.review_decision(snapshot, state)
         option = strategy.get_option(state.decision.action)
         needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)
+        needs_ground |= (awaits_release := self._awaits_release(snapshot, state))
         if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
@@ -171,7 +176,8 @@ class Planner:
                     snapshot, state, draft, packed
                 )
         elif len(packed.transfers) == 0 and len(draft.hops) == len(draft.forest.hops):
-            if not np.isin(snapshot.open_transfers.rows["target"], draft.forest.members).any():
+            targets = snapshot.open_transfers.rows["target"]
+            if not (awaits_release or np.isin(targets, draft.forest.members).any()):
                 draft = draft._replace(hops=draft.hops[:0])  # No probe or receipt needs a plan.
         elif not state.is_training and len(packed.transfers):
             state.busy_until_s = draft.forest.deadline_s
@@ -215,6 +221,16 @@ class Planner:
             path_search_s=None if successor is None or needs_ground else state.path.search_s,
         )
 
+    def _awaits_release(self, snapshot: PlannerInput, state: PlannerState) -> bool:
+        """Return whether retained copies fill the storage that full-first needs.
+
+        Their release needs a commit on the ground, which a lease without a round does not get.
+        """
+        if state.is_training or not state.backoff_count or snapshot.retained_counts is None:
+            return False
+        is_full = self.redistributor.count_free_tiles(snapshot) == 0
+        return bool(snapshot.retained_counts[is_full].any())
+
     def _can_block(self, snapshot: PlannerInput, draft: RoundDraft) -> bool:
         """Return whether the epoch should wait for a solve instead of running beside it."""
         planning_s = self.strategy.charge_planning(snapshot.leader is not None)
@@ -232,7 +248,7 @@ class Planner:
         if not is_busy and len(draft.hops) and self._can_block(snapshot, draft):
             start_s = snapshot.time_s + self.strategy.charge_planning(snapshot.leader is not None)
             flows = self.redistributor.solve(snapshot, state, draft, start_s)
-        if not state.is_training and self._has_finished_moving(snapshot, state, draft):
+        if not state.is_training and self._has_finished_moving(snapshot, state):
             state.is_training, state.adopted_flows, state.next_solve_s = True, None, math.inf
         elif flows and flows.ready_s + MIN_WAIT_S < self.world.contacts.end_s:
             state.adopted_flows = flows
@@ -241,17 +257,12 @@ class Planner:
             return snapshot, draft, plan
         return snapshot, *self._draft_epoch(snapshot, state)
 
-    def _has_finished_moving(
-        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
-    ) -> bool:
+    def _has_finished_moving(self, snapshot: PlannerInput, state: PlannerState) -> bool:
         """Return whether the policy full-first should start to train."""
         deficits = compute_balanced_counts(self.initial_counts) - snapshot.held_counts
         timeout_s = TUNING.max_stalled_orbit_count * self.world.energy.period_s.max()
-        # Later epochs reach other satellites, so an empty plan does not show that nothing can move.
-        reaches_all = np.isfinite(draft.forest.arrivals_s[: len(deficits)]).all()
         return bool(
             deficits.clip(0).sum() <= TUNING.balance_tolerance * snapshot.held_counts.sum()
-            or (state.backoff_count and reaches_all and not len(snapshot.open_transfers.rows))
             or snapshot.time_s - state.busy_until_s > timeout_s
             or snapshot.time_s > TUNING.max_moving_horizon_share * self._training.horizon_s
         )
@@ -274,8 +285,12 @@ class Planner:
         if snapshot.leader is not None:
             wait_s = state.path.supply_s or max(wait_s, state.round_s / 2)
             wait_s = min(wait_s, state.path.get_latest_deadline(snapshot.leader, start_s) - start_s)
-        counts = reservation.transfer_counts
-        return draft_control_epoch(self.world, self.budget, snapshot, wait_s, counts), plan
+        counts, budget = reservation.transfer_counts, self._get_round_budget(state)
+        return draft_control_epoch(self.world, budget, snapshot, wait_s, counts), plan
+
+    def _get_round_budget(self, state: PlannerState) -> EnergyBudget:
+        action, budget = state.decision.action, self.budget
+        return budget.get_direct_budget(action.is_in_orbit) if action.is_direct else budget
 
     def _should_skip_round(
         self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
@@ -345,7 +360,10 @@ class Planner:
         is_overdue = np.array(state.missed_progress) >= may_omit * TUNING.max_missed_progress
         end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         demand = option.demand._replace(is_overdue=is_overdue, end_s=end_s)
-        for share in sorted({action.trainer_share, 1.0}):
+        # Further trainers only shorten the job, but the search has fitted its own to the budget.
+        is_limited = bool(training.energy_budget_wh) and training.min_participation == "auto"
+        directness = (True, False) if action.is_direct and is_limited else (False,)
+        for is_direct, share in product(directness, sorted({action.trainer_share, 1.0})):
             held_counts = (
                 snapshot.held_counts * select_trainers(snapshot.held_counts, share)[:, None]
             )
@@ -359,9 +377,9 @@ class Planner:
                 replace(self.scenario, training=training),
                 self.world,
                 bind_held_counts(option.predictor, distinct_counts, state.overrun),
-                self.budget,
+                self._get_round_budget(state),
                 replace(snapshot, held_counts=held_counts),
-                demand,
+                demand._replace(is_direct=is_direct),
                 round_s if training.min_participation == "auto" else state.round_s,
                 reservation,
             ):

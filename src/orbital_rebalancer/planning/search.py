@@ -108,9 +108,20 @@ class Search:
             for index in [*model.remaining_progress][:option_count]:
                 action = self._optimize_training(Action(is_in_orbit, index, target_name=IDEAL))
                 yield action
-                direct = action._replace(is_direct=True)
-                if 2 * self.predict_outcome(direct).round_s < self.predict_outcome(action).round_s:
+                direct, round_s = (
+                    action._replace(is_direct=True),
+                    self.predict_outcome(action).round_s,
+                )
+                if (
+                    self._may_avoid_mesh(round_s)
+                    and 2 * self.predict_outcome(direct).round_s < round_s
+                ):
                     yield self._optimize_training(direct)
+
+    def _may_avoid_mesh(self, mesh_round_s: float) -> bool:
+        """A numeric min_participation includes the mesh in reach, so a budget must cover that."""
+        is_free = self._remaining_wh == math.inf or self._training.min_participation == "auto"
+        return is_free or mesh_round_s > self._training.contact_wait_s
 
     def _optimize_training(self, action: Action) -> Action:
         """Return action with its best round size and trainers."""

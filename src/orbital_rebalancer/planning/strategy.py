@@ -15,7 +15,11 @@ from orbital_rebalancer.planning.demand import Demand, PolicyContext
 from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO, LeaderPlanner
 from orbital_rebalancer.planning.planner_state import PlannerState
 from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
-from orbital_rebalancer.planning.policies.registry import build_policy, get_initial_counts
+from orbital_rebalancer.planning.policies.registry import (
+    build_policy,
+    get_initial_counts,
+    read_table_counts,
+)
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.epoch import TransferReservation, draft_round
@@ -63,6 +67,7 @@ class Strategy:
         self.leaders = LeaderPlanner(scenario, world, self.budget)
         satellite_names = world.node_names[: world.satellite_count]
         self._policy = build_policy(scenario, satellite_names, class_names, label_counts)
+        self._table_counts = read_table_counts(scenario, satellite_names, class_names, label_counts)
         self.initial_counts = get_initial_counts(scenario, label_counts)
         balanced_counts = compute_balanced_counts(label_counts)
         self._baselines = {"full": balanced_counts, "floor:100": np.full_like(label_counts, 100)}
@@ -300,10 +305,24 @@ class Strategy:
             end_s = min(world.contacts.end_s, world.energy.end_s)
             uplink_s = max(min(uplink_s, end_s - start_s - MIN_SPAN_S), 0)
             snapshot = delay_snapshot(snapshot, world, uplink_s)
+        if snapshot.leader is None and not snapshot.round_count:
+            snapshot = self._select_table_satellites(snapshot)
         path = self.leaders.update_path(
             snapshot, state.path, predictor, demand, state.remaining_progress
         )
         state.path = msgspec.structs.replace(path, uplink_s=uplink_s)
+
+    def _select_table_satellites(self, snapshot: PlannerInput) -> PlannerInput:
+        """In a split mesh, keep only the satellites of a move table, with their final counts.
+
+        Only satellites in the leader's reach get transfers, so its first path must meet them.
+        """
+        if (counts := self._table_counts) is None:
+            return snapshot
+        is_changed = (counts != snapshot.held_counts).any(1)
+        if not is_changed.any() or not np.ptp(build_timeline(self._world, snapshot, 0.0, 1).labels):
+            return snapshot
+        return msgspec.structs.replace(snapshot, held_counts=counts * is_changed[:, None])
 
     def _review_stock(self, snapshot: PlannerInput, state: PlannerState) -> None:
         """Let tiles travel with the leader only if that beats the best action without a move."""

@@ -40,6 +40,19 @@ def build_policy(
     return lambda context: Demand.from_targets(context.held_counts, targets)
 
 
+def read_table_counts(
+    scenario: Scenario,
+    satellite_names: Sequence[str],
+    class_names: Sequence[str],
+    label_counts: IntArray,
+) -> IntArray | None:
+    """Return the final counts of the policy table:FILE, or None under another policy."""
+    name, _, path = scenario.planner.policy.partition(":")
+    if name != "table":
+        return None
+    return read_target_counts(Path(path), satellite_names, class_names, label_counts)
+
+
 def get_initial_counts(scenario: Scenario, label_counts: IntArray) -> IntArray:
     """Return the placement that a run is provisioned with."""
     is_free = scenario.planner.policy == "free"

@@ -46,7 +46,7 @@ class FlowPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     def to_bytes(self) -> bytes:
         """Serialize the plan."""
-        return zlib.compress(msgspec.msgpack.encode(self), 1)
+        return zlib.compress(msgspec.msgpack.encode(self, enc_hook=float), 1)  # for NumPy scalars
 
     @classmethod
     def from_bytes(cls, payload: bytes) -> Self:

@@ -90,15 +90,33 @@ class Router:
         state = restore_missing_tiles(state, reservations, max(tile_count, min_count))
         continued_count = len(reservations.transfers)
         later_contacts = set(links.contact[links.end_s > state.end_s].tolist())
-        # The limit yields if it leaves nothing to move: no newer plan could arrive in time.
-        for max_start_s in state.start_s + MAX_START_DELAY_S, math.inf:
-            reservations.max_start_s = max_start_s
-            if len(reservations.transfers) == continued_count:
-                routes = pack_routes(plan.routes, state, reservations, later_contacts)
+        reservations.max_start_s = max_start_s = state.start_s + MAX_START_DELAY_S
+        routes = pack_routes(plan.routes, state, reservations, later_contacts)
+        reservations.max_start_s = math.inf
+        # The limit yields if it leaves nothing to move, unless a newer plan can serve the route.
+        if len(reservations.transfers) == continued_count and plan.routes:
+            deferred = self._find_deferred_contacts(state, links, max_start_s)
+            due = tuple(route for route in plan.routes if deferred.isdisjoint(route.contacts))
+            routes = [route for route in routes if not deferred.isdisjoint(route.contacts)]
+            routes += pack_routes(due, state, reservations, later_contacts)
         restore_missing_tiles(state, reservations)
         is_expired = plan.end_s - state.end_s < (state.end_s - state.start_s) / 2
         remaining = replace(plan, routes=() if is_expired else tuple(routes))
         return PackedTransfers(remaining, *reservations.build_tables())
+
+    def _find_deferred_contacts(self, state: RoutingState, links: Links, time_s: float) -> set[int]:
+        """Return the contacts that open after time_s, between satellites in reach at time_s."""
+        count, node_count = self._world.satellite_count, len(self._world.node_names)
+        links = links.select(links.is_crosslink(count) & (links.start_s > time_s))
+        if not len(links.contact):
+            return set()
+        mesh = get_links(self._world, time_s, time_s, state.failed_links)
+        if state.leader is not None:
+            mesh = mesh.select(mesh.is_crosslink(count))
+        labels = label_components(mesh, node_count)
+        roots = labels[count:] if state.leader is None else labels[state.leader]
+        is_reached = np.isin(labels[:count], roots) & (state.window_start_s <= time_s)
+        return set(links.contact[is_reached[links.source] & is_reached[links.target]].tolist())
 
     def _extend_windows(self, state: RoutingState, end_s: float) -> RoutingState:
         """Let the satellites that leave ground reach reserve their links until they return."""

@@ -1,11 +1,18 @@
 """How much energy each satellite may spend on relaying, training and transfers."""
 
+from copy import copy
+from functools import cached_property
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import (
+    SLOW_LINK_RATIO,
+    get_first_uplink_rates,
+    get_links,
+)
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -67,6 +74,7 @@ class EnergyBudget:
 
     def __init__(self, world: World, training: TrainingSettings) -> None:
         self._world, self._model_bits = world, 8 * training.model_bytes
+        self._may_ground_lead = training.aggregator != "orbit"
         energy, horizon_s = world.energy, min(training.horizon_s, world.contacts.end_s)
         horizon_s = max(horizon_s, 1.0)
         self.mean_income_w = np.maximum(energy.get_net_income_wh(0.0, horizon_s), 0) * (
@@ -75,15 +83,40 @@ class EnergyBudget:
         rates_bps = get_links(world, 0.0, TYPICAL_LINK_WINDOW_S).rate_bps
         if len(rates_bps) == 0:
             rates_bps = get_links(world, 0.0, horizon_s).rate_bps
-        self.hop_s = self._model_bits / float(np.median(rates_bps)) if len(rates_bps) else 0.0
-        self.leaf_wh = self.hop_s * (energy.transmit_w + energy.receive_w) / HOUR_S
+        self._set_hop_time(
+            self._model_bits / float(np.median(rates_bps)) if len(rates_bps) else 0.0
+        )
+        self.mesh_leaf_wh = self.leaf_wh
+        """leaf_wh on a typical link, which tiles and standbys use even beside direct rounds."""
         self.sample_wh = energy.compute_w / world.tiles_per_s / HOUR_S
+        self._downlink_reserves = -1, np.zeros(world.satellite_count)
+
+    def get_direct_budget(self, is_in_orbit: bool) -> "EnergyBudget":
+        """Return the budget of rounds without inter-satellite links, which ignores their rates.
+
+        A lease may still need those links, so it gets this budget only if the ground cannot lead.
+        """
+        return self if is_in_orbit and self._may_ground_lead else self._direct_budget
+
+    @cached_property
+    def _direct_budget(self) -> "EnergyBudget":
+        rates_bps = get_first_uplink_rates(self._world)
+        hop_s = self._model_bits / float(np.median(rates_bps)) if len(rates_bps) else self.hop_s
+        if SLOW_LINK_RATIO * hop_s >= self.hop_s:
+            return self
+        budget = copy(self)
+        budget._set_hop_time(hop_s)
+        return budget
+
+    def _set_hop_time(self, hop_s: float) -> None:
+        """Derive the energy of model traffic from the duration of one model hop."""
+        self.hop_s, energy = hop_s, self._world.energy
+        self.leaf_wh = hop_s * (energy.transmit_w + energy.receive_w) / HOUR_S
         # A fleet whose model traffic is negligible needs no reserve. 10 s is a short round.
         relay_w = np.minimum(
             RELAY_INCOME_SHARE * self.mean_income_w, 2 * self.leaf_wh * HOUR_S / 10
         )
         self._relaying_energy = energy.add_idle_load(relay_w)
-        self._downlink_reserves = -1, np.zeros(world.satellite_count)
 
     def get_relay_reserves(self, time_s: float | FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the floors at time_s and the relay reserves above them."""

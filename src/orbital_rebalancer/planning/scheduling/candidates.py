@@ -49,6 +49,8 @@ class RoundDemand(NamedTuple):
     """Shorter rounds have been evaluated already."""
     transfer_counts: IntArray | int = 0
     """Adopted transfers at each satellite. They wait while it is outside the forest."""
+    is_direct: bool = False
+    """Whether only the leading satellite trains or, on the ground, only those with an uplink."""
 
 
 class Candidate(NamedTuple):
@@ -61,6 +63,8 @@ class Candidate(NamedTuple):
     eligible: BoolArray
     required_count: int
     """Trainers needed for min_participation, with the slack for faults."""
+    spare_count: int
+    """The part of required_count that is slack."""
     duration_s: float = math.inf
     """Without the forest's slack. Infinite below min_participation."""
     predicted_rounds: float = math.inf
@@ -94,7 +98,10 @@ class CandidateBuilder:
         longest_s = max(self.compute_median_time(demand.min_sample_count), training.contact_wait_s)
         self.reachable = np.isfinite(search.arrivals_s) & (self.max_totals > 0)
         self.reachable &= self._min_training_s <= longest_s
-        self._can_return = self.reachable
+        if demand.is_direct:
+            targets = search.links.target[search.links.source >= world.satellite_count]
+            self.reachable &= np.isin(np.arange(world.satellite_count), targets)
+        self._can_return, self._max_spare_count = self.reachable, world.satellite_count
         has_faults = snapshot.silent.mean() > MAX_SUSPECT_SHARE
         self._slack_share = SILENT_FAULT_SLACK_SHARE if has_faults else FAULT_SLACK_SHARE
         self._required_share = training.min_contributor_share
@@ -137,6 +144,11 @@ class CandidateBuilder:
                 undecided &= ~returns & (limits_s > deadline_s)
         self.build_candidate.cache_clear()
 
+    def limit_spares(self, max_count: int) -> None:
+        """Let the deadline wait for at most max_count spare trainers."""
+        self._max_spare_count = max_count
+        self.build_candidate.cache_clear()
+
     def has_participation(self, duration_s: float) -> bool:
         """Return whether a round of duration_s meets min_participation."""
         return self.build_candidate(duration_s).duration_s < math.inf
@@ -160,8 +172,11 @@ class CandidateBuilder:
         eligible &= affordable >= self.batch_totals
         trains &= eligible
         required_count = max(math.ceil(self._required_share * eligible.sum()), 1)
-        required_count += math.ceil(self._slack_share * (eligible.sum() - required_count))
-        candidate = Candidate(forest, totals * trains, affordable, eligible, required_count)
+        spare_count = math.ceil(self._slack_share * (eligible.sum() - required_count))
+        required_count += (spare_count := min(spare_count, self._max_spare_count))
+        candidate = Candidate(
+            forest, totals * trains, affordable, eligible, required_count, spare_count
+        )
         is_missing = (eligible @ self._holds_class) > (trains @ self._holds_class)
         if trains.sum() < required_count or is_missing.any(where=self.demand.is_overdue):
             return candidate

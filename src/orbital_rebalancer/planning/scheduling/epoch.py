@@ -127,6 +127,7 @@ def draft_round(
 ) -> RoundDraft | None:
     """Return the best affordable round, or None. previous_s is the last round's duration."""
     training, cost, reserved_wh = scenario.training, demand.cost, reservation.energy_wh
+    previous_s = min(previous_s, training.horizon_s)  # Later contacts are slow to generate.
     sizes = reserve_sizes(snapshot, cost, reservation.transfer_counts)
     demand = demand._replace(transfer_counts=reservation.transfer_counts)
     step_s = 0.0

@@ -18,6 +18,9 @@ LOOPBACK_RATE_BPS = 1e20
 PACE_QUANTILE = 0.25
 """The search assumes that a stream runs no faster than this quantile of the relays' rates."""
 
+SLOW_LINK_RATIO = 4.0
+"""A typical rate does not describe the links that are over this many times as fast."""
+
 
 class Links(NamedTuple):
     """Rows of the contact plan as parallel arrays."""
@@ -89,13 +92,15 @@ def get_links(
 
 
 @lru_cache(maxsize=1)
-def get_uplink_rate(world: World) -> float:
-    """Return the median rate_bps of the first uplinks, or infinity if there is none."""
-    for end_s in 10.0, 1e3, 1e4:
+def get_first_uplink_rates(world: World) -> FloatArray:
+    """Return the rate_bps of the first uplinks. It is empty only if the world has none."""
+    if world.contacts.is_computed:
+        return np.full(len(world.node_names) - world.satellite_count, world.uplink_rate_bps)
+    for end_s in 10.0, 1e3, 1e4, np.inf:
         links = get_links(world, 0.0, end_s)
         if len(rates_bps := links.rate_bps[links.source >= world.satellite_count]):
-            return float(np.median(rates_bps))
-    return np.inf
+            break
+    return rates_bps
 
 
 def get_leader_links(world: World, snapshot: PlannerInput, start_s: float, end_s: float) -> Links:
@@ -119,14 +124,36 @@ def search_arrivals(
     """Return a bound on each node's earliest arrival (inf if none), and the links of that tree.
 
     root_times_s is finite at the roots. A message may wait at a node, and a relay forwards the
-    tensor chunk by chunk. One label stands for two times: the last chunk arrives by the label, and
-    the first by overlap_s before it. This is Bellman-Ford with one relaxation per hop count.
+    tensor chunk by chunk.
+    """
+    is_relayed = np.isinf(root_times_s)[links.source]
+    rates_bps = np.sort(np.append(links.rate_bps[is_relayed], np.inf))
+    paces_bps = np.full(len(root_times_s), rates_bps[int(PACE_QUANTILE * (len(rates_bps) - 1))])
+    best = _search_tree(root_times_s, links, tensor_bits, control_bits, paces_bps)
+    # A slow pace delays every label, and so excludes nodes that fast links reach in time.
+    is_fast = links.rate_bps > SLOW_LINK_RATIO * paces_bps[0]
+    if tensor_bits and (is_fast & is_relayed).any() and np.isinf(best[0][links.target]).any():
+        np.maximum.at(paces_bps, links.target[is_fast], links.rate_bps[is_fast])
+        other = _search_tree(root_times_s, links, tensor_bits, control_bits, paces_bps)
+        return max(best, other, key=lambda tree: len(tree[1].contact))
+    return best
+
+
+def _search_tree(
+    root_times_s: FloatArray,
+    links: Links,
+    tensor_bits: float,
+    control_bits: float | FloatArray,
+    paces_bps: FloatArray,
+) -> tuple[FloatArray, Links]:
+    """Run Bellman-Ford with one relaxation per hop count. The bounds hold for any paces_bps[node].
+
+    One label stands for two times: the last chunk arrives by the label, and the first by
+    tensor_bits / paces_bps before it.
     """
     source, target = links.source, links.target
-    improved = np.isfinite(root_times_s)
-    rates_bps = np.sort(np.append(links.rate_bps[~improved[source]], np.inf))
-    overlap_s = tensor_bits / rates_bps[int(PACE_QUANTILE * (len(rates_bps) - 1))]
-    leads_s = np.where(improved[source], 0.0, overlap_s)
+    improved, overlaps_s = np.isfinite(root_times_s), tensor_bits / paces_bps
+    leads_s = np.where(improved[source], 0.0, overlaps_s[source])
     durations_s = links.compute_durations(tensor_bits + control_bits)
     lags_s = links.compute_durations(tensor_bits / CHUNK_COUNT + control_bits)
     arrivals_s = root_times_s.copy()
@@ -136,7 +163,8 @@ def search_arrivals(
         start_s = np.maximum(labels_s - leads_s[edges], links.start_s[edges])
         end_s = np.maximum(start_s + durations_s[edges], labels_s + lag_s)
         end_s[end_s > links.end_s[edges]] = np.inf
-        return np.asarray(np.maximum(end_s, start_s + lag_s + overlap_s) + links.light_s[edges])
+        end_s = np.maximum(end_s, start_s + lag_s + overlaps_s[target[edges]])
+        return np.asarray(end_s + links.light_s[edges])
 
     while len(edges := improved[source].nonzero()[0]):
         previous_s = arrivals_s.copy()

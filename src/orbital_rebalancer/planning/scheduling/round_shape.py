@@ -26,6 +26,9 @@ SCAN_CUTOFF = 1.6
 BLOCKED_TRANSFER_COST = 3.0
 """A round may last this many percent longer for each percent of the transfers that it admits."""
 
+MAX_SPARE_DELAY_RATIO = 3.0
+"""Spare trainers may make a round this many times as long. Beyond that, repeating it is cheaper."""
+
 
 def compute_cost(candidate: Candidate) -> float:
     """Return about the time to target with such rounds only. Infinite below min_participation."""
@@ -40,6 +43,25 @@ def choose_candidate(builder: CandidateBuilder, previous_s: float) -> Candidate 
 
     previous_s is the last round's duration, or 0. If it is still feasible, the search is local.
     """
+    best = _search_candidates(builder, previous_s)
+    while best and best.spare_count > 0:
+        short = builder.build_candidate(best.duration_s / MAX_SPARE_DELAY_RATIO)
+        ready_count = int(np.count_nonzero(short.sample_totals))
+        if builder.training.samples_per_round != "auto":
+            ready_count = _count_quotas(builder, short)
+        spare_count = short.spare_count - (short.required_count - ready_count)
+        if not 0 <= spare_count < min(short.spare_count, best.spare_count):
+            break
+        builder.limit_spares(spare_count)
+        other = _search_candidates(builder, previous_s)
+        if other is None or MAX_SPARE_DELAY_RATIO * other.duration_s > best.duration_s:
+            break
+        best = other
+    return best
+
+
+def _search_candidates(builder: CandidateBuilder, previous_s: float) -> Candidate | None:
+    """Return the best round with all the spare trainers that builder requires."""
     if not builder.reachable.any():
         return None
     training, (lowest_s, highest_s) = builder.training, builder.compute_duration_range()
@@ -84,11 +106,15 @@ def _search_local_minimum(builder: CandidateBuilder, best: Candidate, max_s: flo
 
 
 def _count_complete(builder: CandidateBuilder, duration_s: float) -> int:
-    """Return how many satellites draw samples_per_round, or 0 if they are too few.
+    """Return how many satellites draw samples_per_round, or 0 if they are too few."""
+    count = _count_quotas(builder, candidate := builder.build_candidate(duration_s))
+    return count * (count >= candidate.required_count and builder.has_participation(duration_s))
+
+
+def _count_quotas(builder: CandidateBuilder, candidate: Candidate) -> int:
+    """Return how many satellites draw samples_per_round.
 
     A satellite that is slower than the median or short of energy or tiles has a lower quota.
     """
-    candidate = builder.build_candidate(duration_s)
     quotas = np.minimum(builder.max_totals * builder.speed_shares // 1, candidate.affordable_totals)
-    count = int((candidate.sample_totals >= np.maximum(quotas, 1)).sum())
-    return count * (count >= candidate.required_count and builder.has_participation(duration_s))
+    return int((candidate.sample_totals >= np.maximum(quotas, 1)).sum())

@@ -44,7 +44,7 @@ def compute_role_energy(
 ) -> FloatArray:
     """Return the watt-hours that a round would cost each satellite as the leader or a standby."""
     step_wh = compute_step_duration(scenario, cost) * world.energy.compute_w / HOUR_S
-    return np.asarray(step_wh + budget.leaf_wh)
+    return np.asarray(step_wh + budget.mesh_leaf_wh)
 
 
 def reserve_roles(

@@ -4,7 +4,7 @@ import numpy as np
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import World
-from orbital_rebalancer.planning.scheduling.links import get_links, get_uplink_rate
+from orbital_rebalancer.planning.scheduling.links import get_first_uplink_rates, get_links
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario, TrainingSettings
 from orbital_rebalancer.training.cost import RoundCost
@@ -50,14 +50,33 @@ def get_max_wait(training: TrainingSettings, world: World, leader: int | None) -
     """Return training.max_contact_wait_s, or its default for the rounds of leader."""
     if training.max_contact_wait_s or training.min_participation != "auto" or leader is not None:
         return training.contact_wait_s
-    return max(training.contact_wait_s, 8 * training.model_bytes / get_uplink_rate(world))
+    rates_bps = get_first_uplink_rates(world)
+    model_s = 8 * training.model_bytes / float(np.median(rates_bps)) if len(rates_bps) else 0.0
+    return max(training.contact_wait_s, model_s)
+
+
+def require_training_speed(training: TrainingSettings, world: World) -> None:
+    """Raise InfeasibleError if no satellite can train on one sample before the horizon."""
+    if (sample_s := 1 / float(world.tiles_per_s.max())) > _get_feasibility_span(training):
+        raise InfeasibleError(
+            f"one sample takes the fastest satellite {sample_s:.3g} s at tiles_per_s = "
+            f"{1 / sample_s:g}, which exceeds training.horizon_s = {training.horizon_s:g}"
+        )
+
+
+def _get_feasibility_span(training: TrainingSettings) -> float:
+    """A job that only a horizon under MAX_WAIT_S stops is feasible, and ends at that horizon."""
+    return max(training.horizon_s, MAX_WAIT_S)
 
 
 def require_ground_capacity(scenario: Scenario, world: World, cost: RoundCost) -> None:
     """Raise InfeasibleError if the uplinks or the server cannot serve a round in time."""
     ground, max_wait_s = scenario.ground, get_max_wait(scenario.training, world, None)
+    limit = f"training.max_contact_wait_s = {max_wait_s:g}"
+    if (span_s := _get_feasibility_span(scenario.training)) < max_wait_s:
+        max_wait_s, limit = span_s, f"training.horizon_s = {scenario.training.horizon_s:g}"
     link_count = len(ground.stations) * min(ground.terminal_count, world.satellite_count)
-    capacity_bits = (ground.uplink_rate_bps or ground.rate_bps) * link_count * max_wait_s
+    capacity_bits = world.uplink_rate_bps * link_count * max_wait_s
     if not world.contacts.is_computed:
         rows = world.contacts.rows
         rows = rows[rows["source"] >= world.satellite_count]
@@ -67,7 +86,7 @@ def require_ground_capacity(scenario: Scenario, world: World, cost: RoundCost) -
         raise InfeasibleError(
             f"training.model_bytes = {scenario.training.model_bytes:g} makes a broadcast of "
             f"{model_bits / 8:g} bytes, but the uplinks carry at most {capacity_bits / 8:g} bytes "
-            f"within training.max_contact_wait_s = {max_wait_s:g}"
+            f"within {limit}"
         )
     if cost.server_s >= scenario.training.horizon_s:
         raise InfeasibleError(

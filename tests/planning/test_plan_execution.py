@@ -1,0 +1,93 @@
+"""The epochs execute what the search, the policy or a saved table has decided."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs, run_epochs
+
+from orbital_rebalancer.planning.actions import Action
+from orbital_rebalancer.planning.planner_state import PlannerState, decode_state
+from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
+from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.records.arrays import HopKind
+
+AUTO = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
+ORBIT = AUTO | {"training.aggregator": "orbit"}
+FULL_FIRST = {"planner.policy": "full-first", "data.storage_bytes": 120 * 27e6}
+
+
+def test_outcome_of_a_missed_target_has_a_builtin_round_duration():
+    overrides = {"energy.initial_wh": 48, "energy.idle_w": 0, "energy.allowance_wh_per_orbit": 0}
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), overrides)
+    planner = build_planner(scenario, world, np.full((2, 2), 100))
+    model = planner.strategy.build_model(
+        planner.build_initial_snapshot(), PlannerState(), False, 30
+    )
+    outcome = model.predict_outcome(Action(sample_total=32.0))
+    assert outcome.time_s == np.inf
+    assert type(outcome.round_s) is float
+
+
+def test_flow_plan_encodes_numpy_times():
+    assert FlowPlan.from_bytes(FlowPlan(end_s=np.float64(2.5)).to_bytes()).end_s == 2.5
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_direct_action_under_an_energy_budget_has_no_trainer_behind_a_crosslink(aggregator):
+    contacts = connect_pairs([(6, 0), *combinations(range(6), 2)])
+    overrides = AUTO | {"training.aggregator": aggregator, "training.energy_budget_wh": 1000}
+    scenario, world = build_table_world(6, contacts, overrides)
+    planner = build_planner(scenario, world, np.full((6, 2), 1000))
+    snapshot = planner.build_initial_snapshot()
+    snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    state = decode_state(snapshot)
+    state.review_s = state.review_progress = np.inf
+    state.decision = replace(state.decision, action=state.decision.action._replace(is_direct=True))
+    schedule = planner.schedule_epoch(replace(snapshot, planner_state=state.to_bytes()))
+    assert schedule.training["satellite"].tolist() == [snapshot.leader or 0]
+    assert schedule.hops["has_model"].sum() == 2
+
+
+def test_full_first_moves_after_an_empty_solve():
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), FULL_FIRST)
+    planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))
+    snapshot = replace(planner.build_initial_snapshot(), retained_counts=np.full(2, 20))
+    snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    for _ in range(3):
+        schedule = planner.schedule_epoch(snapshot)
+        assert len(schedule.training) == len(schedule.transfers) == 0
+        assert (schedule.hops["kind"] == HopKind.REDUCE).sum() == 2, "a release needs a report"
+        snapshot = advance_snapshot(snapshot, schedule, world)
+    snapshot = replace(snapshot, retained_counts=None)
+    while not len((schedule := planner.schedule_epoch(snapshot)).training):
+        snapshot = advance_snapshot(snapshot, schedule, world)
+    assert snapshot.held_counts.tolist() == [[50, 50], [50, 50]]
+
+
+def test_full_first_returns_its_lease_while_retained_copies_fill_the_storage():
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), ORBIT | FULL_FIRST)
+    planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))
+    snapshot, leaders = (
+        replace(planner.build_initial_snapshot(), retained_counts=np.full(2, 20)),
+        [],
+    )
+    for _ in range(8):
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+        leaders.append(snapshot.leader)
+    assert leaders[0] is not None
+    assert (leaders[-3:], snapshot.round_count) == ([None] * 3, 0)
+    assert planner.schedule_epoch(replace(snapshot, retained_counts=None)).successor is not None
+
+
+@pytest.mark.parametrize("source", [0, 2])
+def test_first_leader_in_a_split_mesh_reaches_the_satellites_of_a_move_table(source, tmp_path):
+    contacts = connect_pairs([(4, 0), (4, 2), (0, 1), (2, 3)])
+    path = tmp_path / "moves.csv"
+    overrides = ORBIT | {"planner.policy": f"table:{path}"}
+    scenario, world = build_table_world(4, contacts, overrides)
+    names = world.node_names
+    path.write_text(f"source,target,class,tile_count\n{names[source]},{names[source + 1]},class0,9")
+    _, snapshots = run_epochs(scenario, world, 500 * np.eye(2, dtype=int)[[0, 1, 0, 1]], 25)
+    assert snapshots[-1].held_counts[source + 1, 0] == 9
