@@ -38,7 +38,10 @@ def require_ground_contacts(world: World, snapshot: PlannerInput) -> None:
     is_open = rows["end_s"] > snapshot.time_s
     from_station = rows["source"] >= world.satellite_count
     to_station = rows["target"] >= world.satellite_count
-    for direction, mask in ("from", from_station & ~to_station), ("to", to_station & ~from_station):
+    masks = {"from": from_station & ~to_station, "to": to_station & ~from_station}
+    if snapshot.leader is not None:
+        del masks["from"]  # A leading satellite sends the plans, and needs only a downlink.
+    for direction, mask in masks.items():
         if not (mask & is_open).any():
             raise InfeasibleError(
                 f"the contact table is exhausted: it has no contact {direction} a ground station "
