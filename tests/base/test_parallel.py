@@ -1,13 +1,18 @@
 import os
+import signal
 import subprocess
 import sys
+import threading
 import time
 
 import psutil
 import pytest
 
+from orbital_rebalancer.base import worker_monitor
+from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.parallel import (
     WorkerExitError,
+    WorkerStallError,
     call_in_worker,
     map_in_workers,
     start_call,
@@ -51,3 +56,53 @@ call_in_worker(lambda: (os.write(1, b"started\\n"), time.sleep(30), os.write(1, 
         assert parent.stdout.readline() == b"started\n"
         parent.kill()
         assert parent.stdout.read() == b""
+
+
+@pytest.fixture
+def short_timeouts(monkeypatch):
+    monkeypatch.setattr(worker_monitor, "POLL_INTERVAL_S", 0.02)
+    monkeypatch.setattr(worker_monitor, "STOPPED_TIMEOUT_S", 0.1)
+
+
+def test_stopped_worker_is_continued(short_timeouts, capfd):
+    assert call_in_worker(lambda: signal.raise_signal(signal.SIGSTOP) or 7) == 7
+    assert "which was stopped" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_deadlocked_worker_raises_and_is_killed(short_timeouts, monkeypatch, is_nested):
+    def wait_forever():
+        monkeypatch.undo()  # a nested wait polls at the default interval
+        return call_in_worker(threading.Event().wait) if is_nested else threading.Event().wait()
+
+    children = set(psutil.Process().children())
+    with pytest.raises(WorkerStallError, match=r"did not run for 0\.2 s"):
+        call_in_worker(wait_forever, 0.2)
+    assert set(psutil.Process().children()) <= children
+
+
+def test_worker_whose_descendant_computes_does_not_stall(short_timeouts):
+    def compute_result():
+        while time.process_time() < 0.8:
+            pass
+        return 7
+
+    assert call_in_worker(lambda: call_in_worker(compute_result), 0.3) == 7
+
+
+def test_worker_that_waits_for_a_file_lock_does_not_stall(short_timeouts, tmp_path):
+    def acquire_lock():
+        with lock_file(tmp_path / "lock"):
+            return 7
+
+    def hold_lock():
+        with lock_file(tmp_path / "lock"):
+            os.write(writer, b"\0")
+            time.sleep(1)
+
+    reader, writer = os.pipe()
+    with start_call(hold_lock):
+        os.read(reader, 1)
+        assert call_in_worker(acquire_lock, 0.3) == 7
+    os.close(reader)
+    os.close(writer)

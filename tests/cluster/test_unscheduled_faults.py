@@ -12,7 +12,7 @@ import time
 import psutil
 import pytest
 from cli_runner import run_json_command, wait_until
-from cluster_support import SATELLITE_COUNT, get_outcome, list_events
+from cluster_support import GATE_EPOCH, SATELLITE_COUNT, get_outcome, list_events
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 
@@ -181,10 +181,21 @@ def test_run_without_satellites_stops_with_their_names_and_resumes(
     assert get_outcome(summary) == get_outcome(reference)
 
 
-def test_busy_leader_does_not_time_out(start_gated_run, reference):
+def test_leader_that_finishes_each_slow_plan_does_not_time_out(start_gated_run, reference):
     launcher = start_gated_run({"cluster.stall_timeout_s": 3})
-    time.sleep(8)
+    for epoch in range(GATE_EPOCH - 2, GATE_EPOCH + 6):
+        launcher.advance_to_epoch(epoch)
+        time.sleep(1)
     assert get_outcome(launcher.wait()) == get_outcome(reference)
+
+
+def test_planner_that_never_returns_stops_the_run(start_gated_run, start_launcher, reference):
+    launcher = start_gated_run({"cluster.stall_timeout_s": 3})
+    wait_until(lambda: launcher.process.poll() is not None)
+    launcher.wait(exit_status=3)
+    assert "cluster.stall_timeout_s = 3 for the planner" in launcher.read_stderr()
+    summary = start_launcher(launcher.directory, "resume", launcher.directory).wait()
+    assert get_outcome(summary) == get_outcome(reference)
 
 
 def test_unwritable_log_stops_the_run_with_its_cause(start_gated_run, start_launcher, reference):

@@ -9,15 +9,20 @@ import tempfile
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from contextvars import copy_context
 from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
+from orbital_rebalancer.base.worker_monitor import wait_for_output
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 SIZE_BYTES = 8
+DEFAULT_STALL_TIMEOUT_S = 300.0
+EXIT_TIMEOUT_S = 30.0
+"""SIGKILL does not end a disk wait, and a tracer may never release a killed worker."""
 _PR_SET_PDEATHSIG = 1
 _MFD_CLOEXEC = 1
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -25,6 +30,10 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 
 class WorkerExitError(RuntimeError):
     """A worker ended without a result, for example by a signal."""
+
+
+class WorkerStallError(WorkerExitError):
+    """A worker was killed because it did not run for its stall timeout (exit status 3)."""
 
 
 def get_core_count() -> int:
@@ -52,7 +61,7 @@ def start_map(
     if (worker_count := min(max_worker_count, get_core_count(), len(items))) <= 1:
         yield map(function, items)
         return
-    with _start_workers(function, items, worker_count) as results:
+    with _start_workers(function, items, worker_count, DEFAULT_STALL_TIMEOUT_S) as results:
         yield results
 
 
@@ -76,15 +85,19 @@ def map_in_threads(
 
 
 @contextmanager
-def start_call(function: Callable[[], Result]) -> Iterator[Callable[[], Result]]:
+def start_call(
+    function: Callable[[], Result], stall_timeout_s: float = DEFAULT_STALL_TIMEOUT_S
+) -> Iterator[Callable[[], Result]]:
     """Call function in a forked process. Yield a function that awaits the result, once."""
-    with _start_workers(lambda _: function(), [None], 1) as results:
+    with _start_workers(lambda _: function(), [None], 1, stall_timeout_s) as results:
         yield results.__next__
 
 
-def call_in_worker(function: Callable[[], Result]) -> Result:
+def call_in_worker(
+    function: Callable[[], Result], stall_timeout_s: float = DEFAULT_STALL_TIMEOUT_S
+) -> Result:
     """Return function() from a forked process, so that it has no effect on this one."""
-    with start_call(function) as await_result:
+    with start_call(function, stall_timeout_s) as await_result:
         return await_result()
 
 
@@ -113,7 +126,12 @@ class _Worker:
             _run_worker(function, items, self._file, size_writer, parent_pid)
         os.close(size_writer)
 
-    def read_result(self) -> Any:
+    def read_result(self, stall_timeout_s: float) -> Any:
+        assert self._pid is not None, "the worker is closed"
+        if status := wait_for_output(self._pid, self._size_reader, stall_timeout_s):
+            raise WorkerStallError(
+                f"a worker process did not run for {stall_timeout_s:g} s (its state was {status})"
+            )
         if not (size := int.from_bytes(os.read(self._size_reader, SIZE_BYTES))):
             raise WorkerExitError(f"a worker process exited with code {self.close()}")
         first, self._offset = self._offset, self._offset + size
@@ -131,19 +149,28 @@ class _Worker:
         os.kill(pid, signal.SIGKILL)
         os.close(self._size_reader)
         self._file.close()
-        return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        with suppress(psutil.TimeoutExpired):
+            exit_code = psutil.Process(pid).wait(EXIT_TIMEOUT_S)
+            return None if exit_code is None else int(exit_code)
+        return None
 
 
 @contextmanager
 def _start_workers(
-    function: Callable[[Item], Result], items: Sequence[Item], worker_count: int
+    function: Callable[[Item], Result],
+    items: Sequence[Item],
+    worker_count: int,
+    stall_timeout_s: float,
 ) -> Iterator[Iterator[Result]]:
     with ExitStack() as stack:
         workers = [
             stack.enter_context(closing(_Worker(function, items[index::worker_count])))
             for index in range(worker_count)
         ]
-        yield (workers[index % worker_count].read_result() for index in range(len(items)))
+        yield (
+            workers[index % worker_count].read_result(stall_timeout_s)
+            for index in range(len(items))
+        )
 
 
 def _run_worker(

@@ -17,7 +17,13 @@ START_TIME_SPREAD_S = 86_400
 def parse_seeds(seeds: str | Iterable[int]) -> list[int]:
     """Return the distinct seeds of an iterable, or of text such as '100-119' or '1,2,7-9'."""
     if not isinstance(seeds, str):
-        return list(dict.fromkeys(map(int, seeds)))
+        try:
+            return list(dict.fromkeys(map(int, seeds)))
+        except (TypeError, ValueError):
+            raise InputError(
+                f"seeds {seeds!r}: expected an iterable of integers, such as [3] or range(3), or "
+                "text, such as '1,5,100-119'."
+            ) from None
     values: list[int] = []
     for part in seeds.split(","):
         match = re.fullmatch(r"\s*(\d{1,10})\s*(?:-\s*(\d{1,10})\s*)?", part)

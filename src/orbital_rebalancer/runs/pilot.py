@@ -82,4 +82,5 @@ def _train_pilot(scenario: Scenario, inputs: "Inputs") -> Pilot:
 
         return train_pilot(scenario, inputs.world, inputs.label_counts, inputs.dataset, trainer)
 
-    return Pilot(*call_in_worker(train_in_worker), wall_s=time.perf_counter() - started_s)
+    results = call_in_worker(train_in_worker, inputs.scenario.cluster.stall_timeout_s)
+    return Pilot(*results, wall_s=time.perf_counter() - started_s)

@@ -45,6 +45,8 @@ _NICENESS = 10
 _TIME_SLICE_NS = 100_000_000
 _LAUNCHER_SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGCHLD}
 _EXIT_POLL_INTERVAL_S = 0.0005
+_FORKER_POLLS_PER_INSPECTION = 200
+_FORKER_BLOCKED_TIMEOUT_S = 5.0
 
 
 _STATES: dict[str, ProcessState] = {
@@ -59,6 +61,20 @@ _STATES: dict[str, ProcessState] = {
 def read_process_state(process_id: int) -> ProcessState:
     """Return the state of a process that has not been reaped."""
     return _STATES.get(psutil.Process(process_id).status(), ProcessState.SLEEPING)
+
+
+def _wait_for_exit(process_id: int) -> int | None:
+    """Reap a killed child and return its exit code, or None if a tracer holds it.
+
+    The end of a traced process is reported to its tracer, which may never wait for it.
+    """
+    is_zombie = False
+    while not (result := os.waitpid(process_id, os.WNOHANG))[0]:
+        if is_zombie:
+            return None
+        is_zombie = psutil.Process(process_id).status() == psutil.STATUS_ZOMBIE
+        time.sleep(_EXIT_POLL_INTERVAL_S)
+    return os.waitstatus_to_exitcode(result[1])
 
 
 @dataclass
@@ -104,14 +120,8 @@ class Child:
     def kill(self) -> None:
         """End the process and close its control socket."""
         self.send_signal(signal.SIGKILL)
-        self.poll()
-        # The end of a traced process is reported to its tracer, which may never wait for it.
-        while self.exit_code is None:
-            is_zombie = psutil.Process(self.process_id).status() == psutil.STATUS_ZOMBIE
-            self.poll()
-            if is_zombie:
-                break
-            time.sleep(_EXIT_POLL_INTERVAL_S)
+        if self.exit_code is None:
+            self.exit_code = _wait_for_exit(self.process_id)
         self.control.close()
 
 
@@ -180,9 +190,9 @@ def _run_child(
     try:
         _close_other_descriptors([control, *kept])
         os.setpgid(0, 0)  # terminal signals reach only the launcher
-        control.recv(1)  # the launcher has become the parent, or has died
+        has_start_signal = bool(control.recv(1))  # sent once the launcher has become the parent
         set_parent_death_signal()
-        if os.getppid() == launcher_id:
+        if has_start_signal and os.getppid() == launcher_id:
             for number in _LAUNCHER_SIGNALS:
                 signal.signal(number, signal.SIG_DFL)
             signal.signal(signal.SIGTTOU, signal.SIG_IGN)
@@ -192,6 +202,22 @@ def _run_child(
     except BaseException as error:
         _exit_with_failure(control, error)
     os._exit(0)
+
+
+def _wait_for_forker(process_id: int) -> None:
+    """Reap a forker. Kill it if it is stopped, traced or blocked: the caller forks the rest."""
+    blocked_s = 0.0
+    while blocked_s < _FORKER_BLOCKED_TIMEOUT_S:
+        for _ in range(_FORKER_POLLS_PER_INSPECTION):
+            if os.waitpid(process_id, os.WNOHANG)[0]:
+                return
+            time.sleep(_EXIT_POLL_INTERVAL_S)
+        if (state := read_process_state(process_id)) == ProcessState.STOPPED:
+            break
+        if state != ProcessState.RUNNABLE:
+            blocked_s += _FORKER_POLLS_PER_INSPECTION * _EXIT_POLL_INTERVAL_S
+    os.kill(process_id, signal.SIGKILL)
+    _wait_for_exit(process_id)
 
 
 def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> list[Child]:
@@ -205,25 +231,26 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
     launcher_id = os.getpid()
     process_ids = memoryview(mmap.mmap(-1, 8 * len(entries))).cast("q")
 
-    def fork_entries(indices: range) -> None:
+    def fork_entries(indices: Iterable[int]) -> None:
         for index in indices:
             if (process_id := os.fork()) == 0:
                 _run_child(entries[index][0], pairs[index][1], entries[index][1], launcher_id)
             process_ids[index] = process_id
+
+    def list_unforked() -> list[int]:
+        return [index for index, process_id in enumerate(process_ids) if not process_id]
 
     _clear_attribute_cache()
     forker_count = max(get_core_count(), math.isqrt(len(entries)))
     forker_count = min(forker_count, len(entries) // _MIN_FORKS_PER_FORKER)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _LAUNCHER_SIGNALS)
     try:
-        if forker_count < 2:
-            fork_entries(range(len(entries)))
-        else:
+        if forker_count >= 2:
             _PRCTL(_PR_SET_CHILD_SUBREAPER, 1)
             forker_ids: list[int] = []
             for first in range(forker_count):
                 if len(forker_ids) >= get_core_count():  # more would starve the leader's first plan
-                    os.waitpid(forker_ids.pop(0), 0)
+                    _wait_for_forker(forker_ids.pop(0))
                 if (process_id := os.fork()) == 0:
                     try:
                         share = range(first, len(entries), forker_count)
@@ -237,10 +264,17 @@ def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> li
                         os._exit(0)
                 forker_ids.append(process_id)
             for process_id in forker_ids:
-                os.waitpid(process_id, 0)
+                _wait_for_forker(process_id)
             _PRCTL(_PR_SET_CHILD_SUBREAPER, 0)
-        if not all(process_ids):
-            raise OSError(f"could not fork {len(entries)} processes; see `ulimit -u`")
+            # A failed forker may not have recorded its last child, which exits on a closed socket.
+            for index in list_unforked():
+                for end in pairs[index]:
+                    end.close()
+                pairs[index] = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        try:
+            fork_entries(list_unforked())
+        except BlockingIOError as error:
+            raise OSError(f"could not fork {len(entries)} processes; see `ulimit -u`") from error
         for launcher_end, child_end in pairs:
             child_end.close()
             with contextlib.suppress(BrokenPipeError):  # the caller finds that the child has died

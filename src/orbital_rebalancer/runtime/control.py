@@ -88,6 +88,9 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     blocked_s: float = 0.0
     self_test_limit_s: float | None = None
     """Its item of the last BeginEpoch.self_test_limits_s, which the next leader inherits."""
+    tick_count: int = 0
+    peer_tick_counts: dict[int, int] = {}
+    """Per other host, the last Heartbeat.tick_count."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):
@@ -98,6 +101,10 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True):
     """Changes while the host's satellites or its leader work."""
     coordinators: dict[str, bool]
     """As in HostStatus, but only the host's own."""
+    tick_count: int = 0
+    """The launcher's ticks. It has sent a HostStatus in each."""
+    padding: bytes = b""
+    """Fills a TCP segment, so that a path that drops large packets also drops heartbeats."""
 
 
 class HostWarnings(msgspec.Struct, frozen=True, tag=True):

@@ -135,7 +135,8 @@ class CoordinatorProcess:
         )
         set_parity(transitions, endpoint, True)
         self._leader = Leader(self._config, term, self._get_first_epoch)
-        handler = self._leader.run(self._plan_faults.replay_log(read_payloads(self._log, term)))
+        payloads = self._waits.track_items(read_payloads(self._log, term))
+        handler = self._leader.run(self._plan_faults.replay_log(payloads))
         result = None
         try:
             while True:
@@ -219,7 +220,8 @@ class CoordinatorProcess:
     async def _join_background(self) -> None:
         background, self._background = self._background, None
         if background is not None:
-            await background
+            with self._waits.enter_wait(Wait.PLANNER):  # LeaderMonitor times it
+                await background
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         self._queue_event(MESSAGE_DECODER.decode(frame))

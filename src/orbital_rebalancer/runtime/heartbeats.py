@@ -10,6 +10,7 @@ from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
 from orbital_rebalancer.runtime.children import read_process_state
 from orbital_rebalancer.runtime.control import Heartbeat
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.port_probe import PortProbe
 from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR, ProcessState
 from orbital_rebalancer.transport.connection import Connection
 from orbital_rebalancer.transport.poller import EpollPoller
@@ -17,14 +18,22 @@ from orbital_rebalancer.transport.poller import EpollPoller
 HEARTBEATS_PER_TIMEOUT = 8
 STOPPED_TIMEOUT_SHARE = 1 / 3
 """Of failure_timeout_s. A hung sender is replaced before the other hosts find this one silent."""
+DISK_WAIT_TIMEOUT_FACTOR = 2
+"""Failure timeouts for which a launcher may wait for its disk in one tick, and still be heard."""
+MAX_PADDING_BYTES = 9000
+"""A jumbo frame. Only loopback has larger segments."""
 
 
 def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
-    """Send heartbeats unless the process launcher_id is stopped, or has been blocked for long."""
+    """Send heartbeats unless the process launcher_id is stopped, or has been blocked for long.
+
+    A peer whose last satellite port is filtered gets none, so it reports that it is cut off.
+    """
     topology, ticks = host.topology, host.counters.launcher_ticks
     timeout_s = host.job.scenario.cluster.failure_timeout_s
     interval_s = min(timeout_s / HEARTBEATS_PER_TIMEOUT, 2 * TICK_S)
-    poller, clock, tick_count, blocked_s = EpollPoller(), ObserverClock(), 0, 0.0
+    poller, clock, tick_count = EpollPoller(), ObserverClock(), 0
+    blocked_s = disk_wait_s = 0.0
 
     def connect_peer(peer: int) -> tuple[Connection, float]:
         route = topology.launcher_routes[peer]
@@ -32,23 +41,39 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
 
     peers = set(range(topology.host_count)) - {topology.host_index}
     connections = {peer: connect_peer(peer) for peer in peers}
+    probes = {
+        peer: PortProbe(topology.routes[topology.get_satellites(peer)[-1]].address, timeout_s)
+        for peer in peers
+    }
     while True:
         deadline_s = time.monotonic() + interval_s
         while (remaining_s := deadline_s - time.monotonic()) > 0:
             poller.dispatch_events(remaining_s)
-        blocked_s = clock.measure_tick_s() + (blocked_s if tick_count == ticks[0] else 0.0)
-        tick_count = ticks[0]
-        is_stopped = read_process_state(launcher_id) == ProcessState.STOPPED
-        if is_stopped or blocked_s > DISK_TIMEOUT_FACTOR * timeout_s:
+        if tick_count != ticks[0]:
+            tick_count, blocked_s, disk_wait_s = ticks[0], 0.0, 0.0
+        elapsed_s, state = clock.measure_tick_s(), read_process_state(launcher_id)
+        blocked_s += elapsed_s
+        disk_wait_s = disk_wait_s + elapsed_s if state == ProcessState.IN_DISK_WAIT else 0.0
+        if (
+            state == ProcessState.STOPPED
+            or blocked_s > DISK_TIMEOUT_FACTOR * timeout_s
+            or disk_wait_s > DISK_WAIT_TIMEOUT_FACTOR * timeout_s
+        ):
             continue
-        frame = encode(Heartbeat(topology.host_index, ticks[1], host.read_coordinators()))
+        fields = topology.host_index, ticks[1], host.read_coordinators(), tick_count
         for peer, (connection, opened_s) in connections.items():
             # TCP's retransmission back-off would delay a handshake long after a partition's end.
             is_overdue = connection.is_connecting and time.monotonic() - opened_s > timeout_s
             if connection.is_closed or is_overdue:
                 connection.abort()
                 connections[peer] = connect_peer(peer)
-            connections[peer][0].send_frame(frame)
+            if connections[peer][0].is_connecting or connection.is_closed:
+                probes[peer].reset_connection()  # an absent host says nothing about its filter
+            else:
+                probes[peer].poll_connection(elapsed_s)
+            if not probes[peer].is_filtered:
+                padding = bytes(min(connection.get_segment_bytes(), MAX_PADDING_BYTES))
+                connections[peer][0].send_frame(encode(Heartbeat(*fields, padding)))
 
 
 class HeartbeatMonitor:
@@ -62,6 +87,7 @@ class HeartbeatMonitor:
         """Set when a silent host is heard again. The launcher clears it."""
         self._silences_s = dict.fromkeys(peers, float("inf"))
         self._work_counts = dict.fromkeys(peers, 0)
+        self.tick_counts = dict.fromkeys(peers, 0)
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> bool:
         """Return whether the sender's processes have worked since its previous heartbeat."""
@@ -69,6 +95,7 @@ class HeartbeatMonitor:
         has_worked = heartbeat.work_count != self._work_counts[peer]
         self.has_peer_returned |= self._silences_s[peer] > self._timeout_s
         self._coordinators[peer] = heartbeat.coordinators
+        self.tick_counts[peer] = heartbeat.tick_count
         self._silences_s[peer], self._work_counts[peer] = 0.0, heartbeat.work_count
         return has_worked
 

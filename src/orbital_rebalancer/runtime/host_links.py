@@ -29,6 +29,8 @@ from orbital_rebalancer.runtime.waits import Deadline, Wait, WaitTracker
 from orbital_rebalancer.transport.connection import Connection
 
 MAX_LISTED_NAME_COUNT = 10
+MAX_STATUS_LAG = 1
+"""A launcher counts a tick after it has sent that tick's status."""
 
 
 @dataclass
@@ -40,6 +42,8 @@ class HostLink:
     contact_count: int = 0
     age_s: float = 0.0
     ready: EpochReady | None = None
+    overdue_s: float = 0.0
+    """Time without a status, although heartbeats show that the launcher has sent newer ones."""
 
 
 class HostLinks:
@@ -158,7 +162,7 @@ class HostLinks:
         )
 
     async def monitor_hosts(self) -> None:
-        """Close the connections to the hosts that the local launcher reports silent; reconnect."""
+        """Close the connections to silent hosts, and those that deliver no statuses; reconnect."""
         clock, own_index = ObserverClock(), self._topology.host_index
         while True:
             await asyncio.sleep(TICK_S)
@@ -166,6 +170,10 @@ class HostLinks:
             for index, link in enumerate(self.links):
                 link.age_s += elapsed_s
                 is_silent = link.status is None or (own_status and index in own_status.silent_hosts)
+                if own_status and link.status:
+                    lag = own_status.peer_tick_counts.get(index, 0) - link.status.tick_count
+                    link.overdue_s += elapsed_s if lag > MAX_STATUS_LAG else 0.0
+                    is_silent = is_silent or link.overdue_s > self._settings.failure_timeout_s
                 if link.connection.is_closed:
                     self.links[index] = self._connect_host(index)
                 elif (
@@ -228,6 +236,7 @@ class HostLinks:
             message = HOST_DECODER.decode(frame)
             if isinstance(message, HostStatus):
                 is_first, link.status = link.status is None, message
+                link.overdue_s = 0.0
                 if is_first:
                     link.contact_count = message.contact_count
                     self._update_members(0.0)

@@ -132,7 +132,7 @@ class Launcher:
             for listener in topology.listeners[None]:
                 serve_connections(self._loop, listener, self._read_frame, self._handle_close)
             fetching = asyncio.gather(*(fetcher.fetch_until_complete() for fetcher in fetchers))
-            self._loop.call_later(TICK_S, self._run_tick, ObserverClock(), None)
+            self._loop.call_later(TICK_S, self._run_tick, ObserverClock())
             if (stop := await self._stop) is not None and stop.status == "finished":
                 await self._watchdog.verify_stores()
         finally:
@@ -254,33 +254,28 @@ class Launcher:
             silent_hosts=self._heartbeats.list_silent_hosts(),
             blocked_s=self._watchdog.blocked_s,
             self_test_limit_s=self._self_test_limit_s,
+            tick_count=self._host.counters.launcher_ticks[0],
+            peer_tick_counts=self._heartbeats.tick_counts,
         )
         self._notify_subscribers(status)
 
-    def _run_tick(self, clock: ObserverClock, previous_cpu_time_s: float | None) -> None:
+    def _run_tick(self, clock: ObserverClock) -> None:
         """Look for failures, and end the run if no process of any host has worked for too long."""
         if self._stop.done():
             return
         self._leader.inspect_leader(elapsed_s := clock.measure_tick_s())
-        cpu_time_s = self._leader.cpu_time_s
         self._watchdog.inspect_processes(elapsed_s)
         self._heartbeats.advance_time(elapsed_s)
         self._send_status()
-        has_worked = self._watchdog.is_busy or cpu_time_s != previous_cpu_time_s
+        has_worked = self._watchdog.is_busy or self._leader.has_progressed
+        cpu_wait_s = self._leader.cpu_wait_s
         ticks = self._host.counters.launcher_ticks
-        ticks[0], ticks[1] = ticks[0] + 1, ticks[1] + has_worked
-        self._stalled_s = 0.0 if has_worked else self._stalled_s + elapsed_s
-        if self._stalled_s > 2 * self._settings.stall_timeout_s:
-            cause = self._log_failure or "no leader is reachable"
-            if cpu_time_s is not None:
-                cause = "the leader's process is blocked"
-            if self._leader.wait is not None:
-                cause = f"the leader waits for {self._leader.wait}"
-            reason = (
-                f"no progress for {self._stalled_s:.0f} s, twice cluster.stall_timeout_s: {cause}"
-            )
+        # The other hosts cannot see that the leader waits for the CPU, so they are told it works.
+        ticks[0], ticks[1] = ticks[0] + 1, ticks[1] + (has_worked or cpu_wait_s > elapsed_s / 2)
+        self._stalled_s = 0.0 if has_worked else self._stalled_s + elapsed_s - cpu_wait_s
+        if reason := self._leader.find_stall_reason(self._stalled_s, self._log_failure):
             self._request_stop(StopRun("stalled", reason))
-        self._loop.call_later(TICK_S, self._run_tick, clock, cpu_time_s)
+        self._loop.call_later(TICK_S, self._run_tick, clock)
 
     def _report_progress(self) -> None:
         warnings = (*self._warnings, *filter(None, [self._log_failure]))
@@ -348,6 +343,7 @@ class Launcher:
             # An isolated host never learns that it was left out, but its connections are as stale.
             counters.exclusions[own_index] += 2
             self._heartbeats.has_peer_returned = False
+        self._supervisor.epoch = begin.tag.epoch
         self._watchdog.is_led_by_ground = begin.is_led_by_ground
         self._self_test_limit_s = begin.self_test_limits_s.get(own_index)
         for endpoint in (

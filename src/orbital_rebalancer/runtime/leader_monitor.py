@@ -8,7 +8,7 @@ from orbital_rebalancer.runtime.children import read_process_state
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.process_health import ProcessState
 from orbital_rebalancer.runtime.supervisor import Supervisor
-from orbital_rebalancer.runtime.waits import Wait, WaitTimer, read_wait_state
+from orbital_rebalancer.runtime.waits import Deadline, Wait, WaitState, WaitTimer, read_wait_state
 
 
 def _has_runnable_thread(process: psutil.Process) -> bool:
@@ -25,20 +25,43 @@ class LeaderMonitor:
         self._host, self._supervisor = host, supervisor
         timeout_s = host.job.scenario.cluster.failure_timeout_s
         self._timers = {endpoint: WaitTimer(timeout_s) for endpoint in host.coordinators}
-        self.cpu_time_s: float | None = None
-        """Of the leader's process. None if this host has no leader."""
-        self.wait: Wait | None = None
+        self._cpu_time_s = 0.0
+        self.state: WaitState | None = None
+        """None if this host has no leader."""
+        self.has_progressed = False
+        """Whether the leader began or ended a wait in the last tick."""
+        self.cpu_wait_s = 0.0
+        """The part of the last tick in which the leader was runnable, but did not run."""
 
     def inspect_leader(self, elapsed_s: float) -> None:
         """Update the attributes. A wait for the CPU or for the GIL is no part of a write's time."""
-        self.cpu_time_s = self.wait = None
+        previous_state, self.state, self.cpu_wait_s = self.state, None, 0.0
         for endpoint in filter(self._is_leading, self._host.coordinators):
             process = psutil.Process(self._supervisor.children[endpoint].process_id)
             state, timer = read_wait_state(self._host.counters, endpoint), self._timers[endpoint]
-            self.cpu_time_s, self.wait = sum(process.cpu_times()[:4]), state.wait
-            is_writing = state == timer.state and state.wait in (Wait.COMMIT_LOG, Wait.DISK)
-            is_blocked = is_writing and not _has_runnable_thread(process)
-            timer.advance_time(state, elapsed_s * is_blocked)
+            previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, sum(process.cpu_times()[:4])
+            self.state = state
+            is_runnable = state != timer.state or _has_runnable_thread(process)
+            if is_runnable and state == previous_state:
+                self.cpu_wait_s = max(elapsed_s - (self._cpu_time_s - previous_cpu_time_s), 0.0)
+            timer.advance_time(state, 0.0 if is_runnable else elapsed_s)
+        self.has_progressed = self.state != previous_state
+
+    def find_stall_reason(self, stalled_s: float, log_failure: str | None) -> str | None:
+        """Return why the run ends after stalled_s without progress on any host, or None."""
+        timeout_s = self._host.job.scenario.cluster.stall_timeout_s
+        wait = None if self.state is None else self.state.wait
+        if wait == Wait.PLANNER and stalled_s > timeout_s:
+            cause = "it did not return a plan"
+            return str(Deadline(wait, timeout_s).build_error(cause))
+        if stalled_s <= 2 * timeout_s:
+            return None
+        cause = log_failure or "no leader is reachable"
+        if wait is not None:
+            cause = f"the leader waits for {wait}"
+        elif self.state is not None:
+            cause = "the leader's process did not finish a plan or a model update"
+        return f"no progress for {stalled_s:.0f} s, twice cluster.stall_timeout_s: {cause}"
 
     def publish_coordinators(self) -> None:
         """Write the states that Host.read_coordinators returns."""

@@ -1,7 +1,7 @@
 """Decides when a child process is restarted, and when its failures end the run. It does no I/O."""
 
 import signal
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -50,11 +50,15 @@ def describe_exit(exit_code: int) -> ProcessFailure:
     return ProcessFailure(f"died of signal {number} ({signal.strsignal(number)})", max_count)
 
 
-def find_fatal_reason(name: str, failure: ProcessFailure, failure_count: int) -> str | None:
-    """Return why the run ends after failure_count consecutive failures, or None to restart."""
-    if failure_count < failure.max_count:
+def find_fatal_reason(name: str, failures: Sequence[ProcessFailure]) -> str | None:
+    """Return why the run ends after these consecutive failures, or None to restart.
+
+    Each failure counts only against its own max_count.
+    """
+    last = failures[-1]
+    if sum(failure.max_count == last.max_count for failure in failures) < last.max_count:
         return None
-    return f"the process of {name} failed {failure_count} times in a row; it {failure.cause}"
+    return f"the process of {name} failed {len(failures)} times in a row; it {last.cause}"
 
 
 class StallTimer:

@@ -35,6 +35,7 @@ from orbital_rebalancer.runtime.process_health import (
     find_fatal_reason,
 )
 from orbital_rebalancer.runtime.satellite_process import run_satellite
+from orbital_rebalancer.runtime.satellite_progress import MIN_PLAN_COUNT
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.training.rehearsal import warm_up_training
 
@@ -61,6 +62,11 @@ class Supervisor:
         self.children: dict[int, Child] = {}
         self._tasks: dict[Task, Callable[[bytes | StopRun], None]] = {}
         self._coordinator_tokens: dict[int, int] = {}
+        self._failures: dict[int, list[ProcessFailure]] = {}
+        """Per endpoint. The list is obsolete once progress has reset SharedCounters.failures."""
+        self._start_epochs: dict[int, int] = {}
+        self.epoch = 0
+        """The epoch that the leader has begun last."""
         self.on_coordinator_change: Callable[[], None] = lambda: None
         self._loop.add_signal_handler(signal.SIGCHLD, self._schedule_poll)
         self._is_poll_scheduled = False
@@ -107,7 +113,7 @@ class Supervisor:
         for endpoint in endpoints:
             set_parity(self._host.counters.transitions, endpoint, endpoint < self._satellite_count)
         for endpoint, child in zip(endpoints, fork_children(entries), strict=True):
-            self.children[endpoint] = child
+            self.children[endpoint], self._start_epochs[endpoint] = child, self.epoch
             self._loop.add_reader(child.control, self._read_control, endpoint, child)
 
     def _build_main(self, endpoint: int, is_fresh: bool) -> Main:
@@ -137,12 +143,27 @@ class Supervisor:
         name, counts = self._host.get_endpoint_name(endpoint), self._host.counters.failures
         self.kill_child(endpoint)
         self._on_event(endpoint, UnscheduledFault(name, failure.cause))
-        counts[endpoint] += 1
-        if reason := find_fatal_reason(name, failure, counts[endpoint]):
+        is_consecutive = counts[endpoint] > 0 and not self._was_idle(endpoint)
+        failures = [*self._failures[endpoint], failure] if is_consecutive else [failure]
+        self._failures[endpoint], counts[endpoint] = failures, len(failures)
+        if reason := find_fatal_reason(name, failures):
             self._on_event(endpoint, StopRun("failed", reason))
         else:
             self.start_children([endpoint])
             self._report_down(endpoint)
+
+    def _was_idle(self, endpoint: int) -> bool:
+        """Whether a satellite outlived several epochs, and failed while it had no work.
+
+        One without a contact gets no plan, so it cannot show progress in another way.
+        """
+        counters = self._host.counters
+        return (
+            endpoint < self._satellite_count
+            and counters.transitions[endpoint] % 2 == 0
+            and not counters.has_unfinished_training[endpoint]
+            and self.epoch > self._start_epochs[endpoint] + MIN_PLAN_COUNT
+        )
 
     def is_running(self, endpoint: int) -> bool:
         """Whether endpoint has a process that no scheduled fault has stopped."""

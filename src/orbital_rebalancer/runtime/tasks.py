@@ -63,7 +63,7 @@ class Task:
             ),
             ProcessState.SLEEPING: blocked_timeout_s,
         }
-        self._failure_count = 0
+        self._failures: list[ProcessFailure] = []
         self.outcome: bytes | StopRun | None = None
         """The function's short result, or why there is none. None while the task runs."""
         self._start_process()
@@ -122,8 +122,8 @@ class Task:
     def _restart_process(self, failure: ProcessFailure) -> None:
         has_progressed = self._uptime_s > 2 * max(self._timeouts_s.values())
         has_progressed |= self._get_progress_count() != self._start_progress_count
-        self._failure_count = 1 if has_progressed else self._failure_count + 1
-        if reason := find_fatal_reason(self._name, failure, self._failure_count):
+        self._failures = [failure] if has_progressed else [*self._failures, failure]
+        if reason := find_fatal_reason(self._name, self._failures):
             self.outcome = StopRun("failed", reason)
         else:
             print(f"Restarting {self._name}, which {failure.cause}", file=sys.stderr, flush=True)

@@ -1,13 +1,14 @@
 """The leader's waits. Each has a name and a deadline, and its launcher sees the present one."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from enum import StrEnum
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.runtime.activity import ObserverClock, SharedCounters
 
+Item = TypeVar("Item")
 MIN_WRITE_BYTES_PER_S = 5e6
 """A write's deadline is extended by its size at this rate."""
 
@@ -22,6 +23,7 @@ class Wait(StrEnum):
     REPORTS = "the satellites' reports"
     REPLICATION = "a majority of the hosts to store a model version"
     TENSOR_COPY = "another host's copy of a tensor file"
+    PLANNER = "the planner"
 
 
 _WAITS = (None, *Wait)
@@ -84,6 +86,12 @@ class WaitTracker:
             yield Deadline(wait, self._timeout_s)
         finally:
             counters.wait_kinds[endpoint] = 0
+
+    def track_items(self, items: Iterable[Item]) -> Iterator[Item]:
+        """Yield items, and publish each one as progress."""
+        for item in items:
+            self._counters.wait_counts[self._endpoint] += 1
+            yield item
 
     def publish_health(self, can_lead: bool) -> None:
         """Tell the launcher the result of HostHealth.can_lead."""

@@ -57,7 +57,8 @@ def validate_training(
     if not any(map(is_import_path, (scenario.training.model, scenario.training.algorithm))):
         return
     try:
-        call_in_worker(partial(_run_stages, scenario, trainer, spec, tiles, labels))
+        run_stages = partial(_run_stages, scenario, trainer, spec, tiles, labels)
+        call_in_worker(run_stages, scenario.cluster.stall_timeout_s)
     except WorkerExitError as error:
         raise InputError(
             f"training.model = {scenario.training.model!r}: in a trial round {error}."

@@ -247,7 +247,12 @@ def train_on_broadcast(
     model.start_training(rng, components.client.get_batch_size(len(labels)), freezes_statistics)
     model.parameters[:] = received.parameters
     with np.errstate(all="ignore"):
-        change = components.client.train(task)
+        try:
+            change = components.client.train(task)
+        except np.linalg.LinAlgError:  # a damped factor is singular only if it has overflowed
+            if recipe.algorithm not in ALGORITHMS:
+                raise
+            change = np.full(layout.size, np.nan, np.float32)
         for buffer in layout.buffers:
             difference = buffer.read(model.parameters) - buffer.read(received.parameters)
             buffer.write(change, (difference / BUFFER_UNIT).clip(-MAX_MAGNITUDE, MAX_MAGNITUDE))

@@ -93,7 +93,7 @@ class Connection:
         self.refusal: Refusal | None = None
         if isinstance(endpoint, tuple):
             self._address: Address | None = endpoint
-            self._socket = _create_client_socket(security.link_timeout_s)
+            self._socket = create_client_socket(security.link_timeout_s)
             self._context, self.expected_token = security.client_context, b""
             self._queue_bytes(security.token)
         else:
@@ -186,6 +186,12 @@ class Connection:
         self._outgoing.append(memoryview(data))
         self.unsent_byte_count += len(data)
 
+    def get_segment_bytes(self) -> int:
+        """Return the maximum TCP segment size, or 0 unless the connection is established."""
+        if not self._is_established:
+            return 0
+        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+
     def queue_frame(self, frame: bytes) -> None:
         """Queue frame until the next flush."""
         if len(frame) + _LENGTH.size > MAX_FRAME_BYTES:
@@ -263,7 +269,8 @@ class Connection:
             self._on_close(self)
 
 
-def _create_client_socket(link_timeout_s: float | None) -> socket.socket:
+def create_client_socket(link_timeout_s: float | None) -> socket.socket:
+    """Return a TCP socket that fails after link_timeout_s without an acknowledgement."""
     client = socket.socket(socket.AF_INET, socket.SOCK_STREAM)
     if link_timeout_s is not None:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * link_timeout_s))

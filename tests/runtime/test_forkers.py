@@ -1,0 +1,45 @@
+"""Each entry runs exactly once, even if the process that forks it fails."""
+
+import os
+import signal
+import time
+from functools import partial
+
+import pytest
+
+from orbital_rebalancer.runtime import children
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+
+ENTRY_COUNT = 24
+FAULTS = {
+    "killed": lambda: signal.raise_signal(signal.SIGKILL),
+    "stopped": lambda: signal.raise_signal(signal.SIGSTOP),
+    "blocked": lambda: time.sleep(600),
+}
+
+
+def send_identity(index, control):
+    control.send(f"{index} {os.getpid()}".encode())
+
+
+@pytest.mark.parametrize("kind", FAULTS)
+def test_share_of_a_failed_forker_is_forked_again(monkeypatch, kind):
+    launcher_id, fork, fork_ids = os.getpid(), os.fork, []
+
+    def fork_with_fault():
+        """Each forker fails after its third fork, before it records that child."""
+        if (process_id := fork()) and os.getpid() != launcher_id:
+            fork_ids.append(process_id)
+            if len(fork_ids) == 3:
+                FAULTS[kind]()
+        return process_id
+
+    monkeypatch.setattr(os, "fork", fork_with_fault)
+    monkeypatch.setattr(children, "_FORKER_BLOCKED_TIMEOUT_S", 0.2, raising=False)
+    entries = [(partial(send_identity, index), []) for index in range(ENTRY_COUNT)]
+    for index, child in enumerate(children.fork_children(entries)):
+        child.control.settimeout(60)
+        assert child.control.recv(100) == f"{index} {child.process_id}".encode()
+        assert child.control.recv(100) == b""
+        child.kill()

@@ -1,0 +1,85 @@
+"""Faults of the path to a host whose small, outgoing packets still arrive."""
+
+import asyncio
+import contextlib
+import socket
+from unittest import mock
+
+import pytest
+from cli_runner import wait_until
+
+from orbital_rebalancer.runtime import heartbeats, host_links
+from orbital_rebalancer.runtime.control import LAUNCHER_DECODER, HostStatus
+from orbital_rebalancer.runtime.port_probe import PortProbe
+from orbital_rebalancer.runtime.process_health import ProcessState
+from orbital_rebalancer.scenario.schema import Scenario
+
+
+def poll_until(probe, is_filtered):
+    wait_until(lambda: probe.poll_connection(0.5) or probe.is_filtered == is_filtered)
+
+
+def test_probe_follows_a_port_that_refuses_and_then_accepts():
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        probe = PortProbe(listener.getsockname(), 1.0)
+        poll_until(probe, True)
+        listener.listen()
+        poll_until(probe, False)
+        listener.accept()[0].close()
+        for _ in range(10):
+            probe.poll_connection(0.0)
+            assert not probe.is_filtered
+        probe.reset_connection()
+
+
+def test_probe_times_out_if_its_packets_are_dropped():
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as listener,
+        socket.create_connection(listener.getsockname()),  # a full backlog drops each SYN
+    ):
+        probe = PortProbe(listener.getsockname(), 1.0)
+        poll_until(probe, True)
+        probe.reset_connection()
+
+
+@pytest.mark.parametrize(("is_filtered", "expected"), [(False, [1448] * 3), (True, [])])
+def test_heartbeats_fill_a_segment_and_need_the_satellite_ports(monkeypatch, is_filtered, expected):
+    host = mock.MagicMock(**{"topology.host_count": 2, "topology.host_index": 0})
+    host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = [0, 0], 2**-10
+    host.read_coordinators.return_value = {}
+    clock = mock.Mock(measure_tick_s=iter([0.0] * 3).__next__)
+    connection = mock.Mock(is_connecting=False, is_closed=False, get_segment_bytes=lambda: 1448)
+    monkeypatch.setattr(heartbeats, "ObserverClock", lambda: clock)
+    monkeypatch.setattr(heartbeats, "EpollPoller", mock.Mock)
+    monkeypatch.setattr(heartbeats, "Connection", lambda *_: connection)
+    monkeypatch.setattr(heartbeats, "PortProbe", lambda *_: mock.Mock(is_filtered=is_filtered))
+    monkeypatch.setattr(heartbeats, "read_process_state", lambda _: ProcessState.SLEEPING)
+    with pytest.raises(StopIteration):
+        heartbeats.send_heartbeats_forever(host, 0)
+    frames = [call.args[0] for call in connection.send_frame.call_args_list]
+    assert [len(LAUNCHER_DECODER.decode(frame).padding) for frame in frames] == expected
+
+
+@pytest.mark.parametrize(
+    ("heartbeat_tick_count", "is_aborted"),
+    [(8, False), (20, True)],
+    ids=["launcher is blocked in forks", "statuses are lost"],
+)
+def test_subscription_without_statuses_is_closed(monkeypatch, heartbeat_tick_count, is_aborted):
+    host = mock.MagicMock(**{"topology.host_count": 2, "topology.host_index": 0})
+    host.job.scenario = Scenario()
+    clock = mock.Mock(measure_tick_s=mock.Mock(side_effect=[1.0, 1.0, asyncio.CancelledError]))
+    monkeypatch.setattr(host_links, "ObserverClock", lambda: clock)
+    monkeypatch.setattr(host_links, "Connection", lambda *_: mock.Mock(is_closed=False))
+
+    async def monitor_hosts():
+        hosts = host_links.HostLinks(host, mock.Mock(), mock.Mock(), mock.Mock())
+        fields = 1, {}, 0, False, 0.0, [], None, []
+        hosts.links[0].status = HostStatus(*fields, peer_tick_counts={1: heartbeat_tick_count})
+        hosts.links[1].status = HostStatus(*fields, tick_count=7)
+        with contextlib.suppress(asyncio.CancelledError):
+            await hosts.monitor_hosts()
+        return [link.connection.abort.called for link in hosts.links]
+
+    assert asyncio.run(monitor_hosts()) == [False, is_aborted]
