@@ -26,12 +26,17 @@ class InfeasibleError(RuntimeError):
 
 @contextmanager
 def translate_file_errors() -> Iterator[None]:
-    """Raise InputError for a refusal of the operating system, such as a full disk."""
+    """Raise InputError for a refusal of the operating system, such as a full disk or memory."""
     try:
         yield
     except OSError as error:
         subject = "" if error.filename is None else f"{error.filename}: "
         raise ResourceError(f"{subject}{error.strerror or error}.") from error
+    except MemoryError as error:
+        raise ResourceError(
+            f"out of memory: {str(error) or 'an allocation failed'}. Lower data.tile_size or the "
+            "size of the fleet or model, or raise `ulimit -v`."
+        ) from error
 
 
 class DivergenceError(InfeasibleError):

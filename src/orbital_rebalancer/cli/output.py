@@ -1,5 +1,6 @@
 """Results go to standard output; settings, progress and errors to standard error."""
 
+import errno
 import io
 import sys
 from collections.abc import Iterable, Mapping, Sequence
@@ -27,6 +28,18 @@ NONZERO_SUMMARY_KEYS = (
 )  # fmt: skip
 
 
+class _TerminalFile(io.FileIO):
+    """Discards the output once the terminal is closed, so that the exit status stays the job's."""
+
+    def write(self, data: Any, /) -> int:
+        try:
+            return super().write(data)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return len(data)
+
+
 def configure_standard_streams() -> None:
     """Make each write to standard output and standard error complete."""
     sys.stdout, sys.stderr = _add_line_buffer(sys.stdout), _add_line_buffer(sys.stderr)
@@ -36,6 +49,9 @@ def configure_standard_streams() -> None:
 
 def _add_line_buffer(stream: TextIO) -> TextIO:
     """Under PYTHONUNBUFFERED, a stream drops the rest of a write that a signal interrupts."""
+    if isinstance(stream, io.TextIOWrapper) and stream.isatty():
+        buffer = io.BufferedWriter(_TerminalFile(stream.fileno(), "w", closefd=False))
+        return io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True)
     if not isinstance(getattr(stream, "buffer", None), io.FileIO):
         return stream
     return open(stream.fileno(), "w", 1, stream.encoding, stream.errors, closefd=False)

@@ -44,6 +44,11 @@ def apply_seed(scenario: Scenario, seed: int, vary_start_time: bool) -> Scenario
     constellation = scenario.constellation
     if vary_start_time and not (constellation.contacts or constellation.sunlight):
         delay_s = int(random.Random(f"start_time {seed}").random() * START_TIME_SPREAD_S)
-        start_time = get_start_time(scenario) + timedelta(seconds=delay_s)
+        try:
+            start_time = get_start_time(scenario) + timedelta(seconds=delay_s)
+        except OverflowError:
+            raise InputError(
+                f"constellation.start_time: seed {seed} adds {delay_s} s, which is past the year 9999."
+            ) from None
         overrides["constellation.start_time"] = start_time
     return apply_overrides(scenario, overrides, validate=False)

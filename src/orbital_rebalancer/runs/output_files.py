@@ -3,6 +3,7 @@
 The cache holds a hash of each output, with the command that wrote it. A command replaces only a
 file with such content of its own. A file that the user wrote or edited is therefore safe, whatever
 its name and columns, and so is a run's result. command is "" for the results of runs and grids.
+An extended attribute of the output repeats the hash, so that it outlives the cache.
 """
 
 import contextlib
@@ -13,12 +14,16 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import psutil
+
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import replace_file
 from orbital_rebalancer.datasets.cache import get_cache_directory
 from orbital_rebalancer.runs.fingerprint import hash_file
 from orbital_rebalancer.runs.outputs import prepare_output_file, require_writable_directory
 from orbital_rebalancer.scenario.tables import require_text_suffix
+
+_MARKER_ATTRIBUTE = "user.orbital_rebalancer.output"
 
 
 def _get_marker_path(path: Path, command: str) -> Path:
@@ -27,8 +32,13 @@ def _get_marker_path(path: Path, command: str) -> Path:
 
 def has_user_content(path: Path, command: str = "") -> bool:
     """Whether path is a non-empty file other than an unmodified output of command."""
-    has_content = path.is_file() and path.stat().st_size > 0
-    return has_content and not _get_marker_path(path, command).exists()
+    if not path.is_file() or path.stat().st_size == 0:
+        return False
+    marker_path = _get_marker_path(path, command)
+    with contextlib.suppress(OSError):  # The file has no attribute.
+        if psutil.LINUX and os.getxattr(path, _MARKER_ATTRIBUTE) == marker_path.name.encode():
+            return False
+    return not marker_path.exists()
 
 
 def _is_stream(path: Path) -> bool:
@@ -82,5 +92,8 @@ def write_result(path: Path) -> Iterator[Path]:
 def _mark_output(path: Path, command: str = "") -> None:
     with contextlib.suppress(OSError):  # Without a marker, the output is only never replaced.
         marker_path = _get_marker_path(path, command)
+        with contextlib.suppress(OSError):  # The file system has no extended attributes.
+            if psutil.LINUX:
+                os.setxattr(path, _MARKER_ATTRIBUTE, marker_path.name.encode())
         marker_path.parent.mkdir(parents=True, exist_ok=True)
         marker_path.touch()

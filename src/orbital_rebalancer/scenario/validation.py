@@ -48,7 +48,10 @@ def convert_value(name: str, value: Any, base_directory: Path) -> Any:
     if isinstance(converted, datetime):
         if not re.match(r"\d{4}-", str(value)):  # Lax mode reads a number as a Unix time.
             raise InputError(f"{name} = {value!r}: expected a date, such as 2027-03-20T12:00:00Z.")
-        return converted.astimezone(UTC) if converted.tzinfo else converted.replace(tzinfo=UTC)
+        try:
+            return converted.astimezone(UTC) if converted.tzinfo else converted.replace(tzinfo=UTC)
+        except OverflowError:
+            raise InputError(f"{name} = {value}: expected a UTC year from 1 to 9999.") from None
     return map_value_paths(name, converted, lambda path: _resolve_path(path, base_directory))
 
 
