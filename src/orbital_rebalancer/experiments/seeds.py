@@ -48,7 +48,7 @@ def apply_seed(scenario: Scenario, seed: int, vary_start_time: bool) -> Scenario
             start_time = get_start_time(scenario) + timedelta(seconds=delay_s)
         except OverflowError:
             raise InputError(
-                f"constellation.start_time: seed {seed} adds {delay_s} s, which is past the year 9999."
+                f"constellation.start_time: seed {seed} adds {delay_s} s, past the year 9999."
             ) from None
         overrides["constellation.start_time"] = start_time
     return apply_overrides(scenario, overrides, validate=False)
