@@ -92,9 +92,13 @@ class Launcher:
     def wait_for_middle_epoch(self):
         wait_until(lambda: self.read_progress()["epoch"] >= MIDDLE_EPOCH)
 
+    def move_gate(self, epoch):
+        """Let this host's leader commit epoch and begin the next one."""
+        self._gate_path.write_text(str(epoch + 2))
+
     def advance_to_epoch(self, epoch):
         """Move the gate, and wait until epoch is committed and the next one has begun."""
-        self._gate_path.write_text(str(epoch + 2))
+        self.move_gate(epoch)
 
         def is_committed():
             # The gate also holds the forecast, so the launcher of a finished job does not exit.

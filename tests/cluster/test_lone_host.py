@@ -34,4 +34,5 @@ def test_standby_takes_over_if_the_leader_cannot_write_its_tensors(start_host):
     tensors.touch()  # Every write below it fails, for root too.
     launchers[0].wait(exit_status=3)
     assert "cannot write to" in launchers[0].read_stderr()
+    launchers[2].move_gate(GATE_EPOCH + 2)  # Either standby may win the election.
     launchers[1].advance_to_epoch(GATE_EPOCH + 2)

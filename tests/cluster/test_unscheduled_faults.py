@@ -45,7 +45,8 @@ def suspend_processes(processes):
     wait_until(lambda: all(process.status() in ("stopped", "zombie") for process in processes))
     yield
     for process in reversed(processes):
-        process.resume()
+        with contextlib.suppress(psutil.NoSuchProcess):  # its parent has reaped a finished worker
+            process.resume()
 
 
 @pytest.mark.parametrize("kind", ["emptied", "old_copy", "old_copy_after_kill"])

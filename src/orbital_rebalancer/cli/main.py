@@ -16,6 +16,7 @@ from orbital_rebalancer.base.errors import (
     ViolationError,
     translate_file_errors,
 )
+from orbital_rebalancer.base.parallel import WorkerStallError
 from orbital_rebalancer.cli import (
     calibration,
     cluster,
@@ -115,6 +116,8 @@ def main() -> None:
         _exit_with_error("error", error, EXIT_BAD_INPUT)
     except InfeasibleError as error:
         _exit_with_error("infeasible", error, EXIT_NOT_REACHED)
+    except WorkerStallError as error:
+        _exit_with_error("stalled", error, EXIT_NOT_REACHED)
     except ViolationError as error:
         _exit_with_error("failure", error, EXIT_FAILURE)
     except Exception as error:

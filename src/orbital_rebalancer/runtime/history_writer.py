@@ -1,6 +1,5 @@
 """Appending to a host's history file."""
 
-import errno
 import os
 import time
 from pathlib import Path
@@ -93,8 +92,12 @@ class HistoryWriter:
         """Append the queued events. The leading newline ends a killed writer's partial line."""
         if self._events:
             data = b"\n" + _ENCODER.encode_lines(self._events)
-            if os.write(self._descriptor, data) < len(data):  # The action must not go unrecorded.
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._path))
+            try:
+                # After a short write, the next one repeats the cut line, or raises the cause.
+                while (byte_count := os.write(self._descriptor, data)) < len(data):
+                    data = data[data.rindex(b"\n", 0, byte_count + 1) :]
+            except OSError as error:
+                raise OSError(error.errno, error.strerror, str(self._path)) from None
             self._events.clear()
 
     def close(self) -> None:
