@@ -41,6 +41,8 @@ class ChainState:
     """Whether a Lease or a Succession follows the last round."""
     commit: Commit | None = field(default=None, repr=False)
     """The last Commit."""
+    revoked_leaders: tuple[int, ...] = ()
+    """Lease.suspect of the entries after commit."""
 
     def list_ancestors(self, stop: "ChainState | None" = None) -> list["ChainState"]:
         """Return the chain after stop, or from the Genesis if stop is not in it."""

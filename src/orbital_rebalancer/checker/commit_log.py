@@ -215,7 +215,7 @@ class LogReplay:
         if isinstance(record, Plan):
             state = self._add_plan(record, parent, state)
         elif isinstance(record, Commit):
-            state = self._add_commit(record, state)
+            state = dataclasses.replace(self._add_commit(record, state), revoked_leaders=())
         elif isinstance(record, Lease | Succession):
             state = dataclasses.replace(
                 state,
@@ -229,6 +229,9 @@ class LogReplay:
                 state = dataclasses.replace(
                     state, lease=None if record.holder is None else record, open_epoch=0
                 )
+                if isinstance(record.suspect, int):
+                    revoked_leaders = *parent.revoked_leaders, record.suspect
+                    state = dataclasses.replace(state, revoked_leaders=revoked_leaders)
         elif isinstance(record, Finish):
             self._add_finish(record)
         elif isinstance(record, Continuation):

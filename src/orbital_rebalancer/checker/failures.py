@@ -3,12 +3,13 @@
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
+from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import HopKind
-from orbital_rebalancer.records.log import Commit, MissedHop, Plan
+from orbital_rebalancer.records.log import Commit, Lease, MissedHop, Plan
 
 LINK_AVOIDANCE_S = 120.0
 
@@ -55,13 +56,27 @@ class FailureCheck:
 
     def check_commits(self) -> None:
         for state in self._log.states.values():
-            if isinstance(state.record, Commit) and state.record.format_version > 1:
-                self._check_commit(state.record, state.parent.commit if state.parent else None)
+            record, parent = state.record, state.parent
+            if isinstance(record, Commit) and record.format_version > 1 and parent:
+                self._check_commit(record, parent)
+            elif isinstance(record, Lease) and isinstance(record.suspect, int) and parent:
+                self._check_revocation(record, parent)
 
-    def _check_commit(self, commit: Commit, previous: Commit | None) -> None:
+    def _check_revocation(self, lease: Lease, parent: ChainState) -> None:
+        """Only the end of a satellite's lease makes a suspect without a plan."""
+        if parent.lease is None or lease.holder is not None:
+            message = (
+                f"lease {lease.number} names the suspect {lease.suspect}, but revokes no lease"
+            )
+            self._findings.add_violation("unreported-knowledge", message)
+
+    def _check_commit(self, commit: Commit, parent: ChainState) -> None:
+        previous = parent.commit
         count, plans = self._log.satellite_count, self._log.epochs[commit.epoch - 1].plans
         self._silent[:count] = previous.silent if previous else False
         self._suspects[:count] = previous.get_suspects() if previous else False
+        is_revoked = np.isin(np.arange(len(self._silent)), parent.revoked_leaders)
+        self._silent, self._suspects = self._silent | is_revoked, self._suspects | is_revoked
         self._expiries_s = _index_expiries(previous) if previous else {}
         has_responded = np.zeros(count, bool)
         for plan, missed_hops in zip(plans, commit.missed_hops, strict=False):

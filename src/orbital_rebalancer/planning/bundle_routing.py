@@ -1,6 +1,7 @@
 """Earliest-arrival store-and-forward routes for leases, state, checkpoints and notices."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -18,6 +19,8 @@ RECHARGE_S = 300.0
 """A hop that one of its ends cannot afford now is assumed to be affordable after this time."""
 SUSPECT_DELAY_S = 30.0
 """A suspect relays a bundle only if that is sooner even when it waits for this long."""
+STATION_DELAY_RATIO = 10
+"""So does a station with one avoided contact. Each further one multiplies its wait by this."""
 FIRST_WINDOW_S = 60.0
 MAX_WINDOW_S = 2 * 86400.0
 
@@ -31,7 +34,7 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
     fragment_count = _count_fragments(world, request) if request.is_divisible else 1
     routes = []
     for _ in range(fragment_count):
-        if not (route := find_route(world, request, request.bits / fragment_count, free_s)):
+        if not (route := _choose_route(world, request, request.bits / fragment_count, free_s)):
             return Routing()
         free_s.update(route)
         routes.append(route)
@@ -72,18 +75,46 @@ def _count_fragments(world: World, request: RouteRequest) -> int:
     return min(math.ceil(request.bits / fragment_bits), MAX_FRAGMENT_COUNT)
 
 
+def _list_stations(world: World, contacts: Sequence[int]) -> list[int]:
+    """Return the station of each of contacts that has one."""
+    rows = world.contacts.rows[list(contacts)]
+    nodes = np.maximum(rows["source"], rows["target"]).tolist()
+    return [node for node in nodes if node >= world.satellite_count]
+
+
+def _choose_route(
+    world: World, request: RouteRequest, bits: float, free_s: dict[int, float]
+) -> Route:
+    """Prefer the stations without avoided contacts, since a whole station may have failed."""
+    route = find_route(world, request, bits, free_s)
+    failed = _list_stations(world, request.avoided_contacts)
+    failure_count = sum(map(failed.count, _list_stations(world, [hop[0] for hop in route])))
+    if not failure_count:
+        return route
+    latest_s = route[-1][1] + SUSPECT_DELAY_S * STATION_DELAY_RATIO ** (failure_count - 1)
+    window_s = min(latest_s - request.ready_s, MAX_WINDOW_S)
+    detour = find_route(world, request, bits, free_s, window_s, failed)
+    return detour if detour and detour[-1][1] <= latest_s else route
+
+
 def find_route(
     world: World,
     request: RouteRequest,
     bits: float,
     free_s: dict[int, float],
     max_window_s: float = MAX_WINDOW_S,
+    avoided_stations: Sequence[int] = (),
 ) -> Route:
     """Search growing windows, since distant contacts are slow to generate."""
     window_s = FIRST_WINDOW_S
     while True:
         end_s = request.ready_s + window_s
         indices = world.contacts.get_overlapping(request.ready_s, end_s)
+        if avoided_stations:
+            rows = world.contacts.rows[indices]
+            indices = indices[
+                ~np.isin(np.maximum(rows["source"], rows["target"]), avoided_stations)
+            ]
         route = _search_contacts(world, request, bits, free_s, indices)
         is_last = end_s >= world.contacts.end_s or window_s >= max_window_s
         if is_last or (route and route[-1][1] <= end_s):

@@ -35,6 +35,21 @@ HISTORY_SLOT_COUNT = 32
 """Another subnet receives the stock in those of the last slots in which it was connected."""
 
 
+class Isolation(msgspec.Struct, frozen=True):
+    """The state of planning.isolation."""
+
+    return_count: int = 0
+    """The leases that isolated leaders have returned."""
+    review_s: float = np.inf
+    """When the leader next compares its group with the satellites that it cannot reach."""
+    connected: tuple[int, ...] = ()
+    unreachable: tuple[int, ...] = ()
+    """Both groups, once the leader has decided to return the lease."""
+    probe_s: float = 0.0
+    probe_end_s: float = np.inf
+    """For how long, and until when, the ground then probes the suspects."""
+
+
 class LeaderPath(msgspec.Struct, frozen=True):
     """leaders[k] leads from starts_s[k] on."""
 
@@ -57,6 +72,7 @@ class LeaderPath(msgspec.Struct, frozen=True):
     """finish_s of the best path without a stock, when the stock was decided."""
     uplink_s: float = 0.0
     """The time that pretrained weights add to the lease."""
+    isolation: Isolation | msgspec.UnsetType = msgspec.UNSET
 
     def get_leaders(self, times_s: ArrayLike) -> IntArray:
         """Return the leader at each of times_s, or -1 before the lease can arrive."""

@@ -8,7 +8,13 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import estimate_link_time
-from orbital_rebalancer.planning.leader_path import LeaderPath, PathModel, search_leader_path
+from orbital_rebalancer.planning.isolation import review_isolation, select_candidates, start_probing
+from orbital_rebalancer.planning.leader_path import (
+    Isolation,
+    LeaderPath,
+    PathModel,
+    search_leader_path,
+)
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.links import get_links
@@ -104,6 +110,29 @@ class LeaderPlanner:
         demand: RoundDemand,
         remaining_progress: float,
     ) -> LeaderPath:
+        """Return the next path. After a leader was isolated, it starts in the other group."""
+        isolation = path.isolation or Isolation()
+        if snapshot.leader is None:
+            isolation = start_probing(snapshot, isolation)
+            is_candidate = select_candidates(snapshot, isolation)
+            snapshot = msgspec.structs.replace(snapshot, silent=snapshot.silent | ~is_candidate)
+        else:
+            isolation = review_isolation(self._world, snapshot, isolation)
+        if snapshot.leader is not None and isolation.unreachable:
+            path = LeaderPath((snapshot.time_s,), (snapshot.leader,), slot_s=path.slot_s)
+        else:
+            path = self._renew_path(snapshot, path, predictor, demand, remaining_progress)
+        is_default = isolation == Isolation()
+        return msgspec.structs.replace(path, isolation=msgspec.UNSET if is_default else isolation)
+
+    def _renew_path(
+        self,
+        snapshot: PlannerInput,
+        path: LeaderPath,
+        predictor: Predictor,
+        demand: RoundDemand,
+        remaining_progress: float,
+    ) -> LeaderPath:
         """Return path, or a new one if it has expired or the leader has left it."""
         start_s, world = snapshot.time_s, self._world
         if not snapshot.held_counts.any():
@@ -143,9 +172,14 @@ class LeaderPlanner:
     def choose_successor(
         self, snapshot: PlannerInput, path: LeaderPath, deadline_s: float, round_s: float
     ) -> int | None:
-        """Return the next leader of path, if it is due by deadline_s and connected then."""
+        """Return the next leader of path, if it is due by deadline_s and connected then.
+
+        The successor of an isolated leader is the ground.
+        """
         if snapshot.leader is None or deadline_s < path.ready_s:
             return None
+        if path.isolation and path.isolation.unreachable:
+            return self._world.satellite_count
         due_s, successor = path.get_next_handover(snapshot.leader, snapshot.time_s)
         if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
             return self._relieve_drained_leader(snapshot, deadline_s)

@@ -157,6 +157,10 @@ class CommittedState:
         if isinstance(record, Lease):
             state = replace(state, lease=record.number, lease_holder=record.holder)
             state = replace(state, spent_wh=self.spent_wh + record.bundle_energy_wh)
+            if isinstance(record.suspect, int):
+                is_suspect = np.arange(len(self.silent)) == record.suspect
+                silent, suspects = self.silent | is_suspect, self.suspects | is_suspect
+                state = replace(state, silent=silent, suspects=suspects)
         elif record.cause == "handover":
             return state
         return replace(state, ledger=TransferLedger())

@@ -225,6 +225,8 @@ class Lease(msgspec.Struct, frozen=True, kw_only=True, tag="lease"):
     reason: str
     bundle_energy_wh: float = 0.0
     """Before format version 4, what the ending lease's bundles cost beyond its commits."""
+    suspect: int | msgspec.UnsetType = msgspec.UNSET
+    """The leader that has answered no probe. It is a suspect until it reports again."""
 
 
 class Succession(msgspec.Struct, frozen=True, kw_only=True, tag="succession"):

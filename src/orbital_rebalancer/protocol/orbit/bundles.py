@@ -170,5 +170,11 @@ class Replication(Bundle, frozen=True, kw_only=True):
     notice: Notice | None = None
 
 
-AnyBundle = Notice | Grant | Heartbeat | Report | Replication
+class HandoverFailure(Bundle, frozen=True, kw_only=True):
+    """To a former leader: a parcel of the handover in bundle is dropped, so nobody can open it."""
+
+    bundle: str
+
+
+AnyBundle = Notice | Grant | Heartbeat | Report | Replication | HandoverFailure
 BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)

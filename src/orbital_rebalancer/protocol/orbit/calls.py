@@ -44,6 +44,8 @@ class Parcel(msgspec.Struct, frozen=True):
     """The relays that have kept a copy of its checkpoint."""
     energy_wh: float = 0.0
     """What its origin has charged for its further hops. A budget allows no other energy."""
+    former_leader: int | None = None
+    """The origin of a handover of several parcels. It gets a HandoverFailure if one is dropped."""
 
     @property
     def is_urgent(self) -> bool:

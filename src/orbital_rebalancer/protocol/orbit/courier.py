@@ -15,6 +15,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
     Bundle,
     Grant,
+    HandoverFailure,
     Heartbeat,
     Replication,
 )
@@ -69,6 +70,8 @@ class Mailbox(msgspec.Struct):
     """See RouteRequest."""
     reassembly_deadline_s: float = 0.0
     """After a fragment, further ones are expected for as long as its bundle has taken so far."""
+    failed_contacts: tuple[int, ...] = ()
+    """Parcel.avoided_contacts of the last Notice. Bundles to the ground avoid their stations."""
 
 
 class Courier:
@@ -102,6 +105,8 @@ class Courier:
         bits = self.count_bits(len(_encode_fields(bundle)) + tensor_byte_count, tensor_byte_count)
         free_s = self.mailbox.free_s if bundle.tensors else {}
         request = RouteRequest(self.node, destination, self.time_s, bits, free_s)
+        if destination == self._ground:
+            request = replace(request, avoided_contacts=self.mailbox.failed_contacts)
         if state is None:
             return request
         spare_wh = state.levels_wh - self._energy.get_floors(state.time_s)
@@ -157,6 +162,7 @@ class Courier:
                 lease=bundle.lease,
                 confers_leadership=count == 1 and (is_handover or isinstance(bundle, Grant)),
                 energy_wh=routing.energies_wh[index],
+                former_leader=self.node if is_handover and count > 1 else None,
             )
             mailbox.outbox.append(parcel)
             self.data[parcel.key] = data
@@ -219,6 +225,8 @@ class Courier:
             forwarded = replace(parcel, route=parcel.route[1:], ready_s=self.time_s, pauses=())
             mailbox.outbox.append(forwarded)
             return []
+        if parcel.kind == "Notice":
+            mailbox.failed_contacts = parcel.avoided_contacts
         mailbox.inbox.append(replace(parcel, ready_s=self.time_s))
         first_s = min(other.ready_s for other in mailbox.inbox if other.bundle == parcel.bundle)
         deadline_s = self.time_s + (self.time_s - first_s)
@@ -257,14 +265,17 @@ class Courier:
             return []  # a second copy would spend its energy, or that of its lease, again
         parcel = self._charge_hop(parcel, call.segments if call.is_sent else [], None)
         may_open = parcel.confers_leadership and self.node != self._ground
+        has_fallback = may_open or parcel.former_leader is not None
         is_refused_by_destination = call.is_sent and len(parcel.route) == 1
         may_retry = parcel.failure_count < MAX_FAILURE_COUNT
-        if may_retry and not (may_open and is_refused_by_destination):
+        if may_retry and not (has_fallback and is_refused_by_destination):
             rerouted = yield from self._reroute_parcel(parcel, call)
             if rerouted is not None:
                 mailbox.outbox.append(rerouted)
                 self.data[parcel.key] = data
                 return []
+        if parcel.former_leader is not None:
+            return (yield from self._report_failed_handover(parcel, parcel.former_leader))
         if may_open:
             yield self._record_reception(parcel, [data])
         return [data] if may_open else []
@@ -273,20 +284,36 @@ class Courier:
         head_hash = _get_head_hash(join_fragments(fragments))
         return Record(BundleReceived(self.node, parcel.bundle, self.time_s, head_hash.hex()))
 
+    def _report_failed_handover(self, parcel: Parcel, former_leader: int) -> Effects[list[bytes]]:
+        """Send a HandoverFailure with the energy of parcel, or return it if it is for this node."""
+        failure = HandoverFailure(lease=parcel.lease, bundle=parcel.bundle)
+        if former_leader == self.node:
+            return [encode((_encode_fields(failure), b""))]
+        request = replace(
+            self.build_request(former_leader, failure), suspects=(parcel.destination,)
+        )
+        routing = yield from self.route_request(request)
+        if not self.has_budget or routing.energy_wh <= parcel.energy_wh:
+            self.post_bundle(former_leader, failure, routing)
+        return []
+
     def _reroute_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[Parcel | None]:
         nodes, contacts = parcel.avoided_nodes, parcel.avoided_contacts
         if call.is_sent and len(parcel.route) > 1:
             nodes += (call.target,)
+            contacts += parcel.route[:1] if self.node == self._ground else ()
         elif call.is_sent or (call.segments and call.target == self._ground):
             contacts += parcel.route  # a relay that cannot afford a downlink may afford a detour
         # Otherwise this node was down or lacked the energy, or the contact closed.
         delay_s = 0.0 if call.is_sent else RETRY_DELAY_S * (4**parcel.failure_count - 1)
         ready_s = self.time_s + delay_s
-        routing: Routing = yield AskService(
-            RouteRequest(
-                self.node, parcel.destination, ready_s, parcel.bits, {}, nodes, contacts, False
-            )
+        request = RouteRequest(
+            self.node, parcel.destination, ready_s, parcel.bits, {}, nodes, contacts, False
         )
+        routing: Routing = yield AskService(request)
+        if not routing.routes and self.node == self._ground and nodes != parcel.avoided_nodes:
+            nodes = parcel.avoided_nodes  # the station may have failed, and not the relay
+            routing = yield AskService(replace(request, avoided_nodes=nodes))
         if not routing.routes or (self.has_budget and routing.energy_wh > parcel.energy_wh):
             return None
         is_detour = nodes != parcel.avoided_nodes and len(nodes) <= MAX_AVOIDED_NODE_COUNT
@@ -322,7 +349,7 @@ def _get_head_hash(bundle: AnyBundle) -> bytes:
         if bundle.replica is not None:
             return bundle.replica.head_hash
         return bundle.entries[-1][0] if bundle.entries else bundle.parent_hash
-    return b"" if isinstance(bundle, Heartbeat) else bundle.head_hash
+    return b"" if isinstance(bundle, Heartbeat | HandoverFailure) else bundle.head_hash
 
 
 def _encode_fields(bundle: Bundle) -> bytes:

@@ -35,6 +35,7 @@ from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
+from orbital_rebalancer.records.routes import RouteRequest
 
 HEARTBEAT_SLACK_S = 2.0
 PROBE_LATENCY_FACTOR = 1.5
@@ -132,13 +133,29 @@ class LeaseManager:
         return replace(status, committed_checkpoint=state.keepers[0][0] if state.keepers else "")
 
     def grant_lease(self, holder: int) -> Effects[None]:
-        """The lease goes to a relay that has the model, if one is known."""
-        keeper, time_s = self._find_keeper(), self._log.committed.time_s
-        yield from self._append_lease(keeper[1] if keeper else holder, time_s, "granted")
+        """The lease goes to a relay that has the model, if one is connected to holder."""
+        keepers = (satellite for _, satellite, _ in self._list_keepers())
+        holder = next((keeper for keeper in keepers if self._is_connected(keeper, holder)), holder)
+        yield from self._append_lease(holder, self._log.committed.time_s, "granted")
 
-    def _find_keeper(self) -> tuple[str, int, int] | None:
-        keeper = next(iter(self._state.keepers), None)
-        return keeper if keeper and keeper[2] == self._log.committed.model_version else None
+    def _list_keepers(self) -> list[tuple[str, int, int]]:
+        committed = self._log.committed
+        return [
+            (bundle, satellite, version)
+            for bundle, satellite, version in self._state.keepers
+            if version == committed.model_version and not committed.suspects[satellite]
+        ]
+
+    def _is_connected(self, keeper: int, holder: int) -> bool:
+        """Whether a small bundle reaches holder about as soon from keeper as from the ground."""
+        if keeper == holder:
+            return True
+        time_s, bits = self._log.committed.time_s, self._courier.count_bits(0)
+        keeper_s, ground_s = (
+            self._config.route_bundle(RouteRequest(source, holder, time_s, bits)).arrival_s
+            for source in (keeper, self._ground)
+        )
+        return keeper_s <= ground_s + compute_heartbeat_interval_s(time_s)
 
     def handle_call(self, call: Call, time_s: float) -> Effects[Status]:
         courier, state = self._courier, self._state
@@ -326,6 +343,7 @@ class LeaseManager:
             expiry_s=time_s if holder is None else compute_expiry_s(self._config.energy, time_s),
             levels_wh=committed.predict_idle_levels(self._config.energy, time_s),
             reason=reason,
+            suspect=self._state.leader if reason == SILENCE_REASON else msgspec.UNSET,
         )
         yield from self._log.append_record(lease)
 
@@ -381,7 +399,8 @@ class LeaseManager:
     def _send_grant(self) -> Effects[None]:
         committed, courier, previous = self._log.committed, self._courier, self._state
         assert committed.lease_holder is not None
-        keeper, ledger = self._find_keeper(), self._ledger
+        keepers, ledger = self._list_keepers(), self._ledger
+        keeper = next((item for item in keepers if item[1] == committed.lease_holder), None)
         weights = (
             b"" if keeper else (yield from self._log.server.publish_weights(committed.round_count))
         )
@@ -395,7 +414,9 @@ class LeaseManager:
             ),
         )
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
-        state.accounts, state.keepers = previous.accounts, previous.keepers[1:]
+        state.accounts, state.keepers = previous.accounts, list(previous.keepers)
+        if keeper:
+            state.keepers.remove(keeper)
         routing = yield from courier.route_bundle(state.leader, grant, committed)
         lease, required_wh = committed.lease, committed.spent_wh + routing.energy_wh
         ledger.open_account(lease, routing.energy_wh)

@@ -13,6 +13,7 @@ from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
     Grant,
+    HandoverFailure,
     Notice,
     Replica,
     Replication,
@@ -62,6 +63,8 @@ class RoleState(msgspec.Struct):
     takeover_s: float = math.inf
     handover: tuple[int, int] = (0, 0)
     """(epoch, successor) of this satellite's last handover."""
+    handover_bundle: str = ""
+    """If that had several parcels, the part that holds their data until another epoch begins."""
     checkpoints: list[str] = []
     """The last reports that it relayed. A new lease can start from one of them."""
     committed_checkpoint: str = ""
@@ -71,6 +74,7 @@ class RoleState(msgspec.Struct):
 _ROLE_DECODER = build_decoder(RoleState)
 _REPLICA_DECODER = build_decoder(Replica)
 _WAITING_DECODER = build_decoder(list[Replication])
+_FRAGMENTS_DECODER = build_decoder(list[bytes])
 _STATE_DECODER = build_decoder(CommittedState)
 
 
@@ -124,6 +128,8 @@ class OrbitRole:
             if not (is_repeat or (yield from self._debit_load(*load))):
                 return replace(self._build_status(), is_refused=True)
         self._state.mailbox.clock_s, fragments = time_s, []
+        if self._state.tenure is not None or account.epoch > self._state.handover[0]:
+            self._state.handover_bundle = ""
         if isinstance(call, Wake):
             yield from self._handle_wake(call, term, slot)
         elif isinstance(call, Arrival):
@@ -156,7 +162,7 @@ class OrbitRole:
             self._drop_replica()
         elif name in outbox:
             courier.discard_parcels([outbox[name]])
-        mailbox.clock_s = account.clock_s
+        mailbox.clock_s, self._state.handover_bundle = account.clock_s, ""
         self._encode_parts(has_replica_changed=False)
         is_durable: bool = yield SaveParts(self._parts, time_s)
         return is_durable
@@ -182,7 +188,8 @@ class OrbitRole:
         return self._member.debit_loads(f"{name} at {time_s}", loads, time_s)
 
     def _encode_parts(self, has_replica_changed: bool) -> None:
-        parts, names = self._parts, ["waiting", *self._state.checkpoints]
+        parts, names = self._parts, ["waiting", self._state.handover_bundle]
+        names += self._state.checkpoints
         if has_replica_changed:
             parts["waiting"] = encode(self._waiting)
         if self._replica is not None:
@@ -224,13 +231,32 @@ class OrbitRole:
             return
         if state.tenure is not None:
             leader = self._build_leader(replica, state.tenure)
+            parcel_count = len(state.mailbox.outbox)
             if not (yield from leader.lead_epoch(call, term, slot)):
                 self._drop_replica()
             self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
+            self._keep_handover(state.mailbox.outbox[parcel_count:])
         elif time_s == self._get_takeover_s() and not self._waiting:
             state.tenure = Tenure(due_s=time_s, cause="takeover")
         else:  # it was dismissed, or was down at its turn
             self._drop_replica()
+
+    def _keep_handover(self, posted: list[Parcel]) -> None:
+        """Copy the handover among posted, if it has several parcels, since no relay can open it."""
+        if parcels := [parcel for parcel in posted if parcel.former_leader is not None]:
+            self._state.handover_bundle = name = parcels[0].bundle
+            self._parts[name] = encode([self._courier.data[parcel.key] for parcel in parcels])
+
+    def _resume_after_handover(self, failure: HandoverFailure) -> Effects[None]:
+        """Open the copy of the failed handover, at most once."""
+        state, courier = self._state, self._courier
+        if failure.bundle == state.handover_bundle:
+            state.handover_bundle = ""
+            courier.discard_parcels(
+                [parcel for parcel in courier.mailbox.outbox if parcel.bundle == failure.bundle]
+            )
+            fragments = _FRAGMENTS_DECODER.decode(self._parts[failure.bundle])
+            yield from self._open_bundle(join_fragments(fragments))
 
     def _open_bundle(self, bundle: AnyBundle) -> Effects[None]:
         state, replica = self._state, self._replica
@@ -251,6 +277,8 @@ class OrbitRole:
             yield from self._accept_lease(bundle)
         elif isinstance(bundle, Replication):
             yield from self._accept_replication(bundle)
+        elif isinstance(bundle, HandoverFailure):
+            yield from self._resume_after_handover(bundle)
 
     def _accept_lease(self, grant: Grant) -> Effects[None]:
         committed: CommittedState = _STATE_DECODER.decode(zlib.decompress(grant.state))

@@ -1,0 +1,99 @@
+"""Detects a leader that failures have separated from the better part of the fleet."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
+
+from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.leader_path import Isolation
+from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.timeline import Timeline, build_timeline
+from orbital_rebalancer.records.schedule import PlannerInput
+
+FIRST_TIMEOUT_S = 120.0
+TIMEOUT_RATIO = 4
+"""Each return of the lease multiplies the timeout by this, since the suspects may be down."""
+SLOT_COUNT = 12
+
+
+def _rank_group(snapshot: PlannerInput, is_member: BoolArray) -> tuple[int, int]:
+    """Return the number of classes and the number of tiles that the members hold."""
+    counts = snapshot.held_counts[is_member].sum(0)
+    return int(np.count_nonzero(counts)), int(counts.sum())
+
+
+def _find_connected(timeline: Timeline, leader: int) -> BoolArray:
+    """Return which satellites are in the component of leader in at least one slot."""
+    return np.asarray((timeline.labels == timeline.labels[:, [leader]]).any(0))
+
+
+def _find_cut_off(world: World, snapshot: PlannerInput, leader: int) -> BoolArray:
+    """Return the satellites that an orbit's contacts link to a suspect, but not to leader."""
+    count, end_s = world.satellite_count, snapshot.time_s + float(world.energy.period_s.max())
+    links = get_links(world, snapshot.time_s, min(end_s, world.contacts.end_s))
+    links = links.select(np.maximum(links.source, links.target) < count)
+    working = links.select(~snapshot.silent[links.source] & ~snapshot.silent[links.target])
+    graphs = (
+        csr_array((item.rate_bps, (item.source, item.target)), shape=(count, count))
+        for item in (links, working)
+    )
+    nominal, actual = (connected_components(graph, directed=False)[1] for graph in graphs)
+    return np.asarray(np.isin(nominal, nominal[snapshot.silent]) & (actual != actual[leader]))
+
+
+def _build_mask(snapshot: PlannerInput, satellites: tuple[int, ...]) -> BoolArray:
+    return np.isin(np.arange(len(snapshot.silent)), satellites)
+
+
+def review_isolation(world: World, snapshot: PlannerInput, last: Isolation) -> Isolation:
+    """Return the state of a leader in orbit. With unreachable satellites, it returns the lease."""
+    leader, time_s = snapshot.leader, snapshot.time_s
+    assert leader is not None, "the ground calls select_candidates"
+    if last.probe_end_s < math.inf:  # the ground has led since
+        last = Isolation(last.return_count + 1)
+    if not snapshot.silent.any():
+        return Isolation(last.return_count)
+    if last.unreachable or time_s < last.review_s < math.inf:
+        return last
+    timeout_s = FIRST_TIMEOUT_S * TIMEOUT_RATIO**last.return_count
+    if last.review_s == math.inf:
+        return Isolation(last.return_count, time_s + timeout_s)
+    span_s = min(max(FIRST_TIMEOUT_S, time_s / 4), float(world.energy.period_s.max()) / 4)
+    without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
+    actual, nominal = (
+        build_timeline(world, item, span_s, SLOT_COUNT) for item in (snapshot, without_suspects)
+    )
+    is_connected = _find_connected(actual, leader)
+    is_unreachable = (snapshot.silent | _find_connected(nominal, leader)) & ~is_connected
+    if _rank_group(snapshot, ~is_connected) > _rank_group(snapshot, is_connected):
+        is_unreachable |= _find_cut_off(world, snapshot, leader) & ~is_connected
+    if _rank_group(snapshot, is_unreachable) <= _rank_group(snapshot, is_connected):
+        return Isolation(last.return_count, time_s + timeout_s)
+    has_downlink = actual.downlink_bps[:, is_connected].any()
+    if not (has_downlink and nominal.uplink_bps[1:, is_unreachable].any()):
+        return Isolation(last.return_count, time_s + FIRST_TIMEOUT_S / 2)
+    connected, unreachable = (
+        tuple(np.flatnonzero(mask).tolist()) for mask in (is_connected, is_unreachable)
+    )
+    return Isolation(last.return_count, time_s, connected, unreachable, span_s)
+
+
+def start_probing(snapshot: PlannerInput, last: Isolation) -> Isolation:
+    """Return the state on the ground, which probes for probe_s after the lease has returned."""
+    if last.unreachable and last.probe_end_s == math.inf:
+        return replace(last, probe_end_s=snapshot.time_s + last.probe_s)
+    return last
+
+
+def select_candidates(snapshot: PlannerInput, isolation: Isolation) -> BoolArray:
+    """Return which satellites the ground may grant the lease. With none, it goes on probing."""
+    is_candidate = _build_mask(snapshot, isolation.unreachable) & ~snapshot.silent
+    former_rank = _rank_group(snapshot, _build_mask(snapshot, isolation.connected))
+    if isolation.unreachable and _rank_group(snapshot, is_candidate) > former_rank:
+        return is_candidate
+    is_probing = snapshot.time_s < isolation.probe_end_s < math.inf and snapshot.silent.any()
+    return np.full_like(is_candidate, not is_probing)

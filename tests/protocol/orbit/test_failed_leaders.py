@@ -1,0 +1,151 @@
+"""One failed leader, successor, station or terminal does not end a job that a satellite leads."""
+
+from itertools import combinations
+
+import pytest
+from msgspec.structs import replace
+from orbit_support import (
+    build_cluster,
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    list_version_times_s,
+    run_job,
+    wrap_function,
+    write_contacts,
+)
+
+from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
+
+
+def list_station_rows(station, satellites, rate_bps=1e9):
+    return [f"{station},sat{index},0,9000,{rate_bps}" for index in satellites]
+
+
+def list_holders(cluster):
+    return [lease.holder for lease in list_records(cluster, Lease) if lease.holder is not None]
+
+
+def run_planned_job(job, faults=()):
+    """Run job with the production planner, and check its history."""
+    cluster = build_cluster(job, faults, job.planner)
+    while cluster.run_step():
+        pass
+    assert get_violation_codes(cluster) == set()
+    return cluster
+
+
+def build_slow_uplink_job(directory):
+    """A checkpoint and a Grant take several parcels."""
+    contacts = write_contacts(directory, list_station_rows("gs0", range(4), 1e6))
+    return build_mesh_job(directory, **contacts, **{"training.horizon_s": 500})
+
+
+def test_revoked_leader_is_a_suspect_and_gets_no_further_lease(tmp_path):
+    cluster = run_planned_job(
+        build_slow_uplink_job(tmp_path), [build_fault("crash", (0,), 100, 9000)]
+    )
+    first, second = list_holders(cluster)
+    assert first == list_records(cluster, Lease)[1].suspect == 0 != second
+    assert max(list_version_times_s(cluster)) > 300
+
+
+def test_checker_rejects_a_suspect_without_a_revocation(tmp_path, monkeypatch):
+    @wrap_function(monkeypatch, GroundLog, "append_record")
+    def append_record(original, log, record):
+        return original(log, replace(record, suspect=1) if isinstance(record, Lease) else record)
+
+    assert "unreported-knowledge" in get_violation_codes(run_job(build_mesh_job(tmp_path)))
+
+
+@pytest.mark.parametrize("budget_wh", [None, 100])
+@pytest.mark.parametrize("relays", [range(6), [1]], ids=["six_relays", "one_relay"])
+def test_bundles_avoid_a_failed_station(tmp_path, relays, budget_wh):
+    rows = list_station_rows("gs0", range(6)) + list_station_rows("gs1", relays, 5e8)
+    sunlight = tmp_path / "six_satellites.csv"
+    sunlight.write_text("satellite,start_s,end_s\n" + "".join(f"sat{i},0,9000\n" for i in range(6)))
+    settings = write_contacts(tmp_path, rows, range(6)) | {"constellation.sunlight": str(sunlight)}
+    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
+    cluster = run_job(build_mesh_job(tmp_path, **settings), [build_fault("crash", (6,), 20, 9000)])
+    assert list_holders(cluster) == [0]
+    assert max(list_version_times_s(cluster)) > 100
+    assert get_violation_codes(cluster) == set()
+
+
+def build_isolation_job(directory):
+    contacts = write_contacts(directory, list_station_rows("gs0", range(4)))
+    return build_mesh_job(directory, **contacts, **{"training.horizon_s": 400})
+
+
+def test_leader_without_crosslinks_returns_the_lease_to_the_others(tmp_path):
+    faults = [build_fault("link_drop", (0, peer), 20, 9000) for peer in (1, 2, 3)]
+    cluster = run_planned_job(build_isolation_job(tmp_path), faults)
+    first, second = list_holders(cluster)
+    assert first == 0 != second
+    assert list_records(cluster, Commit)[-1].silent.tolist() == [True, False, False, False]
+
+
+def test_leader_keeps_the_lease_if_a_minority_is_silent(tmp_path):
+    cluster = run_planned_job(build_isolation_job(tmp_path), [build_fault("crash", (3,), 20, 9000)])
+    assert list_holders(cluster) == [0]
+
+
+def test_lease_goes_back_to_an_isolated_leader_if_the_others_are_down(tmp_path):
+    faults = [build_fault("crash", (1, 2, 3), 20, 9000)]
+    cluster = run_planned_job(build_isolation_job(tmp_path), faults)
+    assert list_holders(cluster) == [0, 0]
+    assert max(list_version_times_s(cluster)) > 350
+
+
+def write_rows(directory, rows, header="source,target,start_s,end_s,rate_bps"):
+    (path := directory / "rows.csv").write_text("\n".join([header, *rows]))
+    return {"constellation.contacts": str(path)}
+
+
+def test_leader_that_has_missed_its_only_contact_returns_the_lease(tmp_path):
+    rows = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations((1, 2, 3), 2)]
+    rows += ["sat0,sat1,0,60,1e9", "gs0,sat0,0,9000,1e9", "gs0,sat1,250,9000,1e9"]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 450})
+    cluster = run_planned_job(job, [build_fault("link_drop", (0, 1), 0.5, 70)])
+    assert list_holders(cluster)[-1] != 0
+    assert list_records(cluster, Commit)[-1].reported[1:].sum() >= 2
+
+
+def test_keeper_that_is_not_connected_to_the_chosen_holder_gets_no_lease(tmp_path):
+    rows = ["sat0,sat1,0,50,1e9", "sat0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9"]
+    rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
+    cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
+    assert list_holders(cluster) == [0, 3]
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize("budget_wh", [None, 100])
+@pytest.mark.parametrize(
+    "pairs", [[(0, 1), (0, 2), (1, 2)], [(0, 2), (1, 2)]], ids=["direct", "relayed"]
+)
+def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
+    tmp_path, pairs, budget_wh
+):
+    rows = [f"sat{first},sat{second},0,9000,1e7" for first, second in [*pairs, (2, 3)]]
+    rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
+    settings = write_rows(tmp_path, rows) | {"training.horizon_s": 600}
+    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
+    job = build_mesh_job(tmp_path, **settings)
+    cluster = run_job(job, [build_fault("crash", (1,), 30, 9000)], successors={2: 1})
+    successions = [(item.leader, item.cause) for item in list_records(cluster, Succession)]
+    assert successions[:2] == [(0, "lease"), (0, "handover")]
+    assert list_holders(cluster) == [0]
+    assert sum(commit.round is not None for commit in list_records(cluster, Commit)) > 3
+    assert get_violation_codes(cluster) == set()
+
+
+def test_leader_needs_no_further_uplink(tmp_path):
+    rows = [f"sat{first},sat{second},0,9000,1e9,1e9" for first, second in combinations(range(4), 2)]
+    rows += ["gs0,sat0,0,20,1e9,1e9", "sat0,gs0,20,9000,1e9,0"]
+    contacts = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
+    cluster = run_planned_job(build_mesh_job(tmp_path, **contacts))
+    assert list_records(cluster, Finish)[-1].status == "horizon"
+    assert max(list_version_times_s(cluster)) > 100
