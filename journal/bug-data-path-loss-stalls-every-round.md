@@ -13,3 +13,5 @@
 - **Cost:** 8 kB/s per pair of hosts and direction on Ethernet, and 48 kB/s with jumbo frames. A filter that
   blocks some satellite ports but not the last one is still found only by TCP's timeout.
 - **Test:** `tests/runtime/test_path_faults.py`.
+- **Failed attempt:** heartbeats that were queued during a handshake had no padding at first, since the segment
+  size was unknown. They arrived after each reconnection, so the host rejoined every 5 `T`. They now have the most.

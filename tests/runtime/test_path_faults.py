@@ -43,13 +43,14 @@ def test_probe_times_out_if_its_packets_are_dropped():
         probe.reset_connection()
 
 
-@pytest.mark.parametrize(("is_filtered", "expected"), [(False, [1448] * 3), (True, [])])
+@pytest.mark.parametrize(("is_filtered", "expected"), [(False, [9000, 1448, 9000]), (True, [])])
 def test_heartbeats_fill_a_segment_and_need_the_satellite_ports(monkeypatch, is_filtered, expected):
     host = mock.MagicMock(**{"topology.host_count": 2, "topology.host_index": 0})
     host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = [0, 0], 2**-10
     host.read_coordinators.return_value = {}
     clock = mock.Mock(measure_tick_s=iter([0.0] * 3).__next__)
-    connection = mock.Mock(is_connecting=False, is_closed=False, get_segment_bytes=lambda: 1448)
+    connection = mock.Mock(is_connecting=False, is_closed=False)
+    connection.get_segment_bytes.side_effect = [0, 1448, 65483]  # handshake, Ethernet, loopback
     monkeypatch.setattr(heartbeats, "ObserverClock", lambda: clock)
     monkeypatch.setattr(heartbeats, "EpollPoller", mock.Mock)
     monkeypatch.setattr(heartbeats, "Connection", lambda *_: connection)

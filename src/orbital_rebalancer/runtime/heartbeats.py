@@ -72,7 +72,8 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
             else:
                 probes[peer].poll_connection(elapsed_s)
             if not probes[peer].is_filtered:
-                padding = bytes(min(connection.get_segment_bytes(), MAX_PADDING_BYTES))
+                segment_bytes = connection.get_segment_bytes() or MAX_PADDING_BYTES
+                padding = bytes(min(segment_bytes, MAX_PADDING_BYTES))
                 connections[peer][0].send_frame(encode(Heartbeat(*fields, padding)))
 
 
