@@ -1,10 +1,12 @@
 """One failed leader, successor, station or terminal does not end a job that a satellite leads."""
 
 from itertools import combinations
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 from orbit_support import (
+    ScriptedPlanner,
     build_cluster,
     build_fault,
     build_mesh_job,
@@ -140,6 +142,24 @@ def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
     assert list_holders(cluster) == [0]
     assert sum(commit.round is not None for commit in list_records(cluster, Commit)) > 3
     assert get_violation_codes(cluster) == set()
+
+
+def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path):
+    rows = [f"sat{index},sat2,0,9000,1e7" for index in (0, 1, 3)] + ["gs0,sat0,0,9000,1e9"]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 250})
+    faults = [build_fault("crash", (1,), 30, 9000)]
+    planner = ScriptedPlanner(job.planner, successors={2: 1})
+    expected, cluster = (build_cluster(job, faults, planner) for _ in range(2))
+    while expected.run_step():
+        pass
+    rng = Random(0)
+    while cluster.run_step():
+        if rng.random() < 0.05:
+            cluster.restart_job()
+    assert [item.cause for item in list_records(cluster, Succession)] == ["lease", "handover"]
+    assert [entry.payload for entry in cluster.log.read_entries()] == [
+        entry.payload for entry in expected.log.read_entries()
+    ]
 
 
 def test_leader_needs_no_further_uplink(tmp_path):
