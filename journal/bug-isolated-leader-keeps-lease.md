@@ -12,6 +12,11 @@ lease back. The ground probes, and limits the next path to the other group if en
 A revocation by the ground was rejected: it would lose the rounds in flight, and half of an energy budget. Probing alone is not
 enough either, since the ground reaches the isolated leader too, and the planner would choose it again.
 
+**Failed attempts.** The first version failed on slow uplinks in two ways. One long round used up the time for probes, and its
+probes went through the isolated leader, so the ground now probes for at least four epochs. And one parcel of each new Grant went
+through that leader, which dropped it. A Grant now avoids a leader that returned its lease with suspects, and the relays of
+unanswered Grants (`test_grant_avoids_a_relay_without_crosslinks`).
+
 **Cost.** If the others really are down, the return is in vain: it restarts the optimizer and uplinks the model. The timeout
 therefore grows fourfold with each return. Without suspects nothing changes.
 

@@ -9,6 +9,9 @@ links two fallbacks hid that, but keepers and a relay that opens a Grant both ne
 **Fix.** `Lease.suspect` names the leader that answered no probe. It is a suspect until it reports again, and keepers that
 are suspects are skipped. `check` starts the next commit's suspects from it, and rejects it in an entry that revokes nothing.
 
+**Failed attempt.** The summary and `check` at first disagreed on whether that leader counts as silenced and missed, so `check`
+failed such runs. The simulator writes no summary, and did not show it. `tests/checker/test_revocation_summary.py` does.
+
 **Cost.** An optional field in format 4. A healthy leader whose probe was lost misses one round. A checkpoint of several
 parcels still has no keeper, so the new lease uplinks the model.
 

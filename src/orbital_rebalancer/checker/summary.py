@@ -42,7 +42,10 @@ def _bound_fault_counts(
     """Return the closed interval in which each count of faults and their effects must lie."""
     min_missed_count = max_missed_count = failed_count = silenced_count = amendment_count = 0
     suspects, silent, has_lost = np.zeros((3, log.satellite_count), bool)
-    for commit in (state.record for state in states if isinstance(state.record, Commit)):
+    for state in states:
+        suspects = suspects | np.isin(np.arange(len(suspects)), state.revoked_leaders)
+        if not isinstance(commit := state.record, Commit):
+            continue
         epoch = log.epochs[commit.epoch - 1]
         plans, outcome = epoch.plans, epoch.round if epoch.commit is commit else None
         trainers = plans[0].schedule.training["satellite"]

@@ -18,6 +18,8 @@ FIRST_TIMEOUT_S = 120.0
 TIMEOUT_RATIO = 4
 """Each return of the lease multiplies the timeout by this, since the suspects may be down."""
 SLOT_COUNT = 12
+MIN_PROBE_EPOCH_COUNT = 4
+"""The parent of a probe rotates, so some probes use the failed links."""
 
 
 def _rank_group(snapshot: PlannerInput, is_member: BoolArray) -> tuple[int, int]:
@@ -85,7 +87,8 @@ def review_isolation(world: World, snapshot: PlannerInput, last: Isolation) -> I
 def start_probing(snapshot: PlannerInput, last: Isolation) -> Isolation:
     """Return the state on the ground, which probes for probe_s after the lease has returned."""
     if last.unreachable and last.probe_end_s == math.inf:
-        return replace(last, probe_end_s=snapshot.time_s + last.probe_s)
+        end_s, end_epoch = snapshot.time_s + last.probe_s, snapshot.epoch + MIN_PROBE_EPOCH_COUNT
+        return replace(last, probe_end_s=end_s, probe_end_epoch=end_epoch)
     return last
 
 
@@ -95,5 +98,6 @@ def select_candidates(snapshot: PlannerInput, isolation: Isolation) -> BoolArray
     former_rank = _rank_group(snapshot, _build_mask(snapshot, isolation.connected))
     if isolation.unreachable and _rank_group(snapshot, is_candidate) > former_rank:
         return is_candidate
-    is_probing = snapshot.time_s < isolation.probe_end_s < math.inf and snapshot.silent.any()
-    return np.full_like(is_candidate, not is_probing)
+    is_probing = snapshot.time_s < isolation.probe_end_s < math.inf
+    is_probing |= snapshot.epoch < isolation.probe_end_epoch
+    return np.full_like(is_candidate, not (is_probing and snapshot.silent.any()))

@@ -48,6 +48,8 @@ class Isolation(msgspec.Struct, frozen=True):
     probe_s: float = 0.0
     probe_end_s: float = np.inf
     """For how long, and until when, the ground then probes the suspects."""
+    probe_end_epoch: int = 0
+    """It also probes in the epochs before this one."""
 
 
 class LeaderPath(msgspec.Struct, frozen=True):

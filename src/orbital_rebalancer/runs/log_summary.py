@@ -78,6 +78,8 @@ class LogSummary:
         self._version_totals = dict(self.totals)
         """The totals at the newest version."""
         self._last_round: LoggedEpoch | None = None
+        self._last_silent = self.committed.silent
+        """Of the last commit, so that the next one counts a leader whose lease was revoked."""
         self._late_charges: list[tuple[float, float, float]] = []
         """(start_s, energy_wh, transfer_energy_wh) of orbit epochs delivered after the result."""
 
@@ -131,8 +133,9 @@ class LogSummary:
             "refused_action_count": len(commit.refusals),
             "amendment_count": len(plans) - 1,
             "failed_round_count": int(has_failed),
-            "silenced_count": int((commit.silent & ~previous.silent).sum()),
+            "silenced_count": int((commit.silent & ~self._last_silent).sum()),
         }
+        self._last_silent = commit.silent
         for name, increment in increments.items():
             totals[name] += increment
 

@@ -89,6 +89,19 @@ def test_leader_without_crosslinks_returns_the_lease_to_the_others(tmp_path):
     assert list_records(cluster, Commit)[-1].silent.tolist() == [True, False, False, False]
 
 
+@pytest.mark.parametrize("has_crashed", [False, True], ids=["returned", "unanswered"])
+def test_grant_avoids_a_relay_without_crosslinks(tmp_path, has_crashed):
+    contacts = write_contacts(tmp_path, list_station_rows("gs0", range(4), 5e5))
+    job = build_mesh_job(tmp_path, **contacts, **{"training.horizon_s": 1200})
+    relay = 2 if has_crashed else 0
+    peers = sorted({0, 1, 2, 3} - {relay})
+    faults = [build_fault("link_drop", tuple(sorted((relay, peer))), 20, 9000) for peer in peers]
+    cluster = run_planned_job(job, faults + [build_fault("crash", (0,), 200, 9000)] * has_crashed)
+    leaders = [item.leader for item in list_records(cluster, Succession) if item.cause == "lease"]
+    assert len(leaders) == 2
+    assert leaders[1] not in (0, relay)
+
+
 def test_leader_keeps_the_lease_if_a_minority_is_silent(tmp_path):
     cluster = run_planned_job(build_isolation_job(tmp_path), [build_fault("crash", (3,), 20, 9000)])
     assert list_holders(cluster) == [0]

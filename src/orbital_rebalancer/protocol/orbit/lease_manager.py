@@ -35,7 +35,7 @@ from orbital_rebalancer.protocol.orbit.entry_codec import decompress_entry
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.log import Checkpoint, Commit, Delivery, Lease
-from orbital_rebalancer.records.routes import RouteRequest
+from orbital_rebalancer.records.routes import RouteRequest, Routing
 
 HEARTBEAT_SLACK_S = 2.0
 PROBE_LATENCY_FACTOR = 1.5
@@ -71,6 +71,8 @@ class LeaseState(msgspec.Struct):
     """When the last probe was posted. A leader that has returned its lease answers only these."""
     accounts: dict[int, LeaseAccount] | None = None
     """See BudgetLedger. None before the first Grant with a limit."""
+    doubtful_relays: tuple[int, ...] = ()
+    """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -198,6 +200,7 @@ class LeaseManager:
             return
         needs_notice = isinstance(bundle, Heartbeat)
         if is_current and not (state.is_stopping or state.is_returned):
+            state.doubtful_relays = ()
             if isinstance(bundle, Heartbeat):
                 due_s = bundle.next_arrival_s + HEARTBEAT_SLACK_S
                 state.leader = (
@@ -252,10 +255,12 @@ class LeaseManager:
             name, keepers = extension
             is_outdated = self._has_outdated_stop(self._reports[name])
             report, round_count, loss = self._reports[name], log.committed.round_count, None
+            suspects = log.committed.suspects
             for _, entry in slice_entries(report.parent_hash, report.entries, head_hash) or ():
                 record, head_hash = yield from log.journal_entry(decompress_entry(entry))
                 digests.add(head_hash)
                 if isinstance(record, Commit):
+                    suspects = record.get_suspects()
                     self._ledger.add_commit(
                         report.lease, record.energy_wh + record.bundle_energy_wh
                     )
@@ -274,6 +279,7 @@ class LeaseManager:
                 ]
             if report.is_final:
                 self._accept_return(report, is_outdated)
+                state.doubtful_relays = (report.leader,) if suspects.any() else ()
         state.waiting = [
             waiting
             for waiting in state.waiting
@@ -396,6 +402,31 @@ class LeaseManager:
             return
         state.probes[state.mailbox.outbox[-1].key], state.due_s = timeout_s, time_s + timeout_s
 
+    def _route_grant(self, grant: Grant, avoided: set[int]) -> Effects[Routing]:
+        """Avoid the relays in avoided, unless that is slower than one parcel after another.
+
+        A relay whose crosslinks have failed accepts a parcel from a station, and then drops it.
+        """
+        courier, state = self._courier, self._state
+        request = courier.build_request(state.leader, grant, self._log.committed)
+        routing = yield from courier.route_request(request)
+        latest_s = courier.time_s + compute_heartbeat_interval_s(courier.time_s)
+        latest_s += len(routing.routes) * (routing.arrival_s - courier.time_s)
+        # The crosslinks of a doubtful holder may have failed, so it is first tried without relays.
+        options = [set(range(self._ground)), avoided] if state.leader in avoided else [avoided]
+        for nodes in options if routing.routes and avoided else ():
+            avoided_nodes = tuple(sorted(nodes - {state.leader}))
+            detour = yield from courier.route_request(replace(request, avoided_nodes=avoided_nodes))
+            if detour.arrival_s <= latest_s:
+                routing = detour
+                break
+        else:
+            avoided = set()
+        contacts = {contact for route in routing.routes for contact in route[:-1]}
+        relays = {int(self._config.read_contact(contact)["target"].item()) for contact in contacts}
+        state.doubtful_relays = tuple(sorted(avoided | relays))
+        return routing
+
     def _send_grant(self) -> Effects[None]:
         committed, courier, previous = self._log.committed, self._courier, self._state
         assert committed.lease_holder is not None
@@ -417,7 +448,7 @@ class LeaseManager:
         state.accounts, state.keepers = previous.accounts, list(previous.keepers)
         if keeper:
             state.keepers.remove(keeper)
-        routing = yield from courier.route_bundle(state.leader, grant, committed)
+        routing = yield from self._route_grant(grant, set(previous.doubtful_relays))
         lease, required_wh = committed.lease, committed.spent_wh + routing.energy_wh
         ledger.open_account(lease, routing.energy_wh)
         if not routing.routes or ledger.get_limit_wh(lease) < required_wh:

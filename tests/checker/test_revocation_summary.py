@@ -1,0 +1,32 @@
+"""The summary of a run on real processes whose leader lost its lease by silence."""
+
+from checker.conftest import SETTINGS, record_run
+
+from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.log_summary import read_summary
+
+
+def test_revoked_leader_is_counted_as_silenced_and_missed(tmp_path):
+    rows = [f"gs0,sat{index},0,9000,1e9" for index in range(3)]
+    rows += [f"sat{first},sat{second},0,9000,1e9" for first, second in ((0, 1), (0, 2), (1, 2))]
+    contacts, faults = tmp_path / "contacts.csv", tmp_path / "faults.csv"
+    contacts.write_text("\n".join(["source,target,start_s,end_s,rate_bps", *rows]))
+    faults.write_text("time_s,kind,target,duration_s\n20,crash,leader,9000\n")
+    settings = {
+        "constellation.contacts": contacts,
+        "faults.schedule": faults,
+        "data.skew": "iid",
+        "training.aggregator": "orbit",
+        "training.model": "mlp",
+        "training.samples_per_round": 32,
+        "training.tiles_per_s": 5,
+        "training.horizon_s": 120,
+        "planner.policy": "none",
+    }
+    defaults = {key: value for key, value in SETTINGS.items() if not key.startswith("ground.")}
+    directory = record_run(tmp_path / "run", defaults | settings)
+    summary = read_summary(RunDirectory(directory))
+    assert (summary["silenced_count"], len(summary["silent_satellites"])) == (1, 1)
+    assert summary["missed_update_count"] > 0
+    assert check_run(directory).violations == []
