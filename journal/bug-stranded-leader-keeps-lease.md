@@ -13,7 +13,10 @@ soon as one from the ground.
 only the other group's gateway is a suspect and its contact has passed, that is one satellite. The rule now also counts those
 that an orbit's contacts link to a suspect but not to the leader.
 
+A leader that was down during the contact has no suspect at all. A restart, or leading in another's place, therefore starts
+the same review, against the best group that the next orbit's contacts form.
+
 **Cost.** A lease that passes over the keepers uplinks the model.
 
-**Tests.** `test_leader_that_has_missed_its_only_contact_returns_the_lease` and
+**Tests.** `test_leader_that_has_missed_its_only_contact_returns_the_lease`, the test after it, and
 `test_keeper_that_is_not_connected_to_the_chosen_holder_gets_no_lease` in `tests/protocol/orbit/test_failed_leaders.py`.

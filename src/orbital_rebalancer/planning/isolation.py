@@ -33,8 +33,13 @@ def _find_connected(timeline: Timeline, leader: int) -> BoolArray:
     return np.asarray((timeline.labels == timeline.labels[:, [leader]]).any(0))
 
 
-def _find_cut_off(world: World, snapshot: PlannerInput, leader: int) -> BoolArray:
-    """Return the satellites that an orbit's contacts link to a suspect, but not to leader."""
+def _find_cut_off(
+    world: World, snapshot: PlannerInput, leader: int, follows_outage: bool
+) -> BoolArray:
+    """Return the satellites that an orbit's contacts link to a suspect, but not to leader.
+
+    With follows_outage, the best component counts too, if it is better than that of leader.
+    """
     count, end_s = world.satellite_count, snapshot.time_s + float(world.energy.period_s.max())
     links = get_links(world, snapshot.time_s, min(end_s, world.contacts.end_s))
     links = links.select(np.maximum(links.source, links.target) < count)
@@ -44,7 +49,13 @@ def _find_cut_off(world: World, snapshot: PlannerInput, leader: int) -> BoolArra
         for item in (links, working)
     )
     nominal, actual = (connected_components(graph, directed=False)[1] for graph in graphs)
-    return np.asarray(np.isin(nominal, nominal[snapshot.silent]) & (actual != actual[leader]))
+    is_cut_off = np.isin(nominal, nominal[snapshot.silent])
+    if follows_outage:
+        labels = actual[leader], *np.unique(actual)
+        is_cut_off |= actual == max(
+            labels, key=lambda label: _rank_group(snapshot, actual == label)
+        )
+    return np.asarray(is_cut_off & (actual != actual[leader]))
 
 
 def _build_mask(snapshot: PlannerInput, satellites: tuple[int, ...]) -> BoolArray:
@@ -57,13 +68,15 @@ def review_isolation(world: World, snapshot: PlannerInput, last: Isolation) -> I
     assert leader is not None, "the ground calls select_candidates"
     if last.probe_end_s < math.inf:  # the ground has led since
         last = Isolation(last.return_count + 1)
-    if not snapshot.silent.any():
+    if snapshot.follows_outage:
+        last = replace(last, follows_outage=True)
+    if not (snapshot.silent.any() or last.follows_outage):
         return Isolation(last.return_count)
     if last.unreachable or time_s < last.review_s < math.inf:
         return last
     timeout_s = FIRST_TIMEOUT_S * TIMEOUT_RATIO**last.return_count
     if last.review_s == math.inf:
-        return Isolation(last.return_count, time_s + timeout_s)
+        return replace(last, review_s=time_s + timeout_s)
     span_s = min(max(FIRST_TIMEOUT_S, time_s / 4), float(world.energy.period_s.max()) / 4)
     without_suspects = replace(snapshot, silent=np.zeros_like(snapshot.silent))
     actual, nominal = (
@@ -72,16 +85,18 @@ def review_isolation(world: World, snapshot: PlannerInput, last: Isolation) -> I
     is_connected = _find_connected(actual, leader)
     is_unreachable = (snapshot.silent | _find_connected(nominal, leader)) & ~is_connected
     if _rank_group(snapshot, ~is_connected) > _rank_group(snapshot, is_connected):
-        is_unreachable |= _find_cut_off(world, snapshot, leader) & ~is_connected
+        is_unreachable |= (
+            _find_cut_off(world, snapshot, leader, last.follows_outage) & ~is_connected
+        )
     if _rank_group(snapshot, is_unreachable) <= _rank_group(snapshot, is_connected):
         return Isolation(last.return_count, time_s + timeout_s)
     has_downlink = actual.downlink_bps[:, is_connected].any()
     if not (has_downlink and nominal.uplink_bps[1:, is_unreachable].any()):
-        return Isolation(last.return_count, time_s + FIRST_TIMEOUT_S / 2)
+        return replace(last, review_s=time_s + FIRST_TIMEOUT_S / 2)
     connected, unreachable = (
         tuple(np.flatnonzero(mask).tolist()) for mask in (is_connected, is_unreachable)
     )
-    return Isolation(last.return_count, time_s, connected, unreachable, span_s)
+    return replace(last, connected=connected, unreachable=unreachable, probe_s=span_s)
 
 
 def start_probing(snapshot: PlannerInput, last: Isolation) -> Isolation:

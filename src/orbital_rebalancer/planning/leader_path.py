@@ -50,6 +50,8 @@ class Isolation(msgspec.Struct, frozen=True):
     """For how long, and until when, the ground then probes the suspects."""
     probe_end_epoch: int = 0
     """It also probes in the epochs before this one."""
+    follows_outage: bool = False
+    """Whether the review is also due to PlannerInput.follows_outage."""
 
 
 class LeaderPath(msgspec.Struct, frozen=True):

@@ -57,6 +57,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Per satellite, the copies that it no longer owns but may not delete yet."""
     has_trained: BoolArray | None = None
     """Per satellite, whether it has contributed to a round since it last lost tiles."""
+    follows_outage: bool = False
+    """Whether leader has just restarted or replaced another. It may have missed a contact."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):

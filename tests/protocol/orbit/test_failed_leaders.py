@@ -19,6 +19,7 @@ from orbit_support import (
 )
 
 from orbital_rebalancer.protocol.ground_log import GroundLog
+from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
 
 
@@ -125,6 +126,26 @@ def test_leader_that_has_missed_its_only_contact_returns_the_lease(tmp_path):
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 450})
     cluster = run_planned_job(job, [build_fault("link_drop", (0, 1), 0.5, 70)])
     assert list_holders(cluster)[-1] != 0
+    assert list_records(cluster, Commit)[-1].reported[1:].sum() >= 2
+
+
+@pytest.mark.parametrize("is_holder", [False, True], ids=["relay", "holder"])
+def test_leader_that_was_down_during_its_only_contact_returns_the_lease(
+    tmp_path, monkeypatch, is_holder
+):
+    rows = [f"sat{first},sat{second},0,9000,1e9" for first, second in combinations((1, 2, 3), 2)]
+    rows += [
+        "sat0,sat1,40,80,1e9",
+        "gs0,sat0,0,10,1e9",
+        *(f"gs0,sat{i},250,9000,1e9" for i in (0, 1)),
+    ]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 600})
+
+    @wrap_function(monkeypatch, LeaseManager, "grant_lease")
+    def grant_lease(original, manager, holder):
+        return original(manager, 0 if is_holder and not manager._log.committed.lease else holder)
+
+    cluster = run_planned_job(job, [build_fault("crash", (0,), 15, 90)])
     assert list_records(cluster, Commit)[-1].reported[1:].sum() >= 2
 
 

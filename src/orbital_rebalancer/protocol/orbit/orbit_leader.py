@@ -84,6 +84,7 @@ class OrbitLeader:
         """The sum of the round that the standbys lack. They get it with the next plan."""
         self.handover: tuple[int, int] | None = None
         """(epoch, successor) once the state is on its way."""
+        self._follows_outage = False
 
     def handle_notice(self, notice: Notice) -> Effects[bool]:
         replica, tenure, outbox = self._replica, self._tenure, self._outbox
@@ -229,6 +230,8 @@ class OrbitLeader:
                 levels_wh=state.predict_idle_levels(self._config.energy, self._time_s),
             )
             yield from self._append_record(succession)
+            intended = {"lease": state.lease_holder, "handover": state.successor}
+            self._follows_outage = intended.get(succession.cause) != self._satellite
 
     def _build_snapshot(self, state: CommittedState) -> PlannerInput:
         reserved_wh = self._allowance.estimate_reserve_wh()
@@ -245,7 +248,8 @@ class OrbitLeader:
         replica, scenario = self._replica, self._config.scenario
         spent_wh = self._allowance.spent_wh if self._budget_wh else replica.state.spent_wh
         state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
-        result: PlanResult = yield AskService(PlanRequest(self._build_snapshot(state)))
+        snapshot = replace(self._build_snapshot(state), follows_outage=self._follows_outage)
+        result: PlanResult = yield AskService(PlanRequest(snapshot))
         if (schedule := result.schedule) is None:
             reason = result.reason
             if reason.startswith(EPOCH_NEED_PREFIX):  # the ground adds what is spent in the end
