@@ -1,13 +1,14 @@
 """A real three-member etcd in which one member is corrupt or down."""
 
 import itertools
+import re
 import shutil
 from contextlib import closing
 
 import pytest
 from etcd_support import SECRET, get_member_id, read_payloads, require_etcd, wait_until
 
-from orbital_rebalancer.etcd.content import compute_digests
+from orbital_rebalancer.etcd.content import compute_digests, is_database_crash
 from orbital_rebalancer.etcd.restart import MemberStatus, is_own_copy_corrupt
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.commit_log import LogCorruptError
@@ -179,3 +180,68 @@ def test_space_is_freed_while_one_member_is_down(cluster):
     cluster.kill_member(2)
     free_space(cluster.endpoints, cluster.credentials)
     assert count_log_entries(cluster.endpoints, cluster.credentials) == {"run": len(PAYLOADS)}
+
+
+def kill_all_members(cluster):
+    for index in range(3):
+        cluster.kill_member(index)
+
+
+def start_all_members(cluster):
+    for index in range(3):
+        cluster.start_member(index)
+
+
+def wait_for_output(capfd, predicate):
+    parts = []
+    wait_until(lambda: parts.append(capfd.readouterr().err) or predicate("".join(parts)), 180)
+    return "".join(parts)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["empty", "deleted"])
+def test_member_without_a_database_is_replaced(cluster, is_deleted):
+    kill_all_members(cluster)
+    get_database_path(cluster, 2).write_bytes(b"")
+    if is_deleted:
+        get_database_path(cluster, 2).unlink()
+    start_all_members(cluster)
+    assert_all_members_become_intact(cluster)
+
+
+def test_members_try_their_databases_again_after_transient_crashes(cluster, capfd):
+    kill_all_members(cluster)
+    paths = [get_database_path(cluster, index) for index in range(3)]
+    for path in paths:
+        path.rename(path.with_name("saved"))
+        path.mkdir()  # etcd cannot open it
+    capfd.readouterr()
+    start_all_members(cluster)
+    wait_for_output(capfd, lambda text: text.count("etcd stopped") >= 4)
+    kill_all_members(cluster)
+    for path in paths:
+        path.rmdir()
+        path.with_name("saved").rename(path)
+    start_all_members(cluster)
+    assert_all_members_become_intact(cluster)
+
+
+def test_three_members_that_are_marked_corrupt_keep_their_data(cluster, capfd):
+    kill_all_members(cluster)
+    markers = [cluster.config.get_member_directory(index) / "learner" for index in range(3)]
+    for marker in markers:
+        marker.touch()
+    capfd.readouterr()
+    start_all_members(cluster)
+    decision = r"member 0: (.*) \(member 1: stopped.*member 2: stopped"
+    output = wait_for_output(capfd, lambda text: re.search(decision, text))
+    assert re.search(decision, output)[1] == "waiting for its peers"
+    for marker in markers:
+        marker.unlink()
+    assert_all_members_become_intact(cluster)
+
+
+@pytest.mark.parametrize("error", [b"file too large", b"operation not permitted"])
+def test_refused_write_is_not_a_database_crash(error):
+    stack = b"go.etcd.io/etcd/mvcc/backend.newBackend"
+    assert is_database_crash(b"invalid database " + stack)
+    assert not is_database_crash(error + stack)

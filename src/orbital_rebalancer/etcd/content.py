@@ -15,6 +15,13 @@ from orbital_rebalancer.storage.etcd_log import EtcdLog, list_log_names
 _REVISION_TIMEOUT_S = 3.0
 _HASH_TIMEOUT_S = 300.0
 _COMPACTED = b"compacted"
+_DATABASE_ERROR = re.compile(
+    rb"/(mvcc|backend|bbolt)\.|failed to recover v3 backend|of the backend is missing"
+)
+_SYSTEM_ERROR = re.compile(
+    rb"no space left|quota exceeded|out of memory|cannot allocate|too many open|file too large"
+    rb"|operation not permitted|permission denied|read-only file system|failed to commit tx"
+)
 
 
 def compute_digests(config: ClusterConfig, indices: Sequence[int]) -> dict[int, bytes]:
@@ -62,12 +69,8 @@ def _hash_member(channel: Any, revision: int) -> bytes:
 
 
 def is_database_crash(output: bytes) -> bool:
-    """Return whether the last output of etcd blames its database, and not a lack of resources."""
-    if re.search(
-        rb"no space left|quota exceeded|out of memory|cannot allocate|too many open", output
-    ):
-        return False
-    return re.search(rb"/(mvcc|backend|bbolt)\.", output) is not None
+    """Return whether the last output of etcd blames its database, and not a refused system call."""
+    return bool(_DATABASE_ERROR.search(output)) and not _SYSTEM_ERROR.search(output)
 
 
 def find_damage(config: ClusterConfig, index: int) -> str | None:

@@ -32,6 +32,7 @@ from orbital_rebalancer.etcd.restart import (
     find_bootstrap_nonces,
     is_bootstrap_abandoned,
     is_own_copy_corrupt,
+    mask_log_position,
 )
 from orbital_rebalancer.etcd.status import fetch_status, serve_status
 from orbital_rebalancer.etcd.wal import LogPosition, read_log_position
@@ -71,9 +72,11 @@ class MemberSupervisor:
         self._plaintext_marker = self._directory / PLAINTEXT_MARKER_NAME
         # A running member is never used as evidence, so this is the safe initial status.
         self._status = MemberStatus(index, is_running=True)
+        self._log_position = LogPosition()
+        """Of the write-ahead log, while the member is stopped."""
         self._last_message = ""
         self._database_crash_count = 0
-        """Of consecutive starts."""
+        """Of consecutive starts, since the member was last ready."""
 
     def run_forever(self) -> None:
         self._directory.mkdir(mode=0o700, exist_ok=True)
@@ -88,10 +91,9 @@ class MemberSupervisor:
 
     def _run_member(self, lock_descriptor: int) -> None:
         """Start etcd once that is safe, and return when it has stopped."""
-        is_learner = self._learner_marker.exists()
-        position = LogPosition() if is_learner else read_log_position(self._data_directory)
-        self._status = MemberStatus(self._index, False, secrets.token_hex(8), position)
-        bootstrap_nonces, learner_id, plaintext_indices = self._wait_for_start()
+        self._log_position, nonce = read_log_position(self._data_directory), secrets.token_hex(8)
+        self._publish_stopped_status(nonce)
+        bootstrap_nonces, learner_id, plaintext_indices = self._wait_for_start(nonce)
         self._status = MemberStatus(self._index, True, bootstrap_nonces=bootstrap_nonces)
         token = "-".join(bootstrap_nonces) or None
         command = self._config.build_command(self._index, token, plaintext_indices)
@@ -121,9 +123,14 @@ class MemberSupervisor:
             output.seek(max(log_offset, log_path.stat().st_size - _CRASH_OUTPUT_BYTES))
             has_crashed = process.returncode > 0 and is_database_crash(output.read())
             self._database_crash_count = self._database_crash_count + 1 if has_crashed else 0
-        is_unusable = self._database_crash_count >= _MAX_DATABASE_CRASH_COUNT
-        if is_unusable and can_peers_form_quorum(self._fetch_peers()):
-            self._mark_corrupt("etcd crashes on it")
+
+    def _publish_stopped_status(self, nonce: str) -> None:
+        status = MemberStatus(self._index, False, nonce, self._log_position)
+        must_mask = self._is_database_unusable() or self._learner_marker.exists()
+        self._status = mask_log_position(status) if must_mask else status
+
+    def _is_database_unusable(self) -> bool:
+        return self._database_crash_count >= _MAX_DATABASE_CRASH_COUNT
 
     def _mark_corrupt(self, cause: str) -> None:
         """Report an empty log from now on. The data stays until both peers are verified."""
@@ -132,17 +139,23 @@ class MemberSupervisor:
         self._learner_marker.touch()
         self._sync_directories()
 
-    def _wait_for_start(self) -> _StartOptions:
+    def _wait_for_start(self, nonce: str) -> _StartOptions:
         resume = _StartOptions(plaintext_indices=[self._index] * self._plaintext_marker.exists())
         refusal = ""
         while True:
             replies = {peer: fetch_status(self._config, peer) for peer in self._peer_indices}
             peers = [reply for reply in replies.values() if isinstance(reply, MemberStatus)]
+            # A crash does not prove corruption. The member reports an empty log only while its
+            # peers can form a quorum without it, and otherwise tries its database again.
+            if not can_peers_form_quorum(peers):
+                self._database_crash_count = 0
+            self._publish_stopped_status(nonce)
             mode = choose_start_mode(self._status, peers)
             details = "; ".join(
                 f"member {i}: {_describe_reply(reply)}" for i, reply in replies.items()
             )
-            self._log_if_changed(f"{refusal or mode.value} ({details})")
+            cause = "etcd crashes on its database; " if self._is_database_unusable() else ""
+            self._log_if_changed(f"{cause}{refusal or mode.value} ({details})")
             refusal = ""
             if mode is StartMode.BOOTSTRAP:
                 self._keep_unreadable_data()
@@ -186,7 +199,8 @@ class MemberSupervisor:
                 )
         # Both peers are verified and have stored the removal, so this copy is redundant.
         self._discard_data(is_learner=True)
-        self._status = replace(self._status, position=LogPosition())
+        self._log_position, self._database_crash_count = LogPosition(), 0
+        self._publish_stopped_status(self._status.nonce)
         request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
         member_id: int = self._call_rpc(peer, "Cluster", "MemberAdd", request).member.ID
         self._synchronize_peers()  # etcd takes its id from the member list of either peer.
@@ -235,6 +249,7 @@ class MemberSupervisor:
                     digests = {}
                 if self._index in digests and not self._plaintext_marker.exists():
                     self._status = replace(self._status, is_ready=True)
+                    self._database_crash_count = 0
                     self._log_if_changed(f"ready at {self._config.endpoints[self._index]}")
                     duration_s = time.monotonic() - start_s
                     pause_s = max(_RESTART_INTERVAL_S, duration_s)
@@ -312,6 +327,8 @@ def _describe_reply(reply: MemberStatus | str) -> str:
         return f"no status, {reply}"
     if reply.is_running:
         return "running"
+    if reply.has_unreported_log:
+        return "stopped, with data that it cannot use"
     return "stopped at term {}, index {}".format(*reply.position)
 
 

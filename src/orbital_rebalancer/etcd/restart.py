@@ -8,6 +8,7 @@ import enum
 from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 # Bootstrap entries have Raft term 1; the first elected leader has term 2.
 _BOOTSTRAP_TERM = 1
@@ -27,6 +28,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     is_ready: bool = False
     """Whether the member has served a write as a voter since it started."""
     process_id: int = 0
+    has_unreported_log: bool = False
+    """Whether position is (0, 0), although the member's disk holds a used log."""
 
 
 class StartMode(enum.Enum):
@@ -100,5 +103,13 @@ def can_peers_form_quorum(peers: Sequence[MemberStatus]) -> bool:
     return sum(peer.is_running or peer.position != (0, 0) for peer in peers) == 2
 
 
+def mask_log_position(status: MemberStatus) -> MemberStatus:
+    """Return status with an empty log. A used log still prevents the start of a new cluster."""
+    return replace(status, position=(0, 0), has_unreported_log=not _are_unused([status]))
+
+
 def _are_unused(members: Sequence[MemberStatus]) -> bool:
-    return all(member.position[0] <= _BOOTSTRAP_TERM for member in members)
+    return all(
+        member.position[0] <= _BOOTSTRAP_TERM and not member.has_unreported_log
+        for member in members
+    )
