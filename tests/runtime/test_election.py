@@ -6,6 +6,7 @@ import pytest
 
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Continuation, Finish
+from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.control import HostStatus
 from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.scenario.schema import Scenario
@@ -46,3 +47,17 @@ def test_reopened_job_waits_longer_for_an_absent_host(record, expected_wait_coun
     host = mock.Mock(**{"topology.host_count": 3, "job.scenario": Scenario()})
     asyncio.run(Election(host, log, hosts, "leader", mock.Mock()).wait_for_hosts(0, True))
     assert hosts.wait_until.await_count == expected_wait_count
+
+
+@pytest.mark.parametrize(
+    ("terms", "expected_poll_count"),
+    [([0, 0, 1], 3), ([4], 1), ([0] * 99, 10)],
+    ids=["slot_0_is_slow", "resumed", "slot_0_fails"],
+)
+def test_standby_leaves_the_first_term_to_slot_0(terms, expected_poll_count):
+    log, hosts = mock.Mock(), mock.Mock(wait_until=mock.AsyncMock(return_value=True))
+    log.get_leadership.side_effect = [Leadership(term, "") for term in terms]
+    settings = mock.Mock(failure_timeout_s=2 * TICK_S, stall_timeout_s=60)
+    host = mock.Mock(**{"topology.host_count": 3, "job.scenario.cluster": settings})
+    asyncio.run(Election(host, log, hosts, "standby", mock.Mock()).wait_for_hosts(1, True))
+    assert log.get_leadership.call_count == expected_poll_count

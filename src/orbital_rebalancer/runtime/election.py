@@ -1,6 +1,7 @@
 """When a coordinator tries to acquire the next term. Safety rests on the log's fencing alone."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
@@ -81,6 +82,15 @@ class Election:
                 )
         if is_first_start and slot > 0:
             await asyncio.sleep(5 * TICK_S)  # slot 0 goes first
+            await self._wait_for_first_term(min(grace_s, settings.stall_timeout_s / 2))
+
+    async def _wait_for_first_term(self, timeout_s: float) -> None:
+        """Leave term 1 to slot 0, unless it fails to acquire it within timeout_s."""
+        with contextlib.suppress(LogUnavailableError):  # acquire_term reports it
+            for _ in range(int(timeout_s / TICK_S)):
+                if (await asyncio.to_thread(self._log.get_leadership)).term:
+                    return
+                await asyncio.sleep(TICK_S)
 
     def _may_proceed(self, waited_s: float) -> bool:
         """Return whether the job has started, and may go on without the absent hosts."""
