@@ -122,10 +122,55 @@ def test_replacement_that_came_too_late_joins_the_resumed_job(start_host, resume
     leader = resume_host(tmp_path / "host-0")
     wait_for_stage(leader, "Waiting for 3 hosts")
     launchers.append(start_host(1, {}))  # has a summary, and joins nevertheless
-    summary = leader.wait(exit_status=4)  # The lost host's history has lost its tail.
+    wait_until(lambda: leader.process.poll() is not None)
+    # Host 0 may or may not have fetched every event of the lost host before the SIGKILL.
+    summary = leader.wait(exit_status=4 if leader.process.returncode else 0)
+    assert summary["verdict"] == ("incomplete" if leader.process.returncode else "passed")
     assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
     assert summary["restored_tile_count"] > 0
     wait_for_exits(launchers, 0, 0)
+    lost_path = min(leader.directory.glob("history/host-2-*.jsonl"))
+    lost_path.write_bytes(lost_path.read_bytes().splitlines(keepends=True)[0])
+    run_command("check", leader.directory, exit_status=4)
+
+
+@pytest.mark.parametrize("late_horizon_s", [401, 600], ids=["same_limits", "other_limits"])
+def test_late_host_zero_reopens_only_a_job_that_finished_under_other_limits(
+    start_host, resume_host, tmp_path, late_horizon_s
+):
+    settings = FAILOVER | {"training.aggregator": "ground", "training.horizon_s": 400}
+    settings |= {"training.target_accuracy": 0.999, "training.stop_on_plateau": "false"}
+    launchers = start_hosts(start_host, settings, is_gated=True)
+    launchers[0].advance_to_epoch(1)
+    stop_launchers(launchers, signal.SIGINT)
+    directories = [launcher.directory for launcher in launchers]
+    others = [resume_host(path, "--set=training.horizon_s=401") for path in directories[1:]]
+    wait_for_exits(others, 0, 0)
+    is_reopened, option = late_horizon_s != 401, f"--set=training.horizon_s={late_horizon_s}"
+    resumed = [resume_host(path, option) for path in directories[: 3 if is_reopened else 1]]
+    wait_for_exits(resumed, *(3, 0, 0)[: len(resumed)])
+    summary = json.loads((directories[0] / "summary.json").read_text())
+    assert summary["outcome"] == "horizon"
+    assert f"training.horizon_s = {late_horizon_s}" in summary["reason"]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL], ids=["int", "kill"])
+def test_host_that_restarts_after_the_end_leaves_its_history(start_host, signal_number):
+    launchers = start_hosts(start_host, FAILOVER, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    launchers[0].stop(signal.SIGKILL)
+    for launcher in launchers[1:]:
+        launcher.release()
+    history = launchers[2].directory / "history"
+    wait_until((history / "host-2.inventory.json").exists)
+    launchers[2].stop(signal_number)
+    if signal_number == signal.SIGKILL:  # as if the host had stopped during the verification
+        (history / "host-2.inventory.json").unlink()
+    wait_for_exits([launchers[1], start_host(2, FAILOVER)], 0, 0)
+    summary = start_host(0, FAILOVER).wait()
+    assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})
+    for path in history.iterdir():
+        assert (launchers[0].directory / "history" / path.name).read_bytes() == path.read_bytes()
 
 
 def test_other_hosts_wait_until_host_zero_has_reopened_the_job(start_host, resume_host):

@@ -59,6 +59,7 @@ from orbital_rebalancer.records.history import Elected, Rewound
 from orbital_rebalancer.records.log import (
     Finish,
     Plan,
+    get_stopping_limits,
 )
 
 
@@ -145,7 +146,10 @@ class Leader:
     def _append_finish(self, stop: Stop) -> Effects[None]:
         status, reason = stop
         yield from self.server.complete_storage()
-        finish = Finish(previous_hash=self._log.head_hash, status=status, reason=reason)
+        limits = get_stopping_limits(self._config.scenario.training)
+        finish = Finish(
+            previous_hash=self._log.head_hash, status=status, reason=reason, limits=limits
+        )
         yield from self._log.append_record(finish)
 
     def _prepare_epoch(self) -> SpeculativePlan:

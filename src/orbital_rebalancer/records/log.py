@@ -274,6 +274,18 @@ class Delivery(msgspec.Struct, frozen=True, kw_only=True, tag="delivery"):
 FinishStatus = Literal["reached", "horizon", "infeasible", "plateau", "diverged", "stopped"]
 
 
+class StoppingLimits(msgspec.Struct, frozen=True):
+    """The keys of [training] that `resume --set` may change."""
+
+    horizon_s: float
+    stop_on_plateau: bool
+    energy_budget_wh: float | None
+
+
+def get_stopping_limits(training: TrainingSettings) -> StoppingLimits:
+    return StoppingLimits(training.horizon_s, training.stop_on_plateau, training.energy_budget_wh)
+
+
 class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
     """The end of the job."""
 
@@ -281,6 +293,8 @@ class Finish(msgspec.Struct, frozen=True, kw_only=True, tag="finish"):
     previous_hash: bytes
     status: FinishStatus
     reason: str
+    limits: StoppingLimits | None = None
+    """The leader's. None before format 4, and if no leader wrote the entry."""
 
 
 class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"):

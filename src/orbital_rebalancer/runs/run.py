@@ -55,8 +55,15 @@ from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
-from orbital_rebalancer.runtime.cluster import bind_host, query_log_state, run_host, wait_for_result
+from orbital_rebalancer.runtime.cluster import (
+    bind_host,
+    hand_over_history,
+    query_log_state,
+    run_host,
+    wait_for_result,
+)
 from orbital_rebalancer.runtime.control import Progress
+from orbital_rebalancer.runtime.history_writer import truncate_at_holes
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
 from orbital_rebalancer.scenario.imports import is_import_path
@@ -155,8 +162,9 @@ def launch_host(
 
         verify_log()
         if options.host_index > 0 and mode != "finish":
-            has_new_limits = has_started and _has_new_limits(job, directory)
+            has_new_limits = has_started and _has_new_limits(job, log)
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits):
+                _hand_over_after_restart(job, log)
                 return _publish_host_summary(directory, options.host_index)
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         provisioning_wall_s = 0.0
@@ -190,16 +198,26 @@ def _has_been_reopened(
     return False  # etcd may have been stopped after the job
 
 
-def _has_new_limits(job: Job, directory: RunDirectory) -> bool:
-    settings, accepted = describe_settings(job.scenario), read_accepted_settings(directory)
-    return any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+def _has_new_limits(job: Job, log: StoppedLog) -> bool:
+    settings, accepted = describe_settings(job.scenario), read_accepted_settings(log.directory)
+    is_changed = any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+    return is_changed and not log.has_finished_under_limits()
+
+
+def _hand_over_after_restart(job: Job, log: StoppedLog) -> None:
+    """Leave the history and inventory for host 0, if this host was stopped before it could."""
+    directory = log.directory
+    if not directory.summary.exists() and directory.history.exists() and not log.is_empty():
+        truncate_at_holes(directory.history)
+        _write_host_inventory(job, log)
+        hand_over_history(job.scenario, log.deployment, directory)
 
 
 def _prepare_continuation(
     job: Job, log: StoppedLog, mode: LaunchMode, computed_job_id: str
 ) -> bool:
     """Validate new stopping settings, and return whether the log must be reopened."""
-    directory, has_new_limits = log.directory, _has_new_limits(job, log.directory)
+    directory, has_new_limits = log.directory, _has_new_limits(job, log)
     if has_new_limits:
         host_index, accepted = log.deployment.host_index, read_accepted_settings(directory)
         log.inspect_payloads(partial(require_feasible_limits, job, directory, host_index, accepted))
@@ -280,16 +298,20 @@ def _verify_stores(job: Job, directory: RunDirectory, host_index: int, satellite
     write_inventory(directory, host_index, satellites, job.initial_counts, byte_count)
 
 
+@enter_stage("Verifying the stored tiles")
+def _write_host_inventory(job: Job, log: StoppedLog) -> None:
+    settings, host_index = job.scenario.cluster, log.deployment.host_index
+    verify_stores = partial(_verify_stores, job, log.directory, host_index, log.satellites)
+    timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
+    wait_for_result(Task("the store verification", verify_stores, *timeouts_s))
+
+
 def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
     directory = log.directory
     if log.deployment.hosts:  # another job may have taken the log's name meanwhile
         log.verify_log(job.job_id)
     log.copy_from_etcd()
-    with enter_stage("Verifying the stored tiles"):
-        settings = job.scenario.cluster
-        verify_stores = partial(_verify_stores, job, directory, 0, log.satellites)
-        timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
-        wait_for_result(Task("the store verification", verify_stores, *timeouts_s))
+    _write_host_inventory(job, log)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.
     for parent in (directory.models, directory.history, directory.root):

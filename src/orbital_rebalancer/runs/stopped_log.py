@@ -28,6 +28,8 @@ from orbital_rebalancer.records.log import (
     Finish,
     FinishStatus,
     LogRecord,
+    decode_log_record,
+    get_stopping_limits,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
@@ -98,6 +100,17 @@ class StoppedLog:
 
     def read_state(self, timeout_s: float | None = None) -> LogState:
         return query_log_state(self.scenario, self.deployment, self.directory.commit_log, timeout_s)
+
+    def has_finished_under_limits(self) -> bool:
+        """Return whether the other hosts have finished the job under the limits of scenario."""
+
+        def compare_limits(log: CommitLog) -> bool:
+            entries = log.read_entries(max(log.get_length() - 1, 0))
+            records = (decode_log_record(entry.payload) for entry in entries)
+            return any(isinstance(item, Finish) and item.limits == limits for item in records)
+
+        limits = get_stopping_limits(self.scenario.training)
+        return len(self.deployment.hosts) > 1 and self._use_log(compare_limits)
 
     def fork_log(self, run_name: str) -> "StoppedLog":
         """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""

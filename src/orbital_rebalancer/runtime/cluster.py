@@ -190,17 +190,19 @@ def _clear_previous_job(host: Host) -> None:
     call_in_child(clear_logs, scenario.cluster.failure_timeout_s)
 
 
-def _hand_over_history(host: Host) -> None:
+def hand_over_history(scenario: Scenario, deployment: Deployment, directory: RunDirectory) -> None:
+    """Leave this host's history in etcd, or print how to copy it."""
+
     def write_handover() -> bytes:
-        write_history_handover(host.deployment, host.job.scenario, host.directory)
+        write_history_handover(deployment, scenario, directory)
         return b""
 
     try:
         with enter_stage("Leaving the history in etcd for host 0"):
-            call_in_child(write_handover, host.job.scenario.cluster.failure_timeout_s)
+            call_in_child(write_handover, scenario.cluster.failure_timeout_s)
     except InfeasibleError as error:
         print(
-            f"Copy the files in {host.directory.history} to host 0 before it returns: {error}",
+            f"Copy the files in {directory.history} to host 0 before it returns: {error}",
             file=sys.stderr,
         )
 
@@ -292,5 +294,5 @@ def run_host(
         shutil.rmtree(host.shared_array_directory, ignore_errors=True)
     raise_for_stop(stop)
     if topology.host_index > 0 and not is_history_fetched:
-        _hand_over_history(host)
+        hand_over_history(job.scenario, deployment, directory)
     return provisioning_wall_s

@@ -11,7 +11,11 @@ from orbital_rebalancer.runtime.history_sync import MAX_CHUNK_BYTES, get_file_si
 from orbital_rebalancer.runtime.tensor_replication import MAX_HANDOVER_BYTES, open_handover_log
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import LogUnwritableError
+from orbital_rebalancer.storage.commit_log import (
+    FencedError,
+    LogUnavailableError,
+    LogUnwritableError,
+)
 
 
 class _HistoryChunk(msgspec.Struct, array_like=True):
@@ -55,6 +59,8 @@ def write_history_handover(
         except LogUnwritableError:
             log.delete_log()  # also ends a quota alarm
             raise
+        except FencedError as error:
+            raise LogUnavailableError(f"host 0 collected {name} during its upload") from error
         if not commit_log.get_length():
             log.delete_log()
 
