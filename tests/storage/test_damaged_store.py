@@ -314,3 +314,62 @@ def test_segment_that_reads_back_other_bytes_is_not_confirmed(disk, tmp_path):
     invert_byte(find_received_segment(tmp_path), 0)
     store.sync_tiles()
     assert store.held == INITIAL_RANGES
+
+
+@pytest.mark.parametrize("byte_count", [0, 100, 3 * RECORD_BYTE_COUNT, 3 * RECORD_BYTE_COUNT + 100])
+@pytest.mark.parametrize("kept", [INITIAL_RANGES, [(0, 400)]], ids=["archive", "no archive"])
+def test_segment_stays_while_it_is_copied_back(disk, tmp_path, byte_count, kept):
+    receive_tiles(disk)
+    path = find_received_segment(tmp_path)
+    data = path.read_bytes()
+    (tmp_path / JOURNAL_NAME).unlink()
+    with path.open("wb", 0) as file:
+        file.write(data[:byte_count])
+        store = open_store(disk)
+        store.reconcile_ownership(kept, 2, OWNED)
+        file.write(data[byte_count:])
+    begin_epoch(store, 4)
+    assert_holds(store, OWNED)
+    assert not path.exists()
+    assert_holds(open_store(disk), OWNED)
+
+
+def test_segment_without_space_for_a_copy_is_indexed_in_place(disk, tmp_path, monkeypatch):
+    receive_tiles(disk)
+    path, append = find_received_segment(tmp_path), disk.append
+    (tmp_path / JOURNAL_NAME).unlink()
+
+    def append_journal_only(name, data):
+        if name.endswith(".tiles"):
+            append(name, data[:100])
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        append(name, data)
+
+    monkeypatch.setattr(disk, "append", append_journal_only)
+    store = open_store(disk)
+    begin_epoch(store, 3)
+    assert_holds(store, OWNED)
+    assert find_received_segment(tmp_path) == path
+    assert_holds(open_store(disk), OWNED)
+    assert list_verified(tmp_path) == OWNED
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_segment_whose_sync_has_failed_is_durable_once_it_is_indexed_in_place(seed):
+    faults = []
+
+    def draw_fault(kind):
+        return kind in faults and faults.remove(kind) is None
+
+    disk = MemoryDisk(Random(seed), draw_fault=draw_fault)
+    disk.replace_files({"segment-0.tiles": RECORDS[:300].tobytes()})
+    store = open_store(disk)
+    begin_epoch(store, 1)
+    stage_ranges(store, 1, RECEIVED_RANGES)
+    faults.append("sync_error")
+    store.sync_tiles()
+    faults.append("short_write")
+    store.reconcile_ownership(OWNED, 1)
+    assert_holds(store, OWNED)
+    disk.lose_power()
+    assert_holds(open_store(disk), OWNED)

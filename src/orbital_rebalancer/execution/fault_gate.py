@@ -6,7 +6,7 @@ The decision depends on an effect's mission time alone, never on the order of ex
 import math
 from collections.abc import Iterable
 
-from orbital_rebalancer.protocol.effects import Effect, Send
+from orbital_rebalancer.protocol.effects import Effect, Send, StageTiles
 from orbital_rebalancer.scenario.faults import PROCESS_FAULT_KINDS, Fault
 
 
@@ -43,11 +43,14 @@ class FaultGate:
         return self._stop_s < math.inf
 
     def admit_effect(self, effect: Effect) -> bool:
-        """Whether effect completes before the node stops and before its link is cut."""
+        """Whether effect completes before the node stops, its link is cut or its disk is full."""
         time_s = _get_time_s(effect)
         if isinstance(effect, Send) and self.is_link_cut(
             effect.message.source, effect.target, time_s
         ):
+            return False
+        # A failed append would also discard the chunks that happen to have arrived before it.
+        if isinstance(effect, StageTiles) and self.is_disk_full(effect):
             return False
         return time_s < self._stop_s
 

@@ -47,6 +47,8 @@ class Job:
     trainer: Trainer
     planner: EpochPlanner
     faults: list[Fault]
+    stale_releases: Ranges = field(default_factory=list)
+    """See SatelliteConfig."""
     _energy_models: dict[int, EnergyModel] = field(default_factory=dict, init=False)
 
     @cached_property
@@ -112,6 +114,7 @@ class Job:
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,
             has_archive=self.scenario.ground.archive,
+            stale_releases=self.stale_releases,
             is_link_open=is_link_open,
         )
 

@@ -205,7 +205,7 @@ class SatelliteExecutor:
                     environment.write_gauge(Gauge(*values))
                 return is_saved
             case effects.ReconcileStore():
-                store.reconcile_ownership(effect.owned, effect.base_epoch)
+                store.reconcile_ownership(effect.owned, effect.base_epoch, effect.expected)
             case effects.StageTiles():
                 return store.stage_tiles(
                     effect.epoch, effect.first_id, effect.records, effect.max_tile_count

@@ -92,6 +92,8 @@ class ReconcileStore(Effect, frozen=True):
 
     owned: Ranges
     base_epoch: int
+    expected: Ranges | None = None
+    """The tiles that the plan lists for this store, including missing ones. None means owned."""
 
 
 class GetHeldRanges(Effect, frozen=True):

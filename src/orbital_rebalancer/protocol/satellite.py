@@ -99,6 +99,8 @@ class SatelliteConfig:
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of training.round.compute_update."""
     has_archive: bool = True
+    stale_releases: Ranges = field(default_factory=list)
+    """The tiles that their owners may have lost while the job was stopped."""
     share_array: Callable[[str, list[ByteArray]], ByteArray] = lambda _, parts: np.hstack(parts)
     """Concatenates parts. Equal results of the same name may share their memory on a host."""
 
@@ -160,6 +162,8 @@ class SatelliteMachine:
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
+        self._stale_releases = config.stale_releases
+        """Reported as unlisted copies instead of deleted, until a plan has retained them again."""
         self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
 
@@ -432,10 +436,16 @@ class SatelliteMachine:
         unsettled = [receipt[2:] for receipt in buffer.received]
         base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
         retained = select_ranges(part.owned, RETAINED)
+        reclaimable = select_ranges(part.owned, RECLAIMABLE)
+        if self._stale_releases:
+            self._stale_releases = subtract_ranges(
+                self._stale_releases, merge_ranges(owned + retained)
+            )
         if base_epoch >= account.delivered_epoch:
             unreleased = self._list_unreleased(part.owned)
             kept = chain(owned, unsettled, retained, unreleased, *account.pins.values())
-            yield ReconcileStore(merge_ranges(kept), base_epoch)
+            expected = merge_ranges(owned + retained + reclaimable)
+            yield ReconcileStore(merge_ranges(kept), base_epoch, expected)
         yield from self._verify_tiles(select_ranges(part.owned, UNVERIFIED), plan.time_s)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
@@ -459,14 +469,15 @@ class SatelliteMachine:
             model_relay=model_relay,
             sum_relay=SumRelay(tag, plan.header.round, reduce_hop, child_hops),
             shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
-            reclaimable=select_ranges(part.owned, RECLAIMABLE),
+            reclaimable=reclaimable,
             retained=retained,
         )
 
     def _list_unreleased(self, rows: RecordArray) -> Ranges:
         """Without an archive, any copy may be the last one, so only a RELEASED row deletes it."""
         tiles = [] if self._config.has_archive else [(0, self._config.class_offsets[-1])]
-        return subtract_ranges(tiles, select_ranges(rows, RELEASED))
+        released = subtract_ranges(select_ranges(rows, RELEASED), self._stale_releases)
+        return subtract_ranges(tiles, released)
 
     def _verify_tiles(self, ranges: Ranges, time_s: float) -> Effects[None]:
         """Read the tiles in ranges again, since the next report releases their other copies."""

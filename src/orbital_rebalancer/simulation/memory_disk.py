@@ -105,6 +105,11 @@ class MemoryDisk:
         file.unwritten = [range(extent.start, min(extent.stop, size)) for extent in file.unwritten]
         self._on_operation()
 
+    def rewrite_file(self, name: str) -> None:
+        self._on_operation()
+        self._require_readable(name, 0, self.get_size(name))
+        self._get_file(name).unwritten = []
+
     def remove(self, name: str) -> None:
         self._on_operation()
         self._on_removal(name)

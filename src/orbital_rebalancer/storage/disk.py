@@ -40,6 +40,9 @@ class Disk(Protocol):
     def truncate(self, name: str, size: int) -> None:
         """Shorten a file."""
 
+    def rewrite_file(self, name: str) -> None:
+        """Write a file's bytes again in place. No later sync covers those of a failed one."""
+
     def remove(self, name: str) -> None:
         """Delete a file."""
 
@@ -57,6 +60,7 @@ class DirectoryDisk:
     """The Disk of a real directory. report_error receives each error of the file system."""
 
     MAX_OPEN_FILE_COUNT = 64
+    REWRITE_BLOCK_BYTES = 2**18
 
     def __init__(
         self,
@@ -172,6 +176,13 @@ class DirectoryDisk:
         with self._report_errors(name):
             os.ftruncate(self._open_for_append(name), size)
         self._files[name] = (self._files[name][0], size)
+
+    def rewrite_file(self, name: str) -> None:
+        self._require_unchanged(name)
+        with self._report_errors(name):
+            descriptor, position = self._open_descriptor(name, os.O_RDWR), 0
+            while data := os.pread(descriptor, self.REWRITE_BLOCK_BYTES, position):
+                position += os.pwrite(descriptor, data, position)
 
     def remove(self, name: str) -> None:
         self._close_file(name)

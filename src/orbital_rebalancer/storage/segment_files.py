@@ -89,6 +89,9 @@ class SegmentFiles:
             if first < stop:
                 self.append_records(target, records[positions[first:stop] - rows.start])
 
+    def rewrite_segment(self, segment: int) -> None:
+        self._disk.rewrite_file(get_segment_name(segment))
+
     def sync_segment(self, segment: int, expected: Ranges) -> bool:
         """Make segment durable, and return whether it reads back as expected, in that order."""
         self._disk.sync_file(get_segment_name(segment))

@@ -1,6 +1,7 @@
 """A satellite's durable state: tile segments, their index, and the account."""
 
 import contextlib
+import errno
 import math
 from collections.abc import Callable
 
@@ -213,13 +214,17 @@ class TileStore:
                 return is_synced
         return False
 
-    def reconcile_ownership(self, owned: Ranges, base_epoch: int) -> None:
+    def reconcile_ownership(
+        self, owned: Ranges, base_epoch: int, expected: Ranges | None = None
+    ) -> None:
         """Release the copies that are outside owned and arrived in an epoch <= base_epoch.
 
         Then read the tiles again that are set aside, and the segments that the index lacks.
+        expected holds the tiles that the store should have, by default owned.
         """
         if not self._is_open:
             return
+        expected = owned if expected is None else expected
         # A repetition of the open epoch must not find what its first execution has staged.
         open_epoch = max(base_epoch + 1, self.account.epoch if self.account else 0)
         if self._staged is not None and self._staged.epoch < open_epoch:
@@ -232,7 +237,7 @@ class TileStore:
                 for segment in self._files.list_segments():
                     is_closed = segment // SEGMENTS_PER_EPOCH < open_epoch
                     if is_closed and self._is_open and segment not in self._index.segments:
-                        self._reindex_segment(segment, owned, base_epoch, open_epoch)
+                        self._reindex_segment(segment, owned, expected, base_epoch, open_epoch)
 
     def _release_tiles(self, owned: Ranges, base_epoch: int) -> None:
         """The record needs no sync: if it is lost, the same rule releases the tiles again."""
@@ -265,12 +270,14 @@ class TileStore:
             self.held = merge_ranges(self.held + found)
             self._record_recovery(has_bad_tiles=True)
 
-    def _reindex_segment(self, segment: int, owned: Ranges, base_epoch: int, epoch: int) -> None:
+    def _reindex_segment(
+        self, segment: int, owned: Ranges, expected: Ranges, base_epoch: int, epoch: int
+    ) -> None:
         """Index the unreleased tiles of a segment whose record is lost or was never written.
 
         They are copied to a segment of epoch, since a sync of this one may have failed.
         """
-        tile_ids = self._files.identify_tiles(segment).tile_ids
+        tile_ids, byte_count = self._files.identify_tiles(segment)
         unique_ids, positions = np.unique(tile_ids, return_index=True)
         found = list_id_runs(unique_ids[unique_ids >= 0])
         arrival_epoch = segment // SEGMENTS_PER_EPOCH
@@ -285,11 +292,16 @@ class TileStore:
         needed = subtract_ranges(kept, intersect_ranges(newer, self.held))
         if needed:
             positions = np.sort(positions[contains_tiles(needed, unique_ids)])
-            self._copy_tiles(segment, positions, list_id_runs(tile_ids[positions]), epoch)
+            ranges = list_id_runs(tile_ids[positions])
+            if not self._copy_tiles(segment, positions, ranges, epoch):
+                self._index_in_place(segment, tile_ids, kept, epoch)
+                return
             self._record_recovery(has_bad_tiles=False)
             self._remove_released_segments()
-        # A record that cannot be identified now may be any tile that the store lacks.
-        if (tile_ids >= 0).all() or (is_settled and not subtract_ranges(owned, self.held)):
+        # A record that is corrupt, or that another program has yet to write, may be any tile.
+        is_whole = 0 < byte_count == self._record_byte_count * np.count_nonzero(tile_ids >= 0)
+        is_surplus = is_whole or (is_settled and not subtract_ranges(owned, self.held))
+        if is_surplus and not subtract_ranges(expected, self.held):
             if self.verify_disk():
                 if surplus := subtract_ranges(found, self.held):
                     self._record_event(Deleted(self._satellite, base_epoch, [], surplus))
@@ -300,16 +312,31 @@ class TileStore:
             self._index.salvaged[segment] = record.tiles
             self._append_records(record, must_sync=False)
 
-    def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> None:
-        """Store the tiles in ranges, which are at positions of source, or raise OSError."""
+    def _index_in_place(self, segment: int, tile_ids: IntArray, kept: Ranges, epoch: int) -> None:
+        """Index a segment that has no space for a copy, if each record is another tile of kept."""
+        if len(tile_ids) == count_tiles(kept):
+            self._files.rewrite_segment(segment)
+            if not self._sync_segment(SegmentAdded(segment, epoch, list_id_runs(tile_ids)), None):
+                raise OSError(f"cannot sync {get_segment_name(segment)}")
+            self._record_recovery(has_bad_tiles=False)
+            self._remove_released_segments()
+
+    def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> bool:
+        """Store the tiles in ranges, which are at positions of source.
+
+        Return False if the disk has no space for them. Any other failure raises OSError.
+        """
         record = SegmentAdded(self._files.allocate_segment(epoch), epoch, ranges)
         try:
             self._files.copy_records(source, record.segment, positions)
-        except OSError:
+        except OSError as error:
             self._abort_segment(record.segment)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                return False
             raise
         if not self._sync_segment(record, None):
             raise OSError(f"cannot sync {get_segment_name(record.segment)}")
+        return True
 
     def _abort_segment(self, segment: int) -> None:
         """Free the space of a segment that was never synced, after an append to it has failed."""
