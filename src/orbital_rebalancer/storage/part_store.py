@@ -53,14 +53,18 @@ def _find_last_manifest(data: bytes) -> tuple[bytes | None, bool]:
 class PartStore:
     """Everything in it can be sent or computed again, so damaged contents count as empty.
 
-    record_damage receives the name of each file that is corrupt or absent.
+    record_damage receives the name of each file that is corrupt or absent. verify_disk is
+    TileStore.verify_disk, which opens a replaced directory again.
     """
 
     def __init__(
-        self, disk: Disk, record_damage: Callable[[str], None] = lambda name: None
+        self,
+        disk: Disk,
+        record_damage: Callable[[str], None] = lambda name: None,
+        verify_disk: Callable[[], bool] = lambda: True,
     ) -> None:
         self._disk = disk
-        self._record_damage = record_damage
+        self._record_damage, self._verify_disk = record_damage, verify_disk
         self._files: dict[str, tuple[bytes, str]] = {}
         """By part, the bytes and the name of each synced file."""
         self._manifest_file: tuple[str, int] | None = None
@@ -89,6 +93,9 @@ class PartStore:
 
     def save_parts(self, parts: dict[str, bytes]) -> bool:
         """Return whether parts are durable. The earlier ones are deleted only after that."""
+        return self._write_parts(parts) or (not self._verify_disk() and self._write_parts(parts))
+
+    def _write_parts(self, parts: dict[str, bytes]) -> bool:
         try:
             existing = [name for name in self._disk.list_files() if name.startswith(PART_PREFIX)]
             files = self._write_large_parts(parts, existing)

@@ -171,10 +171,17 @@ class Replication(Bundle, frozen=True, kw_only=True):
 
 
 class HandoverFailure(Bundle, frozen=True, kw_only=True):
-    """To a former leader: a parcel of the handover in bundle is dropped, so nobody can open it."""
+    """To the origin of a handover or Grant: a parcel of bundle is dropped. Nobody can open it."""
 
     bundle: str
 
 
-AnyBundle = Notice | Grant | Heartbeat | Report | Replication | HandoverFailure
+class TotalRequest(Bundle, frozen=True, kw_only=True):
+    """From the ground to the last known leader of an ended lease: send Heartbeat.total_wh."""
+
+    reply_wh: float
+    """What the ground has charged for the reply, so that the total itself never changes."""
+
+
+AnyBundle = Notice | Grant | Heartbeat | Report | Replication | HandoverFailure | TotalRequest
 BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)

@@ -18,6 +18,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     HandoverFailure,
     Heartbeat,
     Replication,
+    TotalRequest,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
     Acknowledge,
@@ -276,6 +277,9 @@ class Courier:
                 return []
         if parcel.former_leader is not None:
             return (yield from self._report_failed_handover(parcel, parcel.former_leader))
+        is_grant_fragment = parcel.kind == "Grant" and parcel.count > 1
+        if self.has_budget and is_grant_fragment and self.node != self._ground:
+            return (yield from self._report_failed_handover(parcel, self._ground))
         if may_open:
             yield self._record_reception(parcel, [data])
         return [data] if may_open else []
@@ -349,7 +353,9 @@ def _get_head_hash(bundle: AnyBundle) -> bytes:
         if bundle.replica is not None:
             return bundle.replica.head_hash
         return bundle.entries[-1][0] if bundle.entries else bundle.parent_hash
-    return b"" if isinstance(bundle, Heartbeat | HandoverFailure) else bundle.head_hash
+    if isinstance(bundle, Heartbeat | HandoverFailure | TotalRequest):
+        return b""
+    return bundle.head_hash
 
 
 def _encode_fields(bundle: Bundle) -> bytes:

@@ -14,9 +14,11 @@ from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.orbit.budget_ledger import BudgetLedger, LeaseAccount
 from orbital_rebalancer.protocol.orbit.bundles import (
     Grant,
+    HandoverFailure,
     Heartbeat,
     Notice,
     Report,
+    TotalRequest,
     compute_expiry_s,
     compute_heartbeat_interval_s,
     slice_entries,
@@ -43,6 +45,8 @@ MAX_WAITING_COUNT = 16
 SILENCE_REASON = "no heartbeat arrived, and a probe was not answered"
 RETURN_REASON = "the leader gave it back"
 KEEPER_ATTEMPT_COUNT = 2
+REPLY_ENERGY_RATIO = 2
+"""TotalRequest.reply_wh over the energy of the reply's predicted route."""
 
 
 class LeaseState(msgspec.Struct):
@@ -73,6 +77,8 @@ class LeaseState(msgspec.Struct):
     """See BudgetLedger. None before the first Grant with a limit."""
     doubtful_relays: tuple[int, ...] = ()
     """The next Grant avoids them: those of unanswered Grants, and a leader that had suspects."""
+    former_leaders: dict[int, tuple[int, float]] = {}
+    """By ended lease in accounts, its last known leader and the time of the next TotalRequest."""
 
 
 _STATE_DECODER = build_decoder(LeaseState)
@@ -166,7 +172,9 @@ class LeaseManager:
         if isinstance(call, Transmit) and parcel is not None:
             yield from courier.transmit_parcel(parcel, call)
         elif isinstance(call, Acknowledge) and parcel is not None:
-            if call.is_accepted and parcel.key in state.probes:
+            # Under a budget, a probe that may have arrived is not sent again.
+            may_have_arrived = courier.has_budget and call.is_sent and call.may_have_arrived
+            if (call.is_accepted or may_have_arrived) and parcel.key in state.probes:
                 state.is_probed, state.due_s = True, time_s + state.probes[parcel.key]
             yield from courier.acknowledge_parcel(parcel, call)
             self._cancel_dropped_grant(parcel, call)
@@ -187,6 +195,9 @@ class LeaseManager:
 
     def _open_bundle(self, name: str, fragments: list[bytes], keepers: tuple[int, ...]) -> None:
         state, bundle = self._state, join_fragments(fragments)
+        if isinstance(bundle, HandoverFailure):
+            self._ledger.cancel_lease(bundle.lease)
+            return
         assert isinstance(bundle, Heartbeat | Report), "the ground receives no other bundles"
         is_current = self.is_leased and bundle.lease == self._log.committed.lease
         if isinstance(bundle, Heartbeat):
@@ -198,6 +209,9 @@ class LeaseManager:
         if bundle.leader is None:
             state.due_s = self._courier.time_s if is_current and state.is_stopping else state.due_s
             return
+        if not is_current and bundle.lease in self._ledger.list_unsettled():
+            _, request_s = state.former_leaders.get(bundle.lease, (0, 0.0))
+            state.former_leaders[bundle.lease] = bundle.leader, request_s
         needs_notice = isinstance(bundle, Heartbeat)
         if is_current and not (state.is_stopping or state.is_returned):
             state.doubtful_relays = ()
@@ -329,7 +343,34 @@ class LeaseManager:
         for leader in state.unanswered:
             yield from self._send_notice(leader, needs_reply=False)
         state.unanswered = []
+        yield from self._request_totals()
         return (yield from self._save_state())
+
+    def _request_totals(self) -> Effects[None]:
+        """Ask for the total of each ended lease that has a reservation, until it has arrived."""
+        state, courier, unsettled = self._state, self._courier, self._ledger.list_unsettled()
+        state.former_leaders = {
+            lease: item for lease, item in state.former_leaders.items() if lease in unsettled
+        }
+        for lease, (leader, request_s) in sorted(state.former_leaders.items()):
+            if courier.time_s >= request_s and not state.is_stopping:
+                reply_s = yield from self._send_total_request(lease, leader)
+                request_s = reply_s + compute_heartbeat_interval_s(courier.time_s)
+                state.former_leaders[lease] = leader, request_s
+
+    def _send_total_request(self, lease: int, leader: int) -> Effects[float]:
+        """Return the planned arrival of the reply, or the present time if nothing is sent."""
+        courier, request = self._courier, TotalRequest(lease=lease, reply_wh=0.0)
+        routing = yield from courier.route_bundle(leader, request, self._log.committed)
+        if not routing.routes:
+            return courier.time_s
+        reply_request = RouteRequest(leader, self._ground, routing.arrival_s, courier.count_bits(0))
+        reply_routing = yield from courier.route_request(reply_request)
+        reply_wh = REPLY_ENERGY_RATIO * reply_routing.energy_wh
+        if not (reply_routing.routes and self._ledger.debit_bundle(routing.energy_wh + reply_wh)):
+            return courier.time_s
+        courier.post_bundle(leader, replace(request, reply_wh=reply_wh), routing)
+        return reply_routing.arrival_s
 
     def _end_lease(self) -> Effects[None]:
         state, reason = self._state, SILENCE_REASON
@@ -446,6 +487,7 @@ class LeaseManager:
         )
         self._state = state = LeaseState(previous.mailbox, committed.lease, committed.lease_holder)
         state.accounts, state.keepers = previous.accounts, list(previous.keepers)
+        state.former_leaders = {previous.number: (previous.leader, 0.0)} | previous.former_leaders
         if keeper:
             state.keepers.remove(keeper)
         routing = yield from self._route_grant(grant, set(previous.doubtful_relays))

@@ -145,6 +145,7 @@ class OrbitLeader:
             return False
         epoch, first_s, last_s = tenure.outranked or (0, 0.0, 0.0)
         if epoch == replica.notice.epoch and last_s >= first_s + CONCESSION_DELAY_S:
+            self._charge_lost_plans(plan)
             yield from self._outbox.dismiss_standbys(replica.state.epoch)
             yield from self._outbox.withdraw_reports()
             return False

@@ -10,14 +10,17 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.effects import Effects, Record
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
+from orbital_rebalancer.protocol.orbit.allowance import Allowance
 from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
     Grant,
     HandoverFailure,
+    Heartbeat,
     Notice,
     Replica,
     Replication,
     Report,
+    TotalRequest,
     compute_expiry_s,
 )
 from orbital_rebalancer.protocol.orbit.calls import (
@@ -51,6 +54,7 @@ from orbital_rebalancer.records.tensor_files import (
 MAX_WAITING_COUNT = 8
 """Replications that a standby keeps while an earlier one is still on its way."""
 KEPT_CHECKPOINT_COUNT = 4
+KEPT_TOTAL_COUNT = 16
 
 
 class RoleState(msgspec.Struct):
@@ -69,6 +73,8 @@ class RoleState(msgspec.Struct):
     """The last reports that it relayed. A new lease can start from one of them."""
     committed_checkpoint: str = ""
     """The one of them that the ground has last named. It is kept besides the newest."""
+    totals_wh: dict[int, float] = {}
+    """Under a budget, the Heartbeat.total_wh of the last leases that ended on this satellite."""
 
 
 _ROLE_DECODER = build_decoder(RoleState)
@@ -221,6 +227,38 @@ class OrbitRole:
     def _drop_replica(self) -> None:
         self._replica, self._state.tenure, self._server.state = None, None, {}
 
+    def _keep_total(self, lease: int, total_wh: float) -> None:
+        """Keep total_wh for a TotalRequest. lease must spend nothing after this call."""
+        if self._courier.has_budget:
+            totals_wh = self._state.totals_wh | {lease: total_wh}
+            self._state.totals_wh = dict(sorted(totals_wh.items())[-KEPT_TOTAL_COUNT:])
+
+    def _end_tenure(self, has_charged_plans: bool = False) -> None:
+        """Drop the replica. If this satellite leads, keep the total of its lease.
+
+        The total is unknown while a Wake is due, which may have been interrupted during a plan.
+        has_charged_plans means that this Wake has just run.
+        """
+        replica, tenure = self._replica, self._state.tenure
+        if replica and tenure and (has_charged_plans or tenure.due_s > self._courier.time_s):
+            allowance = Allowance(self._config, self._courier, replica, tenure)
+            self._keep_total(replica.notice.lease, allowance.spent_wh)
+        self._drop_replica()
+
+    def _answer_total_request(self, request: TotalRequest) -> Effects[None]:
+        courier, replica, tenure = self._courier, self._replica, self._state.tenure
+        is_leading = replica is not None and replica.notice.lease == request.lease
+        if is_leading and tenure is not None and tenure.due_s > courier.time_s:
+            self._end_tenure()
+        if (total_wh := self._state.totals_wh.get(request.lease)) is not None:
+            reply = Heartbeat(
+                lease=request.lease, leader=None, next_arrival_s=0.0, total_wh=total_wh
+            )
+            ground = len(self._config.genesis.levels_wh)
+            routing = yield from courier.route_bundle(ground, reply)
+            if routing.energy_wh <= request.reply_wh:
+                courier.post_bundle(ground, reply, routing)
+
     def _build_leader(self, replica: Replica, tenure: Tenure) -> OrbitLeader:
         components = self._config, self._member, self._courier, self._server
         return OrbitLeader(*components, replica, tenure, self._parts.get("sum", b""))
@@ -233,7 +271,10 @@ class OrbitRole:
             leader = self._build_leader(replica, state.tenure)
             parcel_count = len(state.mailbox.outbox)
             if not (yield from leader.lead_epoch(call, term, slot)):
-                self._drop_replica()
+                if leader.handover:
+                    self._drop_replica()
+                else:
+                    self._end_tenure(has_charged_plans=True)
             self._parts["sum"], state.handover = leader.last_sum, leader.handover or state.handover
             self._keep_handover(state.mailbox.outbox[parcel_count:])
         elif time_s == self._get_takeover_s() and not self._waiting:
@@ -264,12 +305,14 @@ class OrbitRole:
             epoch, successor = state.handover
             if replica is not None and state.tenure is not None:
                 if not (yield from self._build_leader(replica, state.tenure).handle_notice(bundle)):
-                    self._drop_replica()
+                    self._end_tenure()
             elif epoch > bundle.handover_epoch and not self._courier.has_budget:
                 bundle = replace(bundle, handover_epoch=epoch)
                 routing = yield from self._courier.route_bundle(successor, bundle)
                 self._courier.post_bundle(successor, bundle, routing)
             return
+        if isinstance(bundle, TotalRequest):
+            return (yield from self._answer_total_request(bundle))
         lease = replica.notice.lease if replica else 0
         if bundle.lease < lease or (bundle.lease == lease and state.tenure is not None):
             return
@@ -282,14 +325,15 @@ class OrbitRole:
 
     def _accept_lease(self, grant: Grant) -> Effects[None]:
         committed: CommittedState = _STATE_DECODER.decode(zlib.decompress(grant.state))
-        if not grant.checkpoint:
-            self._server.restart_from_weights(grant.tensors, committed.round_count)
-        elif grant.checkpoint in self._state.checkpoints:
+        if grant.checkpoint and grant.checkpoint not in self._state.checkpoints:
+            yield from self._decline_lease(grant, committed)
+            return
+        self._end_tenure()
+        if grant.checkpoint:
             report = join_fragments([self._parts[grant.checkpoint]])
             self._server.restart_from_checkpoint(report.tensors, committed.round_count)
         else:
-            yield from self._decline_lease(grant, committed)
-            return
+            self._server.restart_from_weights(grant.tensors, committed.round_count)
         expiry_s = compute_expiry_s(self._config.energy, self._courier.time_s)
         notice = replace(grant.notice, expiry_s=min(grant.notice.expiry_s, expiry_s))
         self._replica = Replica(state=committed, notice=notice)
@@ -312,6 +356,7 @@ class OrbitRole:
         ground = len(committed.silent)
         routing = yield from self._courier.route_bundle(ground, report, committed)
         total_wh = committed.spent_wh + grant.energy_wh + routing.energy_wh
+        self._keep_total(grant.lease, total_wh)
         if total_wh <= grant.notice.limit_wh:
             self._courier.post_bundle(ground, replace(report, total_wh=total_wh), routing)
 
@@ -323,7 +368,7 @@ class OrbitRole:
         if bundle.entries:
             self._waiting = [*self._waiting, bundle][-MAX_WAITING_COUNT:]
         else:
-            self._drop_replica()
+            self._end_tenure()
             state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s
         if bundle.replica is not None:
             self._replica, self._server.state = bundle.replica, decode_tensors(bundle.tensors)

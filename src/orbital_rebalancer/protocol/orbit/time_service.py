@@ -57,6 +57,11 @@ class TimeService:
         """For each satellite whose status is unknown: since when, and when to poll it."""
         self._transmissions: dict[tuple[int, Parcel], Transmission] = {}
         self._needs_poll = log.committed.lease > 0
+        self._unpolled = set(range(self._ground) if self._needs_poll else ())
+        self._inherited_parcels = {
+            (self._ground, parcel.key) for parcel in self.manager.build_status().parcels
+        }
+        """(node, key) of each parcel that an earlier service may have delivered already."""
         self._polled_epoch = self._call_count = 0
         self._clock_tag, self._boundary_s = Tag(term, 0, 0), -math.inf
         self._prepared: tuple[bytes, calls.PlanResult] | None = None
@@ -150,6 +155,9 @@ class TimeService:
             yield from self._note_failure(node)
             return None
         self._time_s = max(self._time_s, reply.clock_s)
+        if node in self._unpolled:
+            self._unpolled.remove(node)
+            self._inherited_parcels.update((node, parcel.key) for parcel in reply.parcels)
         state: effects.ClusterState = yield effects.InspectCluster()
         recovery_s = self._time_s if self._failures.pop(node, None) else state.get_recovery_s(node)
         for parcel in reply.parcels if recovery_s == self._time_s else ():
@@ -333,6 +341,8 @@ class TimeService:
             ):
                 is_accepted, is_refused = not reply.is_refused, reply.is_refused
             is_blocked = not is_complete or state.get_recovery_s(target) > hop.due_s
+            if (node, parcel.key) not in self._inherited_parcels:
+                is_blocked |= target in state.find_absent_satellites() and not is_delivered
             may_have_arrived = not (is_blocked or (is_refused and self._time_s == hop.due_s))
         checkpoint = reply.committed_checkpoint if reply else ""
         acknowledge = calls.Acknowledge(
