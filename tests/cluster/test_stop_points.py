@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from cli_runner import run_json_command
+from cli_runner import run_command, run_json_command
 from cluster_support import SCENARIO, build_options, write_faults
 from stop_points import record_stop_points
 
@@ -53,6 +53,16 @@ def test_first_execution_is_completed_after_any_stop(run_arguments, tmp_path):
     for label, copy in copies.items():
         arguments = ["resume"] if (copy / "scenario.toml").exists() else run_arguments
         assert complete_run(*arguments, copy) == expected, label
+
+
+def test_finish_before_the_genesis_is_refused_and_changes_nothing(run_arguments, tmp_path):
+    directory = tmp_path / "run"
+    copies = record_stop_points(directory, tmp_path / "copies", *run_arguments, directory)
+    paths = list(copies.values())[: list(copies).index("after-Genesis")]
+    paths = [path for path in paths if (path / "scenario.toml").exists()]
+    for path in paths[0], paths[-1]:
+        run_command("resume", path, "--finish", exit_status=2)
+        assert complete_run("resume", path) == read_result(directory)
 
 
 def test_extension_is_completed_or_absent_after_any_stop(run_arguments, tmp_path):

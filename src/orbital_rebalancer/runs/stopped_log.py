@@ -195,6 +195,11 @@ class StoppedLog:
 
     def finish_job(self, status: FinishStatus, reason: str) -> None:
         """End the job at its last commit."""
+        if not self.read_state().has_entries:
+            raise InputError(
+                f"{self.directory.root} cannot be finished, because its commit log is empty. "
+                "`resume` without --finish starts the job."
+            )
         self.copy_from_etcd()
         finish = Finish(previous_hash=b"", status=status, reason=reason)
         if read_summary(self.directory)["reached_target"]:
