@@ -116,6 +116,15 @@ def test_client_reads_an_entry_from_another_member(cluster):
         assert read_payloads(log) == PAYLOADS
 
 
+def test_client_reads_a_malformed_head_from_another_member(cluster):
+    for index in (0, 1):
+        flip_bit(cluster, index, UNCHECKSUMMED, mask=0x80)  # invalid UTF-8
+    with open_log(cluster, [0, 1]) as log, pytest.raises(LogCorruptError, match="malformed"):
+        log.get_length()
+    with open_log(cluster) as log:
+        assert (log.get_length(), log.get_leadership()) == (len(PAYLOADS), (1, LEADER_ID))
+
+
 def test_new_cluster_keeps_a_database_without_a_write_ahead_log(cluster):
     for index in range(3):
         cluster.kill_member(index)

@@ -77,10 +77,10 @@ class EtcdLog:
         self._head_request = _build_prefix_request(self._head_prefix)
 
     def get_leadership(self) -> Leadership:
-        return self._parse_head(self._client.call("Range", self._head_request))[0]
+        return self._read_head()[0]
 
     def get_length(self) -> int:
-        return self._parse_head(self._client.call("Range", self._head_request))[1]
+        return self._read_head()[1]
 
     def acquire_term(self, expected_term: int, leader_id: str) -> int | None:
         term = expected_term + 1
@@ -318,6 +318,15 @@ class EtcdLog:
                 raise LogCorruptError(f"the key {response.kvs[-1].key!r} is out of order")
             request.key = response.kvs[-1].key + b"\0"
             response = self._client.call("Range", request)
+
+    def _read_head(self) -> tuple[Leadership, int]:
+        errors = []
+        for _ in self._client.rotate_members():
+            try:
+                return self._parse_head(self._client.call("Range", self._head_request))
+            except LogCorruptError as error:
+                errors.append(error)
+        raise errors[0]
 
     def _parse_head(self, response: Any) -> tuple[Leadership, int]:
         values = {key_value.key: key_value.value for key_value in response.kvs}
