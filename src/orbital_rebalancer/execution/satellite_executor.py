@@ -146,7 +146,7 @@ class SatelliteExecutor:
         self._role = self._role or RoleExecutor(
             self._environment.build_leader_config(),
             self.machine,
-            PartStore(self._store.disk, self._store.record_damage),
+            PartStore(self._store.disk, self._store.record_damage, self._store.verify_disk),
             self._environment.admit_effect,
             self.execute_effect,
         )

@@ -24,8 +24,9 @@ from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.protocol.orbit.role import OrbitRole
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import ParcelSent
-from orbital_rebalancer.records.log import Commit, Delivery, Lease, Succession
+from orbital_rebalancer.records.log import Commit, Delivery, Lease, Plan, Succession
 from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
+from orbital_rebalancer.simulation.memory_disk import MemoryDisk
 
 BUDGET_WH = 1e4
 STATIONS = (4, 5)
@@ -186,3 +187,20 @@ def test_grant_of_several_parcels_to_a_crashed_holder_keeps_no_reservation(tmp_p
     assert list_records(cluster, Lease)[2].holder == 3
     assert grants[-1].count > 1
     assert list_lost_leases(cluster) == [1]
+
+
+@pytest.mark.parametrize("kind", ["wipe_live_disk", "stale_live_disk"])
+def test_waiting_leader_reopens_a_replaced_directory(tmp_path, monkeypatch, kind):
+    @wrap_function(monkeypatch, MemoryDisk, "append")
+    def append_to_deleted_directory(original, disk, name, data):
+        if disk.is_replaced():
+            raise FileNotFoundError(name)
+        original(disk, name, data)
+
+    settings = {"training.energy_budget_wh": 3, "training.horizon_s": 2000}
+    settings |= write_contacts(tmp_path, ["gs0,sat0,0,5,1e9", "gs0,sat0,600,9000,1e9"])
+    job = build_mesh_job(tmp_path, **settings, **{"planner.policy": "none"})
+    cluster = run_until(build_cluster(job, [build_fault(kind, (0,), 400, 790)]))
+    assert not any(300 < plan.schedule.start_s < 600 for plan in list_records(cluster, Plan))
+    assert cluster.leader.committed.round_count > 0
+    assert list_lost_leases(cluster) == []
