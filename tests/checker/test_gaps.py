@@ -3,6 +3,7 @@
 from checker.recording import FIRST_REMOTE_SATELLITE, get_codes, split_hosts
 from msgspec.structs import replace
 
+from orbital_rebalancer.checker.ownership import list_initial_ranges
 from orbital_rebalancer.records.history import (
     Debited,
     DiskDamaged,
@@ -63,6 +64,19 @@ def test_damage_that_a_missing_sync_could_explain_is_unverified(run):
     lose_power(run, [], 0, True)
     result = run.check()
     assert (result.violations, result.unverified["tile-lost"]) == ([], 1)
+
+
+def test_lost_tail_may_hide_that_the_journal_was_longer(run):
+    initial_ranges = list_initial_ranges(run.records[0].initial_counts)[FIRST_REMOTE_SATELLITE]
+    lose_power(run, initial_ranges, 0, False)
+    del run.files[1][find_epoch_start(run.files[1], 1) + 1 :]
+    result = run.check()
+    assert (result.violations, result.unverified["tile-lost"]) == ([], 1)
+
+
+def test_power_loss_does_not_excuse_recorded_tiles_without_evidence(run):
+    lose_power(run, [], 2**30, False)
+    assert get_codes(run.check()) == {"tile-lost"}
 
 
 def test_lost_tail_may_hide_an_injected_disk_fault(run):

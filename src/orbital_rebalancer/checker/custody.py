@@ -279,6 +279,9 @@ class Custody:
         is_explained = self._is_damaged or (has_evidence and not self._follows_gap)
         if not is_explained and (unexplained := self._missing.find_absent(absent)):
             message = self._format_message(self._epoch, "had no disk fault, but lost", unexplained)
+            # If the gap hides the Stored events of these tiles, it hides the journal's size too.
+            is_unrecorded = not TileSet(previous).find_present(unexplained)
+            has_evidence |= is_unrecorded and event.journal_byte_count is not None
             is_in_gap = (self._has_faults or has_evidence) and self._follows_gap
             is_in_gap |= self._follows_lost_file  # the whole directory is then an older copy
             self._findings.add_missing_evidence("tile-lost", message, is_in_gap)

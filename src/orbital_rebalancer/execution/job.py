@@ -48,7 +48,7 @@ class Job:
     planner: EpochPlanner
     faults: list[Fault]
     stale_releases: Ranges = field(default_factory=list)
-    """See SatelliteConfig."""
+    """The tiles with a second copy that this host's satellites have lost during a stop."""
     _energy_models: dict[int, EnergyModel] = field(default_factory=dict, init=False)
 
     @cached_property
@@ -114,7 +114,6 @@ class Job:
             energy=self.get_energy_model(satellite),
             model=self.trainer.model,
             has_archive=self.scenario.ground.archive,
-            stale_releases=self.stale_releases,
             is_link_open=is_link_open,
         )
 

@@ -99,8 +99,8 @@ class SatelliteConfig:
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of training.round.compute_update."""
     has_archive: bool = True
-    stale_releases: Ranges = field(default_factory=list)
-    """The tiles that their owners may have lost while the job was stopped."""
+    read_stale_releases: Callable[[], Ranges] = list
+    """Returns the tiles that their owners may have lost during a stop or with a failed host."""
     share_array: Callable[[str, list[ByteArray]], ByteArray] = lambda _, parts: np.hstack(parts)
     """Concatenates parts. Equal results of the same name may share their memory on a host."""
 
@@ -162,8 +162,8 @@ class SatelliteMachine:
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
-        self._stale_releases = config.stale_releases
-        """Reported as unlisted copies instead of deleted, until a plan has retained them again."""
+        self._retained_stale_tiles: Ranges = []
+        """The stale releases that a plan has revoked. A later release rests on a new report."""
         self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
 
@@ -437,12 +437,8 @@ class SatelliteMachine:
         base_epoch = lease.delivered_epoch if lease else tag.epoch - 1
         retained = select_ranges(part.owned, RETAINED)
         reclaimable = select_ranges(part.owned, RECLAIMABLE)
-        if self._stale_releases:
-            self._stale_releases = subtract_ranges(
-                self._stale_releases, merge_ranges(owned + retained)
-            )
         if base_epoch >= account.delivered_epoch:
-            unreleased = self._list_unreleased(part.owned)
+            unreleased = self._list_unreleased(part.owned, owned + retained)
             kept = chain(owned, unsettled, retained, unreleased, *account.pins.values())
             expected = merge_ranges(owned + retained + reclaimable)
             yield ReconcileStore(merge_ranges(kept), base_epoch, expected)
@@ -473,11 +469,19 @@ class SatelliteMachine:
             retained=retained,
         )
 
-    def _list_unreleased(self, rows: RecordArray) -> Ranges:
-        """Without an archive, any copy may be the last one, so only a RELEASED row deletes it."""
-        tiles = [] if self._config.has_archive else [(0, self._config.class_offsets[-1])]
-        released = subtract_ranges(select_ranges(rows, RELEASED), self._stale_releases)
-        return subtract_ranges(tiles, released)
+    def _list_unreleased(self, rows: RecordArray, listed: Ranges) -> Ranges:
+        """Without an archive, any copy may be the last one, so only a RELEASED row deletes it.
+
+        A copy whose release is stale stays, and the report returns it as an unlisted copy.
+        """
+        if self._config.has_archive:
+            return []
+        stale = subtract_ranges(self._config.read_stale_releases(), self._retained_stale_tiles)
+        if stale:
+            revoked = intersect_ranges(stale, merge_ranges(listed))
+            self._retained_stale_tiles = merge_ranges(self._retained_stale_tiles + revoked)
+        released = subtract_ranges(select_ranges(rows, RELEASED), stale)
+        return subtract_ranges([(0, self._config.class_offsets[-1])], released)
 
     def _verify_tiles(self, ranges: Ranges, time_s: float) -> Effects[None]:
         """Read the tiles in ranges again, since the next report releases their other copies."""

@@ -54,9 +54,9 @@ def find_last_appends(directory: RunDirectory) -> dict[Path, Appended]:
     return {path: event for path, event in events.items() if event is not None}
 
 
-def read_injected_faults(directory: RunDirectory) -> list[FaultInjected]:
+def read_injected_faults(directory: RunDirectory, host_pattern: str = "0") -> list[FaultInjected]:
     """Return each scheduled fault once, in time order."""
-    events = _find_events(directory, "host-0-*.jsonl", FaultInjected)
+    events = _find_events(directory, f"host-{host_pattern}-*.jsonl", FaultInjected)
     faults = {fault.fault_id: fault for fault in events}
     return sorted(faults.values(), key=lambda fault: fault.time_s)
 

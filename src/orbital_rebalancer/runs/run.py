@@ -51,6 +51,7 @@ from orbital_rebalancer.runs.outputs import (
     write_json,
 )
 from orbital_rebalancer.runs.results import write_results
+from orbital_rebalancer.runs.stale_releases import find_stale_releases
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
@@ -175,6 +176,8 @@ def launch_host(
             if len(options.hosts) <= 1:
                 on_accept()
             if mode != "finish":
+                if has_started and (stale_releases := find_stale_releases(job, log)):
+                    job = dataclasses.replace(job, stale_releases=stale_releases)
                 provisioning_wall_s = _run_cluster(
                     inputs, job, log, topology, on_accept, on_progress
                 )

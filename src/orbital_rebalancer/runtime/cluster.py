@@ -225,6 +225,7 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
         gauges = {satellite: host.job.build_initial_gauge(satellite) for satellite in satellites}
         initialize_gauges(host.directory.root, gauges)
     remove_inventory(host.directory, host.topology.host_index)
+    host.stale_releases_path.unlink(missing_ok=True)
     history = HistoryWriter(host.history_path)
     index = host.topology.host_index
     history.record(

@@ -8,7 +8,7 @@ from typing import Literal
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.protocol.effects import FaultTimeline
 from orbital_rebalancer.protocol.messages import (
     Conflict,
@@ -57,6 +57,8 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     is_led_by_ground: bool = True
     charged_until_s: float = -1.0
     """As in BeginAttempt."""
+    stale_releases: Ranges = []
+    """Those of every HostStatus. All tiles if a host is left out, since its stores may be lost."""
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):
@@ -91,6 +93,8 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     tick_count: int = 0
     peer_tick_counts: dict[int, int] = {}
     """Per other host, the last Heartbeat.tick_count."""
+    stale_releases: Ranges = []
+    """See Job."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):

@@ -273,6 +273,8 @@ class CoordinatorProcess:
         )
         excluded = [index for index in range(topology.host_count) if index not in hosts.members]
         interval, limits_s = effect.interval_s, hosts.get_self_test_limits_s()
+        statuses = hosts.get_statuses().values()
+        stale_releases = [bounds for status in statuses for bounds in status.stale_releases]
         for link in (link for link in hosts.links if link.status is not None):
             first = min(link.contact_count, len(contacts))
             message = BeginEpoch(
@@ -286,6 +288,7 @@ class CoordinatorProcess:
                 limits_s,
                 effect.is_led_by_ground,
                 effect.charged_until_s,
+                [(0, job.class_offsets[-1])] if excluded else stale_releases,
             )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)

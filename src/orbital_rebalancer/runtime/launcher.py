@@ -256,6 +256,7 @@ class Launcher:
             self_test_limit_s=self._self_test_limit_s,
             tick_count=self._host.counters.launcher_ticks[0],
             peer_tick_counts=self._heartbeats.tick_counts,
+            stale_releases=self._host.job.stale_releases,
         )
         self._notify_subscribers(status)
 
@@ -358,6 +359,7 @@ class Launcher:
             self._contact_count = max(
                 self._contact_count, begin.first_contact + len(begin.contacts)
             )
+        self._host.add_stale_releases(begin.stale_releases)
         self._history.write(EpochStarted(begin.tag.term, begin.tag.epoch))
         injector, is_running = self._injector, self._supervisor.is_running
         boundary = injector.begin_attempt(begin) if injector else None

@@ -74,6 +74,7 @@ class SatelliteProcess:
         config = job.build_satellite_config(
             satellite, lambda index: os.pread(contacts, CONTACT.itemsize, index * CONTACT.itemsize)
         )
+        config = replace(config, read_stale_releases=host.read_stale_releases)
         gauge = GaugeFile(host.directory.root, satellite)
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(job.build_leader_config, 0)

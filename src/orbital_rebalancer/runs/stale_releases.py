@@ -1,0 +1,123 @@
+"""Finds the tiles that their owners have lost while the job was stopped.
+
+A release of their other copies rests on a report from before the stop, and must not be executed.
+"""
+
+import tempfile
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from orbital_rebalancer.base.arrays import FloatArray, Ranges
+from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.checker.inventory import start_verification
+from orbital_rebalancer.checker.tile_set import TileSet
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals
+from orbital_rebalancer.records.chain import ChainResolver, decode_entry
+from orbital_rebalancer.records.log import (
+    Commit,
+    Continuation,
+    Finish,
+    Genesis,
+    Lease,
+    Plan,
+    Succession,
+)
+from orbital_rebalancer.runs.fault_history import read_injected_faults
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runtime.cluster import wait_for_result
+from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.scenario.faults import DISK_FAULT_KINDS
+
+
+class _Replay(NamedTuple):
+    committed: CommittedState
+    report_times_s: FloatArray
+    """Per satellite, the start of the last epoch in which it reported all its losses."""
+    has_finished: bool
+
+
+def _replay_log(payloads: Iterable[bytes]) -> _Replay | None:
+    """Follow the ground's chain. A leader in orbit releases only the copies that it records."""
+    resolver, plans, has_finished = ChainResolver(), [], False
+    committed, report_times_s = None, np.empty(0)
+    for entry in map(decode_entry, payloads):
+        has_finished = isinstance(entry.record, Finish | Continuation)
+        for record, _ in resolver.add_entry(entry):
+            if isinstance(record, Genesis):
+                committed = CommittedState.from_genesis(record)
+                report_times_s = np.zeros(len(committed.silent))
+            elif isinstance(record, Plan):
+                plans.append(record)
+            elif committed and isinstance(record, Commit):
+                report_times_s[record.find_complete_reports()] = committed.time_s
+                committed, plans = committed.apply_commit(plans[0], record), []
+            elif committed and isinstance(record, Lease | Succession):
+                committed = committed.apply_change_of_leader(record)
+    return _Replay(committed, report_times_s, has_finished) if committed else None
+
+
+def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, Ranges]:
+    """Return, by owner on this host, the tiles that have a second copy and are not missing."""
+    if (replay := _replay_log(payloads)) is None:
+        return {}
+    ownership, retained = replay.committed.ownership, replay.committed.retained
+    owners = set(np.flatnonzero(find_new_owners(ownership, retained)).tolist())
+    # An unfinished job meets its scheduled faults exactly as it would without the stop.
+    for fault in () if replay.has_finished else read_injected_faults(log.directory, "*"):
+        if fault.kind in DISK_FAULT_KINDS and fault.kind != "full_disk":
+            owners -= {
+                node for node in fault.targets if replay.report_times_s[node] <= fault.time_s
+            }
+    copies = merge_ranges(map(tuple, retained[:, :2].tolist()))
+    return {
+        owner: intersect_ranges(
+            copies, list_intervals(ownership, (ownership.owners == owner) & ~ownership.is_missing)
+        )
+        for owner in owners.intersection(log.satellites)
+    }
+
+
+def _list_absent_tiles(job: Job, log: StoppedLog, expected: dict[int, Ranges]) -> Ranges:
+    selections = [TileSet(expected.get(owner, [])) for owner in range(len(job.initial_counts))]
+    byte_count = job.dataset.spec.record_byte_count
+    with start_verification(
+        log.directory, log.satellites, job.initial_counts, byte_count, selections
+    ) as await_inventory:
+        stores = await_inventory().stores
+    return merge_ranges(
+        bounds
+        for owner, ranges in expected.items()
+        for bounds in subtract_ranges(ranges, merge_ranges(piece[:2] for piece in stores[owner]))
+    )
+
+
+@enter_stage("Verifying the tiles whose other copies may be released")
+def find_stale_releases(job: Job, log: StoppedLog) -> Ranges:
+    """Return the tiles with a second copy that their owners on this host no longer hold intact."""
+    if job.scenario.ground.archive:
+        return []
+    with tempfile.TemporaryDirectory() as name:  # the results of child processes may be long
+        expected_path, absent_path = Path(name, "expected"), Path(name, "absent")
+
+        def write_expected(payloads: Iterable[bytes]) -> None:
+            expected_path.write_bytes(msgspec.json.encode(_list_copied_tiles(log, payloads)))
+
+        def write_absent() -> None:
+            absent_path.write_bytes(msgspec.json.encode(_list_absent_tiles(job, log, expected)))
+
+        write_expected([])  # this host may have no log to inspect
+        log.inspect_payloads(write_expected)
+        expected = msgspec.json.decode(expected_path.read_bytes(), type=dict[int, Ranges])
+        if not expected:
+            return []
+        settings = job.scenario.cluster
+        timeouts_s = (settings.failure_timeout_s, settings.stall_timeout_s)
+        wait_for_result(Task("the store verification", write_absent, *timeouts_s))
+        return msgspec.json.decode(absent_path.read_bytes(), type=Ranges)

@@ -1,0 +1,109 @@
+"""Without an archive, `resume` deletes no copy of a tile that its owner lost during the stop."""
+
+import shutil
+import signal
+
+import pytest
+from cli_runner import wait_until
+from cluster_support import HOST_COUNT, SCENARIO, build_options, read_epochs, read_records
+from etcd_support import SECRET
+
+from orbital_rebalancer.base.ranges import count_tiles, intersect_ranges, merge_ranges
+from orbital_rebalancer.protocol.retention import RELEASED_EPOCH, list_intervals
+from orbital_rebalancer.records.log import Commit
+
+SETTINGS = {
+    "ground.archive": "false",
+    "data.tiles_per_satellite": 100,
+    "cluster.failure_timeout_s": 30,  # a stall of the test machine is not a fault
+    "training.target_accuracy": 0.99,
+    "training.horizon_s": 400,
+}
+ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
+
+
+def find_pending_release(epochs):
+    """Return the first epoch that ends with a release, an owner, and its released tiles."""
+    for epoch in epochs:
+        ownership, retained = epoch.committed.ownership, epoch.committed.retained
+        rows = retained[retained[:, 3] == RELEASED_EPOCH].tolist()
+        for owner in range(ownership.satellite_count):
+            owned = list_intervals(ownership, ownership.owners == owner)
+            # Of 9 satellites on 3 hosts, these holders are not on the owner's host.
+            copies = merge_ranges(tuple(row[:2]) for row in rows if row[2] // 3 != owner // 3)
+            if tiles := intersect_ranges(owned, copies):
+                return epoch.commit, owner, tiles
+    raise AssertionError("no release")
+
+
+def assert_tiles_have_returned(directory, tiles):
+    epochs = read_epochs(directory)
+    returned = merge_ranges(row[1:] for epoch in epochs for row in epoch.commit.returns)
+    assert count_tiles(intersect_ranges(returned, tiles)) == count_tiles(tiles) > 0
+
+
+def list_results(epochs):
+    return [
+        (epoch.commit.time_s, epoch.committed.accuracies, epoch.committed.retained.tolist())
+        for epoch in epochs
+    ]
+
+
+@pytest.fixture
+def uninterrupted(start_launcher, tmp_path):
+    directory = tmp_path / "uninterrupted"
+    arguments = "run", SCENARIO, "--output", directory, *build_options(SETTINGS)
+    start_launcher(directory, *arguments).wait(exit_status=3)
+    return read_epochs(directory)
+
+
+def test_extension_returns_released_tiles(start_run, start_launcher, uninterrupted):
+    commit, owner, tiles = find_pending_release(uninterrupted)
+    launcher = start_run(SETTINGS | {"training.horizon_s": commit.time_s + 1})
+    launcher.wait(exit_status=3)
+    directory = launcher.directory
+    assert read_epochs(directory)[-1].commit.epoch == commit.epoch
+    shutil.rmtree(directory / f"satellites/{owner}")
+    start_launcher(directory, "resume", directory, "--set", "training.horizon_s=400").wait(3)
+    assert_tiles_have_returned(directory, tiles)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_killed_job_changes_only_if_it_is_damaged(
+    start_run, start_launcher, uninterrupted, tmp_path, is_damaged
+):
+    commit, owner, tiles = find_pending_release(uninterrupted)
+    (gate_path := tmp_path / "gate").write_text(str(commit.epoch + 1))
+    launcher = start_run(SETTINGS, environment={"GATE_FILE": str(gate_path)})
+    directory = launcher.directory
+    wait_until(lambda: launcher.read_progress()["epoch"] >= 0)
+    wait_until(lambda: len(read_records(directory, Commit)) == commit.epoch)
+    launcher.stop(signal.SIGKILL)
+    if is_damaged:
+        shutil.rmtree(directory / f"satellites/{owner}")
+    start_launcher(directory, "resume", directory).wait(exit_status=3)
+    if is_damaged:
+        assert_tiles_have_returned(directory, tiles)
+    else:
+        assert list_results(read_epochs(directory)) == list_results(uninterrupted)
+
+
+def test_loss_on_another_host_revokes_the_release(start_host, start_launcher, uninterrupted):
+    commit, owner, tiles = find_pending_release(uninterrupted)
+    settings = SETTINGS | {"training.horizon_s": commit.time_s + 1}
+    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    directories = [launcher.directory for launcher in launchers]
+    for index, launcher in enumerate(launchers):
+        launcher.wait(exit_status=0 if index else 3)
+    shutil.rmtree(directories[owner // 3] / f"satellites/{owner}")
+
+    def resume_host(directory):
+        arguments = "resume", directory, "--set", "training.horizon_s=400"
+        return start_launcher(directory, *arguments, environment=ENVIRONMENT)
+
+    leader = resume_host(directories[0])
+    wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
+    for directory in directories[1:]:
+        resume_host(directory)
+    leader.wait(exit_status=3)
+    assert_tiles_have_returned(directories[0], tiles)
