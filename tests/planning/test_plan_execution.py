@@ -91,3 +91,13 @@ def test_first_leader_in_a_split_mesh_reaches_the_satellites_of_a_move_table(sou
     path.write_text(f"source,target,class,tile_count\n{names[source]},{names[source + 1]},class0,9")
     _, snapshots = run_epochs(scenario, world, 500 * np.eye(2, dtype=int)[[0, 1, 0, 1]], 25)
     assert snapshots[-1].held_counts[source + 1, 0] == 9
+
+
+def test_move_table_does_not_draw_the_leader_to_satellites_that_lack_classes(tmp_path):
+    contacts = connect_pairs([(4, 0), (4, 2), (0, 1), (2, 3)])
+    path = tmp_path / "moves.csv"
+    scenario, world = build_table_world(4, contacts, ORBIT | {"planner.policy": f"table:{path}"})
+    names = world.node_names
+    path.write_text(f"source,target,class,tile_count\n{names[2]},{names[3]},class0,9")
+    _, snapshots = run_epochs(scenario, world, 500 * np.eye(2, dtype=int)[[0, 1, 0, 0]], 5)
+    assert snapshots[-1].leader in (0, 1)

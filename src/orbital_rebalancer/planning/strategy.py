@@ -315,12 +315,18 @@ class Strategy:
     def _select_table_satellites(self, snapshot: PlannerInput) -> PlannerInput:
         """In a split mesh, keep only the satellites of a move table, with their final counts.
 
-        Only satellites in the leader's reach get transfers, so its first path must meet them.
+        Only satellites in the leader's reach get transfers, so its first path must meet them. It
+        does not if they would hold fewer classes than some part of the mesh already does.
         """
         if (counts := self._table_counts) is None:
             return snapshot
         is_changed = (counts != snapshot.held_counts).any(1)
-        if not is_changed.any() or not np.ptp(build_timeline(self._world, snapshot, 0.0, 1).labels):
+        labels = build_timeline(self._world, snapshot, 0.0, 1).labels.ravel()
+        if not is_changed.any() or not np.ptp(labels):
+            return snapshot
+        has_class = np.zeros((labels.max() + 1, counts.shape[1]), bool)
+        np.logical_or.at(has_class, labels, snapshot.held_counts > 0)
+        if counts[is_changed].any(0).sum() < has_class.sum(1).max():
             return snapshot
         return msgspec.structs.replace(snapshot, held_counts=counts * is_changed[:, None])
 

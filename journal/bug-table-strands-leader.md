@@ -1,0 +1,19 @@
+# A move table stranded the leader in a part of the mesh that lacks classes
+
+## Symptom
+The independent test of the fixes found it. A table that moves 5 tiles between two satellites with 2 of 10 classes drew the
+lease there, and the job ended at its horizon with an accuracy of 0.18. Release 0.3.0 reached the target in 163 s.
+
+## Cause
+The fix in bug-saved-plan-not-executed.md hid all other satellites from the leader's first path, whatever that cost. Later paths
+start at the leader, so it never left.
+
+## Fix
+The table draws the leader only if its satellites will hold as many classes as the best part of the mesh holds now. Requiring
+all classes would undo the earlier fix for a plan whose supplied group lacks some.
+
+## Cost
+A table for a part with fewer classes may stay unexecuted, as in 0.3.0.
+
+## Test
+`test_move_table_does_not_draw_the_leader_to_satellites_that_lack_classes` in `tests/planning/test_plan_execution.py`.
