@@ -8,7 +8,12 @@ from cli_runner import wait_until
 from cluster_support import HOST_COUNT, SCENARIO, build_options, read_epochs, read_records
 from etcd_support import SECRET
 
-from orbital_rebalancer.base.ranges import count_tiles, intersect_ranges, merge_ranges
+from orbital_rebalancer.base.ranges import (
+    count_tiles,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from orbital_rebalancer.protocol.retention import RELEASED_EPOCH, list_intervals
 from orbital_rebalancer.records.log import Commit
 
@@ -23,14 +28,18 @@ ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 
 
 def find_pending_release(epochs):
-    """Return the first epoch that ends with a release, an owner, and its released tiles."""
+    """Return the first commit with a release, an owner, and its tiles with no other copy."""
     for epoch in epochs:
         ownership, retained = epoch.committed.ownership, epoch.committed.retained
-        rows = retained[retained[:, 3] == RELEASED_EPOCH].tolist()
         for owner in range(ownership.satellite_count):
             owned = list_intervals(ownership, ownership.owners == owner)
             # Of 9 satellites on 3 hosts, these holders are not on the owner's host.
-            copies = merge_ranges(tuple(row[:2]) for row in rows if row[2] // 3 != owner // 3)
+            is_selected = (retained[:, 3] == RELEASED_EPOCH) & (retained[:, 2] // 3 != owner // 3)
+            selected, others = (
+                merge_ranges(map(tuple, retained[mask, :2].tolist()))
+                for mask in (is_selected, ~is_selected)
+            )
+            copies = subtract_ranges(selected, others)
             if tiles := intersect_ranges(owned, copies):
                 return epoch.commit, owner, tiles
     raise AssertionError("no release")

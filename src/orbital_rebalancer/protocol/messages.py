@@ -151,7 +151,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     reclaimed: Ranges = []
     """Its intact copies of missing tiles."""
     has_more_losses: bool = False
-    """Whether lost or unlisted_copies was truncated."""
+    """Whether lost, reclaimed or unlisted_copies was truncated."""
     rival: Rival | None = None
     unlisted_copies: Ranges = []
     """Without an archive, the tiles that it holds although the plan does not list them."""

@@ -51,7 +51,7 @@ def truncate_reports(reports: list[NodeReport], byte_count: float) -> list[NodeR
                 reclaimed=report.reclaimed[:limit],
                 unlisted_copies=report.unlisted_copies[:limit],
                 has_more_losses=report.has_more_losses
-                or max(len(report.lost), len(report.unlisted_copies)) > limit,
+                or max(map(len, (report.lost, report.reclaimed, report.unlisted_copies))) > limit,
             )
             for report in reports
         ]
