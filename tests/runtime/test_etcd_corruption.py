@@ -225,7 +225,7 @@ def test_members_try_their_databases_again_after_transient_crashes(cluster, capf
         path.mkdir()  # etcd cannot open it
     capfd.readouterr()
     start_all_members(cluster)
-    wait_for_output(capfd, lambda text: text.count("etcd stopped") >= 4)
+    wait_for_output(capfd, lambda text: text.count("etcd stopped") >= 9)  # 3 per member
     kill_all_members(cluster)
     for path in paths:
         path.rmdir()
