@@ -265,3 +265,29 @@ def test_copy_of_a_host_is_refused_and_a_replacement_adopts_the_stored_job_id(
     assert (summary["reached_target"], summary["violations"]) == (True, [])
     wait_for_exits(others, 0, 0)
     assert len(list_events(summary, "HostStarted")) == 5
+
+
+@pytest.mark.xfail(strict=True, reason="the host reports a lost log (P2) instead of waiting")
+def test_host_that_missed_the_end_waits_for_host_zero_on_a_new_etcd(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    absent = finish_without_host(start_host, 2, {}, (4, 0))
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.delete_log()  # as in a new etcd
+    launcher = resume_host(absent.directory)
+    wait_for_stage(launcher, WAITING_STAGE)
+    assert launcher.process.poll() is None, launcher.read_stderr()
+
+
+@pytest.mark.xfail(strict=True, reason="an empty host 0 publishes the old result")
+def test_empty_host_zero_extends_a_finished_job(start_host, resume_host):
+    settings = FAILOVER | {"training.aggregator": "ground", "training.horizon_s": 400}
+    settings |= {"training.target_accuracy": 0.999, "training.stop_on_plateau": "false"}
+    directory = finish_without_host(start_host, 0, settings, (0, 0)).directory
+    shutil.rmtree(directory)
+    for index in (1, 2):
+        resume_host(directory.with_name(f"host-{index}"), "--set=training.horizon_s=600")
+    start_host(0, settings | {"training.horizon_s": 600}).wait(exit_status=3)
+    summary = json.loads((directory / "summary.json").read_text())
+    assert "training.horizon_s = 600" in summary["reason"]
