@@ -61,6 +61,9 @@ class BudgetLedger:
             self.raise_limit(lease, math.inf)
 
     def get_limit_wh(self, lease: int) -> float:
+        """Without a budget no lease has a limit, even one of format 3, which has no account."""
+        if self._budget_wh == math.inf:
+            return math.inf
         return self._accounts[lease].limit_wh if lease in self._accounts else 0.0
 
     def compute_withheld_wh(self, lease: int) -> float:
