@@ -269,7 +269,7 @@ def learn_failures_from_the_harness(patch):
 
 def delete_copies_of_closed_transfers(patch):
     """A satellite deletes whatever its plan does not list."""
-    patch.setattr(satellite.SatelliteMachine, "_list_unreleased", lambda self, rows: [])
+    patch.setattr(satellite.SatelliteMachine, "_list_unreleased", lambda *args: [])
 
 
 def forget_copies_at_their_release(patch):
