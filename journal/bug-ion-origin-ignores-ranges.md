@@ -9,7 +9,7 @@ Ranges counted only if no contact had an absolute time.
 ## Fix
 All absolute times count. That changes the contacts of a valid plan, and `resume` refuses a run whose contacts differ. A
 run of format 2 or 3 therefore continues on the rows that it recorded, if the table's hash is unchanged
-(`runs/recorded_contacts.py`, tested with a stored run in `tests/compatibility/test_recorded_contacts.py`). Later runs
+(`runs/recorded_inputs.py`, tested with a stored run in `tests/compatibility/test_recorded_contacts.py`). Later runs
 do not, so that a damaged contact file is still refused.
 
 ## Cost

@@ -10,7 +10,7 @@ Info-ZIP stores a name's own bytes without the UTF-8 flag, and Python then decod
 A name from a Unix archiver is decoded as a directory's would be.
 
 ## Cost
-A stopped run on such a zip has other class names now, so `resume` refuses it.
+A stored run keeps its garbled names (bug-stored-zip-run-is-not-resumable.md).
 
 ## Test
 `test_unix_zip_without_the_utf_8_flag_keeps_its_names` in `tests/datasets/test_misread_images.py`.

@@ -1,10 +1,20 @@
 """A stored run continues on its recorded contacts, although its table now has another origin."""
 
 import tarfile
+from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 from cli_runner import run_command, run_json_command
+
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fingerprint import hash_dataset
+from orbital_rebalancer.runs.identity import read_identity, write_identity
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
+from orbital_rebalancer.runs.relocation import read_relocated_scenario
+from orbital_rebalancer.scenario.loader import load_scenario
 
 
 @pytest.fixture
@@ -25,6 +35,45 @@ def test_run_is_extended_on_its_recorded_contacts(project):
         round_count = summary["round_count"]
     assert run_json_command("check", directory)["verdict"] == "passed"
     assert (directory / "contacts-v2.bin").read_bytes() == contacts
+
+
+def test_recorded_contacts_need_no_local_log(project):
+    """An unfinished run on etcd has none."""
+    directory = RunDirectory(project / "run")
+    directory.commit_log.unlink()
+    inputs = restore_recorded_inputs(load_inputs(read_relocated_scenario(directory)), directory)
+    assert inputs.world.contacts.rows.tobytes() == directory.contacts.read_bytes()
+
+
+def test_repeated_command_keeps_the_stored_split(project):
+    directory = RunDirectory(project / "run")
+    text = directory.scenario.read_text().replace("[data]", "[data]\nbands = [0, 1]")
+    directory.scenario.unlink()
+    directory.scenario.write_text(text)
+    inputs = load_inputs(load_scenario(project / "scenario.toml", ["data.bands=[0, 1]"]))
+    restored = restore_recorded_inputs(inputs, directory)
+    expected = load_inputs(read_relocated_scenario(directory)).dataset.fingerprint
+    assert restored.dataset.fingerprint == expected != inputs.dataset.fingerprint
+
+
+def test_stored_run_keeps_class_names_that_were_decoded_as_cp437(project):
+    directory = RunDirectory(project / "run")
+    inputs = load_inputs(read_relocated_scenario(directory))
+
+    def rename_first_class(name):
+        names = (name, *inputs.class_names[1:])
+        spec = msgspec.structs.replace(inputs.dataset.spec, class_names=names)
+        return replace(inputs, dataset=replace(inputs.dataset, spec=spec))
+
+    identity = read_identity(directory)
+    identity.description.input_hashes["data.source"] = hash_dataset(
+        rename_first_class("For├¬t").dataset
+    )
+    write_identity(directory, identity)
+    for name, expected in (("Forêt", "For├¬t"), ("Prés", "Prés")):
+        assert (
+            restore_recorded_inputs(rename_first_class(name), directory).class_names[0] == expected
+        )
 
 
 def test_edited_table_is_still_refused(project):

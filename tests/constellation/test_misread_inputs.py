@@ -232,3 +232,10 @@ def test_light_time_of_a_contact_that_starts_or_ends_inside_a_step(create_world,
         tracks_km = pair.compute_tracks(np.linspace(start_s, end_s, 200))
         range_km = np.linalg.norm(tracks_km[0] - tracks_km[1], axis=1).max()
         assert 0 <= light_s - range_km / LIGHT_SPEED_KM_S <= 1e-6
+
+
+def test_merge_over_an_empty_row_is_skipped():
+    rows = [[*HEADER.split(","), "Notes"], [], ["# pass 1"], [], ["gs0", "A", 0, 9, 5, "note"], []]
+    merged_ranges = [f"{column}1:{column}2" for column in "ABCDEF"] + ["A3:E4", "F5:F7"]
+    path = write_workbook([*rows, ["gs0", "B", 0, 9, 5]], merged_ranges)
+    assert read_contacts_csv(path).targets == ["A", "B"]

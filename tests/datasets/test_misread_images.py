@@ -46,6 +46,8 @@ def list_classes(directories):
         "data/train/A data/train/B data/test/A data/test/B figures",
         "data/train/A data/train/B docs/icons docs/logos",
         "images/A images/B docs",
+        "images/A images/B docs/figures",
+        "train/A train/B test/paris test/rome",
         "train/A train/B docs assets",
         "Alps/Forest Alps/Glacier Coast/Forest Coast/Sea",
         "part1/A/2019 part1/A/2020 part2/B/2019 part2/B/2020",
@@ -64,7 +66,13 @@ def test_ambiguous_class_level_is_refused(directories):
 
 @pytest.mark.parametrize(
     "directories",
-    ["A/east A/west B/north B/south", "A/2019 A/2020 B", "A/extra A B", "train/A train/B val/A"],
+    [
+        "A/east A/west B/north B/south",
+        "A/2019 A/2020 B",
+        "A/extra A B",
+        "train/A train/B val/A",
+        "A/train/east A/test/west B/train/north B/test/south",
+    ],
 )
 def test_subdirectories_below_the_classes_are_read(directories):
     assert list_classes(directories) == ["A", "B"]
@@ -181,3 +189,21 @@ def test_split_is_that_of_the_default_settings_unless_the_run_was_stored(
 def test_title_that_starts_with_satellite_is_no_header(tmp_path):
     (path := tmp_path / "counts.csv").write_text("Satellite,Dove\n\nsatellite,a,b\nsat0,1,2\n")
     assert read_table(path, ["satellite"]).column_names == ("satellite", "a", "b")
+
+
+def test_visible_bands_beside_an_empty_or_absent_infrared_band_are_used(build_scenario, tmp_path):
+    for index in range(80):
+        pixels = np.random.default_rng(index).integers(1, 255, (20, 20, 4), np.uint8)
+        pixels[..., 3] *= index % 8 != 1
+        path = tmp_path / "images" / "AB"[index % 2] / f"{index:02}.tif"
+        write_raster(path, pixels[..., :3] if index == 2 else pixels)
+    dataset = load_dataset(build_scenario(source=tmp_path / "images", bands=[0, 1, 2]))
+    splits = dataset.training_labels, dataset.validation.labels, dataset.test.labels
+    assert sum(map(len, splits)) == 80
+
+
+def test_only_a_tagged_tiff_is_inverted_and_then_on_every_page():
+    tifffile.imwrite(file := io.BytesIO(), np.full((2, 8, 8), 40, "u1"), photometric="miniswhite")
+    assert (decode_image(file.getvalue()).pixels == 215).all()
+    untagged = file.getvalue().replace(b"\x06\x01\x03\x00", b"\x07\x01\x03\x00")  # 262 to 263
+    assert (decode_image(untagged).pixels == 40).all()

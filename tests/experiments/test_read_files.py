@@ -122,3 +122,11 @@ def test_pilot_follows_a_file_that_the_model_reads(monkeypatch, tmp_path):
 
     predict_round_count(4, "used")
     assert predict_round_count(32, "used") == predict_round_count(32, "empty")
+
+
+def test_parent_path_behind_a_link_names_the_file_that_was_read(tmp_path):
+    (tmp_path / "link").symlink_to("study/code")
+    is_unchanged = record_reads((tmp_path / "link/../shared.txt").read_text)
+    assert is_unchanged()
+    Path("../shared.txt").write_text("20")
+    assert not is_unchanged()

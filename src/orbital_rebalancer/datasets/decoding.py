@@ -182,8 +182,9 @@ def _decode_tiff(content: bytes) -> SourceImage:
         for series in full_size:
             if series.keyframe.is_mask:
                 is_missing |= _read_tiff_series(series) == 0
-        if photometric == PHOTOMETRIC.MINISWHITE and pixels.dtype.kind in "bu":
-            pixels[..., 0] ^= pixels.dtype.type(2**bit_depth - 1)
+        is_inverted = page.tags.valueof("PhotometricInterpretation") == PHOTOMETRIC.MINISWHITE
+        if is_inverted and pixels.dtype.kind in "bu":  # Each page's first sample is its gray value.
+            pixels[..., :: page.samplesperpixel] ^= pixels.dtype.type(2**bit_depth - 1)
         if photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
             colors = page.colormap.T >> (8 if page.colormap.max() > 255 else 0)
             expanded = colors.astype(np.uint8).take(pixels[..., 0], axis=0)

@@ -16,7 +16,6 @@ _SPLIT_WORD = re.compile(
 )
 _CONTENT_NAMES = {"image", "img", "mask", "label", "annotation"}
 _MASK_NAMES = {"mask", "masks", "label", "labels", "annotation", "annotations"}
-_UNLABELLED_NAME = re.compile(r"unlabell?ed|pred", re.I)
 _HELD_OUT_NAME = re.compile(
     r"(val(id(ation)?)?|test(ing)?|holdout|pred|unlabell?ed)(set|data|images)?"
 )
@@ -171,7 +170,7 @@ def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
 def _find_parent_of_classes(subtrees: dict[str, _Tree]) -> str | None:
     """Return a directory with several named subdirectories, if its siblings are unlike it.
 
-    That holds if it has splits, if a sibling has no subdirectory, or if one shares a subdirectory.
+    That holds if a sibling lacks several or shares one, or if only some siblings have splits.
     """
     keys: dict[str, set[str]] = {}
     for name, subtree in subtrees.items():
@@ -182,12 +181,15 @@ def _find_parent_of_classes(subtrees: dict[str, _Tree]) -> str | None:
         if len(named_paths) > 1:
             keys[name] = {path[-1] for path in named_paths}
     key_counts = Counter(key for names in keys.values() for key in names)
-    has_flat_sibling = any(not any(subtree.values()) for subtree in subtrees.values())
+    with_splits = {
+        name
+        for name, subtree in subtrees.items()
+        if any(_is_split_name(part) for path in set(subtree.values()) for part in path[:-1])
+    }
     for name in sorted(keys):
-        has_splits = any(
-            _is_split_name(part) for path in set(subtrees[name].values()) for part in path[:-1]
-        )
-        if has_flat_sibling or has_splits or max(map(key_counts.__getitem__, keys[name])) > 1:
+        has_own_splits = name in with_splits and len(with_splits) < len(subtrees)
+        is_shared = max(map(key_counts.__getitem__, keys[name])) > 1
+        if len(keys) < len(subtrees) or has_own_splits or is_shared:
             return name
     return None
 
@@ -213,7 +215,9 @@ def _check_split_classes(splits: dict[str, _Tree], labels: dict[str, dict[str, s
         has_class_wrapper = wrappers[split] & (classes[other] - classes[split]) or (
             wrappers[split] and wrappers[other] and wrappers[split].isdisjoint(wrappers[other])
         )
-        has_scenes = _UNLABELLED_NAME.search(split) or not any(map(_may_be_class, classes[split]))
+        has_scenes = _HELD_OUT_NAME.search(split.lower()) or not any(
+            map(_may_be_class, classes[split])
+        )
         has_own_classes = len(classes[split]) > 1 and classes[split].isdisjoint(classes[other])
         if has_class_wrapper or (has_scenes and has_own_classes and len(classes[other]) > 1):
             raise ValueError(

@@ -101,7 +101,10 @@ def select_bands(
     pixels, masks = image.pixels, [image.is_missing]
     if image.has_alpha and (bands is None or max(bands) != pixels.shape[2] - 1):
         pixels, opacity = pixels[..., :-1], pixels[..., -1:]
-        is_transparent = (opacity != opacity.max()) | (opacity == 0)
+        is_transparent = opacity != opacity.max()
+        # With explicit bands, the last one may be near-infrared, which is 0 over water.
+        if not opacity.any() and (bands is None or (pixels == pixels[0, 0]).all()):
+            is_transparent = opacity == 0
         masks.append(None if opacity[is_transparent].any() else is_transparent)
     selection: slice | list[int] = slice(pixels.shape[2])
     if bands is not None:

@@ -1,6 +1,7 @@
 """The stratified 70/10/20 split of source images."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
-from orbital_rebalancer.datasets.source_image import Pixels
+from orbital_rebalancer.datasets.source_image import Pixels, SourceImage
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE
 
 VALIDATION_SHARE = 0.1
@@ -31,14 +32,20 @@ def hash_images(images: Pixels, seed: int) -> list[int]:
     return [xxh3_64_intdigest(image.tobytes(), seed) for image in images]
 
 
+def _read_opaque_image(reader: ImageReader) -> SourceImage:
+    return reader.read_image()._replace(has_alpha=False)
+
+
 def hash_sources(
     readers: Sequence[ImageReader], bands: Sequence[int] | None, seed: int
 ) -> list[int]:
     """Return the hashes that the images have with the default tile size and bands."""
+    if bands is not None:  # All bands hold data, but some images may lack the last.
+        readers = [r._replace(read_image=partial(_read_opaque_image, r)) for r in readers]
     rows = []
     for first in range(0, len(readers), _BATCH_IMAGE_COUNT):
         batch = readers[first : first + _BATCH_IMAGE_COUNT]
-        for _, pixels, *_ in load_images(batch, get_image_size(SPLIT_TILE_SIZE), bands):
+        for _, pixels, *_ in load_images(batch, get_image_size(SPLIT_TILE_SIZE), None):
             band_count = pixels.shape[2]
             forms = pixels, pixels.repeat(3 if band_count == 1 else 1, axis=2)
             rows.append((band_count, [xxh3_64_intdigest(form.tobytes(), seed) for form in forms]))

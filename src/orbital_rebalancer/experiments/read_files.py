@@ -20,7 +20,7 @@ from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY, hash_file, hash_value
 from orbital_rebalancer.runs.user_code import find_user_code, is_installed
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.scenario.validation import get_input_paths
+from orbital_rebalancer.scenario.validation import get_input_paths, make_path_absolute
 
 SYSTEM_DIRECTORIES = ("/dev", "/etc", "/proc", "/sys", os.path.dirname(os.__file__))
 IGNORED_VARIABLES = {"_", "PYTHONPATH", *SINGLE_THREAD_ENVIRONMENT}
@@ -76,7 +76,7 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
             if event != "open" or log.closed or isinstance(arguments[0], int):
                 return
             if not getattr(state, "is_recording", False):  # record_path opens files itself.
-                path, flags = os.path.abspath(os.fsdecode(arguments[0])), arguments[2]
+                path, flags = str(make_path_absolute(Path(os.fsdecode(arguments[0])))), arguments[2]
                 with contextlib.suppress(ValueError):
                     path, flags = importlib.util.source_from_cache(path), os.O_RDONLY
                 state.is_recording = True

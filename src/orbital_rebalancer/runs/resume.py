@@ -10,7 +10,6 @@ from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, re
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.outputs import read_json
-from orbital_rebalancer.runs.recorded_contacts import restore_recorded_contacts
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
 from orbital_rebalancer.runs.status import require_run_directory
@@ -51,7 +50,7 @@ def resume_run(
         raise InputError(f"{error} If it has moved, use `resume --set KEY=PATH`.") from error
     mode: LaunchMode = "finish" if finish else "reopen"
     options = read_identity(directory).options
-    inputs = restore_recorded_contacts(load_inputs(scenario), directory)
+    inputs = load_inputs(scenario)
     return launch_host(inputs, run_directory, options, read_secret(secret_file), on_progress, mode)
 
 

@@ -50,6 +50,7 @@ from orbital_rebalancer.runs.outputs import (
     require_writable_directory,
     write_json,
 )
+from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stale_releases import find_stale_releases
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
@@ -122,6 +123,9 @@ def launch_host(
 ) -> dict[str, Any]:
     """Start or continue one host's part of a run. Only host 0 returns the full summary."""
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
+    has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
+    if has_started:
+        inputs = restore_recorded_inputs(inputs, directory)
     description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
     if is_import_path(inputs.scenario.training.model):
         description.input_hashes["training.model"] = inputs.trainer.model.loaded_weights_hash
@@ -132,8 +136,10 @@ def launch_host(
         FORMAT_VERSION, job.job_id, options, description, hash_product_code(), location
     )
     stopping_values = [description.settings[key] for key in STOPPING_KEYS]
-    fingerprint = Fingerprint(hash_product_code(), hash_value([job.job_id, stopping_values]))
-    has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
+    contacts = inputs.world.contacts  # An empty replacement lacks a stored run's recorded rows.
+    table = b"" if contacts.is_computed else contacts.rows.tobytes()
+    job_hash = hash_value([job.job_id, stopping_values, table])
+    fingerprint = Fingerprint(hash_product_code(), job_hash)
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):
             require_unchanged_job(directory, identity, job)

@@ -5,6 +5,7 @@ import io
 import re
 import warnings
 import zipfile
+from bisect import bisect_left
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -125,19 +126,20 @@ def _mark_merged_cells(sheet: Any, rows: list[list[str]]) -> None:
             if element.tag.endswith("}mergeCell"):
                 addresses.append(element.attrib["ref"])
             element.clear()
+    filled_indices = [index for index, row in enumerate(rows) if any(row)]  # Others are skipped.
     for address in addresses:
         left, top, right, bottom = (bound or 1 for bound in range_boundaries(address))
-        covered_rows = rows[top - 1 : bottom]
-        value = "".join(covered_rows[0][left - 1 : left]) if covered_rows else ""
-        is_label = top == bottom and (value.startswith("#") or is_total_label(value))
-        if not value or is_label:
+        value = "".join(rows[top - 1][left - 1 : left]) if top <= len(rows) else ""
+        if not value:
             continue
-        for row in covered_rows:
+        is_label = value.startswith("#") or is_total_label(value)
+        first, stop = (bisect_left(filled_indices, end) for end in (top - 1 + is_label, bottom))
+        for row in map(rows.__getitem__, filled_indices[first:stop]):
             cells = row[left - 1 : right]
             if any(cell.startswith(MERGED_PREFIX) for cell in cells):
                 raise ValueError(f"the merged range {address} overlaps another")
             row[left - 1 : right] = [MERGED_PREFIX + address] * len(cells)
-        covered_rows[0][left - 1] = value
+        rows[top - 1][left - 1] = value
 
 
 def _format_cell(cell: Any, formula_cell: Any, needs_calculation: bool) -> str:
