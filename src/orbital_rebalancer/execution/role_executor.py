@@ -29,13 +29,16 @@ class RoleExecutor:
         self._admit_effect, self._execute_effect = admit_effect, execute_effect
         self._ground = len(config.genesis.levels_wh)
         self._role: OrbitRole | None = None
+        self._saved_parts: dict[str, bytes] = {}
+        """Those last loaded or saved. A call is undone to them, even if the disk has changed."""
         self._handler: effects.Effects[calls.Status] | None = None
         self._call = CallMessage(Tag(0, 0, 0), 0, 0.0, 0, b"")
         self._reports: deque[Message] = deque()
         self._awaits_report = False
 
     def load_role(self, parts: dict[str, bytes]) -> None:
-        self._role = OrbitRole(self._config, self._machine, parts)
+        self._saved_parts = parts
+        self._role = OrbitRole(self._config, self._machine, dict(parts))
 
     def handle_call(self, message: CallMessage) -> None:
         """Start a call, or continue one with the answer to its request."""
@@ -45,8 +48,10 @@ class RoleExecutor:
         if isinstance(call, calls.Answer):
             self._resume_handler(call)
             return
-        if self._role is None or self._handler is not None:  # an unfinished call is undone
+        if self._role is None:
             self.load_role(self._store.load_parts())
+        elif self._handler is not None:  # an unfinished call is undone
+            self.load_role(self._saved_parts)
         assert self._role is not None
         self._reports.clear()
         self._machine.earlier_deadline_s = message.earlier_deadline_s
@@ -81,6 +86,8 @@ class RoleExecutor:
                     self._send_payload(effect.target, effect.target, effect.arrival)
                 case calls.SaveParts():
                     result = self._admit_effect(effect) and self._store.save_parts(effect.parts)
+                    if result:
+                        self._saved_parts = dict(effect.parts)
                 case effects.Send():
                     effects.run_effects(
                         self._machine.handle_event(effect.message), self._execute_effect
@@ -92,7 +99,8 @@ class RoleExecutor:
                     result = self._pop_report()
                 case _:
                     result = self._execute_effect(effect)
-        self._role = self._role if status.is_durable else None
+        if not status.is_durable and self._role is not None:
+            self.load_role(self._saved_parts)
         self._send_payload(self._ground, self._machine.satellite, status)
 
     def _send_payload(self, target: int, source: int, payload: object) -> None:

@@ -16,8 +16,9 @@ from orbit_support import (
 from orbital_rebalancer.protocol.messages import Tag, Tick
 from orbital_rebalancer.protocol.orbit import orbit_leader
 from orbital_rebalancer.records.codec import build_decoder, encode
+from orbital_rebalancer.records.history import DiskDamaged
 from orbital_rebalancer.records.log import Commit, Plan, Succession
-from orbital_rebalancer.scenario.faults import LIVE_DISK_FAULT_KINDS
+from orbital_rebalancer.scenario.faults import LIVE_DISK_FAULT_KINDS, Fault
 
 STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""
@@ -83,6 +84,28 @@ def test_restarts_during_random_faults_give_the_same_run(tmp_path, seed, kinds):
         if rng.random() < RESTART_PROBABILITY:
             cluster.restart_job()
     assert len(cluster.log.read_terms()) > 10
+    assert list_payloads(cluster) == list_payloads(expected)
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize("standbys", [(), (1,)])
+def test_restart_after_a_refused_save_and_a_live_fault_gives_the_same_run(tmp_path, standbys):
+    """No satellite leads at 12 s, so both faults begin inside the next leader's first call."""
+    faults = [
+        build_fault("pause", (0,), 8, 15),
+        Fault(12, "full_disk", (), False, 8, roles=("leader",)),
+        Fault(12, "wipe_live_disk", (), False, 3, roles=("leader",)),
+    ]
+    job = build_mesh_job(tmp_path, **{"training.horizon_s": 60})
+    planner = ScriptedPlanner(job.planner, standbys)
+    expected, cluster = (build_cluster(job, faults, planner) for _ in range(2))
+    while expected.run_step():
+        pass
+    while not any(isinstance(event, DiskDamaged) for event in cluster.events):
+        assert cluster.run_step()
+    cluster.restart_job()
+    while cluster.run_step():
+        pass
     assert list_payloads(cluster) == list_payloads(expected)
     assert get_violation_codes(cluster) == set()
 
