@@ -66,6 +66,17 @@ def test_full_first_moves_after_an_empty_solve():
     assert snapshot.held_counts.tolist() == [[50, 50], [50, 50]]
 
 
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_full_first_trains_before_a_short_contact_table_ends(aggregator):
+    overrides = FULL_FIRST | {"training.aggregator": aggregator, "data.storage_bytes": 100 * 27e6}
+    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)], end_s=2000), overrides)
+    planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))
+    snapshot = planner.build_initial_snapshot()
+    while not len((schedule := planner.schedule_epoch(snapshot)).training):
+        snapshot = advance_snapshot(snapshot, schedule, world)
+    assert 500 < schedule.start_s < 1000
+
+
 def test_full_first_returns_its_lease_while_retained_copies_fill_the_storage():
     scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)]), ORBIT | FULL_FIRST)
     planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))

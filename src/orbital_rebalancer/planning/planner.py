@@ -261,10 +261,11 @@ class Planner:
         """Return whether the policy full-first should start to train."""
         deficits = compute_balanced_counts(self.initial_counts) - snapshot.held_counts
         timeout_s = TUNING.max_stalled_orbit_count * self.world.energy.period_s.max()
+        end_s = min(self._training.horizon_s, self.world.contacts.end_s)
         return bool(
             deficits.clip(0).sum() <= TUNING.balance_tolerance * snapshot.held_counts.sum()
             or snapshot.time_s - state.busy_until_s > timeout_s
-            or snapshot.time_s > TUNING.max_moving_horizon_share * self._training.horizon_s
+            or snapshot.time_s > TUNING.max_moving_horizon_share * end_s
         )
 
     def _draft_epoch(
