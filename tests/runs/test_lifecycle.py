@@ -190,3 +190,17 @@ def test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension(tmp_path):
     assert run_to_horizon(tmp_path / "run", settings)["fault_count"] == 1
     summary = run_json_command("resume", tmp_path / "run", *EXTENSION, exit_status=3)
     assert summary["missing_tile_counts"] == {"sat3": 100}
+
+
+def test_repeated_extension_changes_nothing(runs):
+    directory = runs / "extended"
+    files = read_files(directory)
+    run_command("resume", directory, *EXTENSION, exit_status=3)
+    assert read_files(directory) == files
+
+
+def test_reason_counts_the_time_of_an_open_lease_without_a_round(tmp_path):
+    settings = {"training.aggregator": "orbit", "ground.uplink_rate_bps": 1}
+    summary = run_to_horizon(tmp_path / "run", settings)
+    assert summary["round_count"] == 0
+    assert "No round committed in the last 130 s" in summary["reason"]

@@ -89,6 +89,8 @@ class LogReader:
         """None unless it is the last entry."""
         self.successions: list[Succession] = []
         """Those of the committed chain up to the result."""
+        self.lease_holder: int | None = None
+        """None unless a lease is open at the end of the log."""
         self.provisional: dict[bytes, Plan | Commit | Succession] = {}
         self.orbit_head_hash = b""
         """The digest of the last committed entry that a satellite could extend."""
@@ -133,7 +135,7 @@ class LogReader:
                 rule.add_change_of_leader(committed)
                 if isinstance(record, Succession) and is_in_results:
                     self.successions.append(record)
-        self.target_epoch = rule.target_epoch
+        self.target_epoch, self.lease_holder = rule.target_epoch, committed.lease_holder
 
     def _discard_rewound_commit(self, commit: Commit) -> None:
         """A rewound plan can end differently. commit replaces its leader's unused first one."""

@@ -187,7 +187,10 @@ class LogSummary:
                 f"with a validation accuracy of {self.best.accuracies[-1]:.3f}"
             )
         last_round_s = self.rounds[-1].mission_time_s if self.rounds else 0.0
-        idle_s = self.mission_time_s - last_round_s
+        end_s = self.mission_time_s
+        if finish.status == "horizon" and self._reader.lease_holder is not None:
+            end_s = scenario.training.horizon_s  # the ground has waited without a commit
+        idle_s = end_s - last_round_s
         has_other_cause = (
             finish.status not in ("horizon", "infeasible")
             or "training.energy_budget_wh" in finish.reason

@@ -1,19 +1,22 @@
 """Continues a stopped or incomplete run, or finishes it early."""
 
+from collections import deque
 from pathlib import Path
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.records.log import Finish, decode_log_record, get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.check import build_check_report
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.inputs import load_inputs
-from orbital_rebalancer.runs.log_guard import verify_finished_run
+from orbital_rebalancer.runs.log_guard import read_stored_payloads, verify_finished_run
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
 from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
+from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
 from orbital_rebalancer.transport.credentials import read_secret
 
@@ -40,7 +43,7 @@ def resume_run(
         )
     if directory.summary.exists():
         summary = read_json(directory.summary)
-        if finish or not _has_remaining_work(directory, summary, values):
+        if finish or not _has_remaining_work(directory, summary, scenario, values):
             verify_finished_run(directory, read_identity(directory).job_id)
             return summary
     scenario = apply_overrides(scenario, values)
@@ -54,8 +57,15 @@ def resume_run(
     return launch_host(inputs, run_directory, options, read_secret(secret_file), on_progress, mode)
 
 
+def _has_finished_under_limits(directory: RunDirectory, scenario: Scenario) -> bool:
+    """Return whether a leader has ended the job under the stopping settings of scenario."""
+    limits = get_stopping_limits(scenario.training)
+    records = map(decode_log_record, deque(read_stored_payloads(directory), maxlen=1))
+    return any(isinstance(record, Finish) and record.limits == limits for record in records)
+
+
 def _has_remaining_work(
-    directory: RunDirectory, summary: dict[str, Any], overrides: dict[str, Any]
+    directory: RunDirectory, summary: dict[str, Any], scenario: Scenario, overrides: dict[str, Any]
 ) -> bool:
     if summary.get("host_index"):
         return True  # The log tells this host whether host 0 has reopened the job.
@@ -65,7 +75,9 @@ def _has_remaining_work(
         if summary["reached_target"]:
             return False
         raise InputError(f"{directory.commit_log} is absent, so the run cannot continue.")
-    if not summary["reached_target"] or summary["missing_tile_counts"]:
+    if not summary["reached_target"]:
+        return not _has_finished_under_limits(directory, apply_overrides(scenario, overrides))
+    if summary["missing_tile_counts"]:
         return True
     return directory.satellites.exists() and bool(
         build_check_report(directory.root)["counts"].get("missing_tile_count")
