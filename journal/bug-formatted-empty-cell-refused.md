@@ -7,7 +7,8 @@ cells".
 
 **Cause.** `_format_sheet` counts empty cells towards its limit.
 
-**Still open.** No fix was attempted.
+**Fix.** The empty cells at the end of each row, and the empty rows at the end of the sheet, are dropped first.
 
-**Test** (an expected failure). `test_workbook_with_a_distant_formatted_empty_cell_is_read` in
-`tests/known_issues/test_inputs.py`.
+**Cost.** None.
+
+**Test.** `test_distant_formatted_empty_cell_is_ignored` in `tests/scenario/test_workbook.py`.

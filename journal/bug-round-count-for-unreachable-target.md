@@ -7,7 +7,9 @@
 
 **Cause.** `_describe_forecast` reports the rounds up to the end of the forecast.
 
-**Still open.** No fix was attempted.
+**Fix.** The attribute is None unless the target is reached. The JSON key and the table of `plan` keep the rounds until
+`forecast_end_s`, like the moved tiles and the energy beside them. The manual now says so.
 
-**Test** (an expected failure). `test_plan_predicts_no_round_count_for_an_unreachable_target` in
-`tests/known_issues/test_api.py`.
+**Cost.** None.
+
+**Test.** `test_plan_predicts_no_round_count_for_an_unreachable_target` in `tests/cli/test_api.py`.

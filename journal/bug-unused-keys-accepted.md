@@ -8,7 +8,11 @@ for which it refuses `data.alpha`.
 **Cause.** `runs/unused_keys.py` has no rule for one plane, and it skips names that are not in lower case. Only the
 command converts an axis to lower case.
 
-**Still open.** No fix was attempted.
+**Fix.** One plane has a rule. `run_sweep` converts its axes to lower case before any use, which also makes an axis `Seed`
+vary the start time as `seed` does.
 
-**Test** (an expected failure). `test_phasing_with_one_plane_is_refused` in `tests/known_issues/test_inputs.py`.
-`test_sweep_refuses_a_mixed_case_axis_without_effect` in `tests/known_issues/test_api.py`.
+**Cost.** An override of `phasing` with one plane is refused; a value in the file gets at most a notice. The columns of a
+sweep are in lower case, as those of the command are.
+
+**Test.** `test_a_key_must_affect_at_least_one_scenario` in `tests/runs/test_unused_keys.py`, and
+`test_sweep_axes_are_case_insensitive` in `tests/cli/test_api.py`.

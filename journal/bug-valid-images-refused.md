@@ -7,7 +7,12 @@
 **Cause.** Pillow decodes only 8-bit JPEG. GDAL stores a binary alpha band as a LERC mask, and `_refuse_lerc_masks`
 takes every mask for NaN.
 
-**Still open.** No fix was attempted.
+**Fix.** imagecodecs decodes a JPEG file whose samples do not have 8 bits. Pillow still reads its size and orientation,
+from a copy of the header that states 8. `datasets/lerc.py` assembles the strips or tiles of a page with an alpha band.
+Each has that band as a mask, as a plain band, or not at all if it is opaque. The last case had failed as a "corrupted
+strip".
 
-**Test** (an expected failure). `test_12_bit_jpeg_is_read` and `test_lerc_file_with_an_alpha_band_is_read` in
-`tests/known_issues/test_inputs.py`.
+**Cost.** None. LERC with NaN is still refused, as the manual says.
+
+**Test.** `test_12_bit_jpeg_is_read_upright_at_full_depth` and `test_lerc_file_with_an_alpha_band_is_read` in
+`tests/datasets/test_gdal_files.py`.

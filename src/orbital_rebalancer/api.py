@@ -93,7 +93,7 @@ def plan(
     )
     return PlanResult(
         report["predicted_mission_time_s"],
-        report["predicted_round_count"],
+        report["predicted_round_count"] if report["reaches_target"] else None,
         report["moved_tile_count"],
         report,
     )
@@ -109,13 +109,16 @@ def run(
 ) -> RunResult:
     """Run the job into output, a new or empty directory (default: under runs/).
 
-    A missed target is a result, not an exception. on_progress gets the keys of progress.json
-    as they change, and once more for the last commit.
+    A missed target is a result, not an exception, but a job that can commit no round raises
+    InfeasibleError. on_progress gets the keys of progress.json as they change, and once more for
+    the last commit.
     """
     resolved = _resolve_scenario(scenario, policy, seed)
     directory = choose_run_directory("run") if output is None else Path(output)
     require_empty_directory(directory)
-    return _execute_run("run", resolved, directory, on_progress)
+    result = _execute_run("run", resolved, directory, on_progress)
+    _require_started_job(result.summary)
+    return result
 
 
 def resume(
@@ -202,6 +205,13 @@ def _resolve_scenario(
     options = {"planner.policy": policy, "seed": seed}
     given_options = {name: value for name, value in options.items() if value is not None}
     return loader.apply_overrides(scenario, get_values(scenario) | given_options)
+
+
+def _require_started_job(summary: dict[str, Any]) -> None:
+    """As in plan, a spent energy budget is a missed target, even before the first round."""
+    has_failed = summary["outcome"] == "infeasible" and not summary["round_count"]
+    if has_failed and "training.energy_budget_wh" not in summary["reason"]:
+        raise InfeasibleError(summary["reason"])
 
 
 def _build_options(

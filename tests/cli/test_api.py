@@ -92,3 +92,35 @@ def test_class_defined_in_the_script_is_refused(monkeypatch):
 def test_scenario_built_without_the_loader_is_validated():
     with pytest.raises(orbital.InputError, match="seed = -1"):
         orbital.plan(msgspec.structs.replace(orbital.Scenario(), seed=-1))
+
+
+def load_quick_scenario(*overrides):
+    return orbital.load_scenario(None, [*QUICK_OPTIONS[1::2], *overrides])
+
+
+def test_run_raises_for_a_job_that_cannot_start(tmp_path):
+    with pytest.raises(orbital.InfeasibleError, match="tiles_per_s"):
+        orbital.run(load_quick_scenario("training.tiles_per_s=1e-6"), tmp_path / "run")
+    assert orbital.open_run(tmp_path / "run").summary["outcome"] == "infeasible"
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_budget_below_one_round_is_a_missed_target(tmp_path, aggregator):
+    overrides = "training.energy_budget_wh=1e-6", f"training.aggregator={aggregator}"
+    summary = orbital.run(load_quick_scenario(*overrides), tmp_path / "run").summary
+    assert (summary["outcome"], summary["round_count"]) == ("infeasible", 0)
+
+
+def test_plan_predicts_no_round_count_for_an_unreachable_target():
+    result = orbital.plan(load_quick_scenario("training.horizon_s=1"))
+    assert (result.predicted_mission_time_s, result.predicted_round_count) == (None, None)
+
+
+def test_sweep_axes_are_case_insensitive(tmp_path):
+    scenario = load_quick_scenario()
+    with pytest.raises(orbital.InputError, match=r"data\.alpha has no effect"):
+        orbital.sweep(scenario, {"Data.Alpha": [1]}, output=tmp_path)
+    with pytest.raises(orbital.InputError, match="the seed is given twice"):
+        orbital.sweep(scenario, {"Seed": [1]}, [2], output=tmp_path)
+    with pytest.raises(orbital.InputError, match="appears twice"):
+        orbital.sweep(scenario, {"Seed": [1], "seed": [2]}, output=tmp_path)

@@ -1,9 +1,12 @@
 """A grid keeps earlier results, and its tables, status and report describe the current runs."""
 
 import errno
+import fcntl
 import json
 import shutil
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pandas
@@ -12,6 +15,7 @@ from cli_runner import QUICK_OPTIONS, TEST_SCENARIO_PATH, run_json_command
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.datasets import cache
+from orbital_rebalancer.experiments import grid
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.report.writer import write_report
@@ -122,6 +126,41 @@ def test_unwritable_cache_is_no_infeasibility(monkeypatch):
         patch.syspath_prepend("hooks")
         orbital.sweep(scenario, axes, output="grid")
     assert orbital.sweep(scenario, axes, output="grid").status_counts == {"reached": 2}
+
+
+def test_shard_does_not_archive_the_run_that_another_shard_has_repeated(monkeypatch):
+    run_id = sweep_floor(2)["run_id"]
+    Path("floor.txt").write_text("20")
+    overrides = [*QUICK_OVERRIDES, "planner.policy=file_floor:compute_demand"]
+    scenario = orbital.load_scenario(None, overrides)
+    archive_results, flock = grid.archive_results, fcntl.flock
+    is_other_waiting_or_done, futures = threading.Event(), []
+
+    def run_shard(index):
+        options = GridOptions(output_directory=Path("grid"), shard_index=index, shard_count=2)
+        return run_sweep(scenario, {"seed": [1]}, options=options)
+
+    def observe_flock(file, operation):
+        try:
+            flock(file, operation | fcntl.LOCK_NB)
+        except BlockingIOError:
+            is_other_waiting_or_done.set()
+            flock(file, operation)
+
+    def archive_after_other_shard(*arguments):
+        monkeypatch.setattr(grid, "archive_results", archive_results)
+        futures.append(executor.submit(run_shard, 0))
+        futures[0].add_done_callback(lambda _: is_other_waiting_or_done.set())
+        is_other_waiting_or_done.wait()
+        archive_results(*arguments)
+
+    monkeypatch.setattr(fcntl, "flock", observe_flock)
+    monkeypatch.setattr(grid, "archive_results", archive_after_other_shard)
+    with ThreadPoolExecutor(1) as executor:
+        run_shard(1)
+    assert futures[0].result()["status_counts"] == {"reached": 1}
+    assert Path("grid/runs", run_id, "result.json").exists()
+    assert [path.name for path in Path("grid").glob("previous-*")] == ["previous-1"]
 
 
 def test_runs_of_shards_merge_in_a_new_directory():

@@ -5,10 +5,8 @@ import subprocess
 
 from cli_runner import COMMAND, TIMEOUT_S, run_json_command
 from cluster_support import SCENARIO, build_options, write_faults
-from known_issues.support import capture_error, guard_setup, mark_known_issue
+from known_issues.support import guard_setup, mark_known_issue
 from runs.test_lifecycle import EXTENSION, run_to_horizon
-
-import orbital_rebalancer as orbital
 
 SETTINGS = {"data.tiles_per_satellite": 100, "data.tile_size": 4, "planner.policy": "none"}
 LOOPING_POLICY = """
@@ -26,22 +24,6 @@ class LoopingPolicy(ShuttlePolicy):
 """
 
 
-@mark_known_issue("orbital.run returns a result instead of raising InfeasibleError")
-def test_run_raises_for_a_job_that_cannot_start(tmp_path):
-    scenario = orbital.load_scenario(SCENARIO, SETTINGS | {"training.tiles_per_s": 1e-6})
-    with guard_setup():
-        assert capture_error(orbital.InfeasibleError, orbital.plan, scenario)
-    assert capture_error(orbital.InfeasibleError, orbital.run, scenario, tmp_path / "run")
-
-
-@mark_known_issue("predicted_round_count counts the rounds up to the horizon")
-def test_plan_predicts_no_round_count_for_an_unreachable_target():
-    result = orbital.plan(orbital.load_scenario(SCENARIO, SETTINGS | {"training.horizon_s": 100}))
-    with guard_setup():
-        assert result.predicted_mission_time_s is None
-    assert result.predicted_round_count is None
-
-
 @mark_known_issue("0.3.0 deleted injector/, which records the faults that are still to be applied")
 def test_extension_of_a_run_without_injector_files_applies_the_last_disk_fault(tmp_path):
     with guard_setup():
@@ -52,19 +34,6 @@ def test_extension_of_a_run_without_injector_files_applies_the_last_disk_fault(t
         shutil.rmtree(tmp_path / "run/injector")  # as 0.3.0 did when a run finished
         summary = run_json_command("resume", tmp_path / "run", *EXTENSION, exit_status=3)
     assert summary["missing_tile_counts"] == {"sat3": 100}
-
-
-@mark_known_issue("the axes of orbital.sweep are compared with the unused keys by case")
-def test_sweep_refuses_a_mixed_case_axis_without_effect(tmp_path):
-    scenario = orbital.load_scenario(SCENARIO, SETTINGS | {"training.horizon_s": 1})
-
-    def capture_sweep_error(key):
-        options = {"vary": {key: [1]}, "output": tmp_path / "sweep"}
-        return capture_error(orbital.InputError, orbital.sweep, scenario, **options)
-
-    with guard_setup():
-        assert "has no effect" in str(capture_sweep_error("data.alpha"))
-    assert capture_sweep_error("Data.Alpha")
 
 
 @mark_known_issue("a worker outside the leader stalls only if it uses no CPU time")

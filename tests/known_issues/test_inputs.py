@@ -1,27 +1,17 @@
 """Open bugs in reading images, tables and scenario keys."""
 
-import imagecodecs
 import numpy as np
-import openpyxl
 import rasterio
 import tifffile
-from known_issues.support import capture_error, guard_setup, mark_known_issue
-from openpyxl.comments import Comment
-from openpyxl.styles import Font
+from known_issues.support import capture_error, mark_known_issue
 
-import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.images import load_tiles
-from orbital_rebalancer.datasets.source_image import select_bands
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.runs import fingerprint
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.scenario.tables import read_table
 
 NUMBERS = np.random.default_rng(0).integers(200, 3000, (32, 32, 1), np.uint16)
-COLORS = np.full((32, 32, 3), [40, 120, 200], np.uint8)
 
 
 def write_raster(path, pixels, driver="GTiff", edit_raster=lambda raster: None, **options):
@@ -33,14 +23,6 @@ def write_raster(path, pixels, driver="GTiff", edit_raster=lambda raster: None, 
         raster.write(np.moveaxis(pixels, 2, 0))
         edit_raster(raster)
     return path
-
-
-def count_missing_pixels(path):
-    """Return the counts of no-data pixels according to the product and to GDAL."""
-    is_missing = select_bands(read_image(path), None)[1]
-    with rasterio.open(path) as raster:
-        expected_count = int((raster.dataset_mask() == 0).sum())
-    return 0 if is_missing is None else int(is_missing.all(axis=2).sum()), expected_count
 
 
 def load_prediction_tiles(path):
@@ -73,86 +55,3 @@ def test_predict_applies_or_refuses_a_declared_offset(tmp_path):
     path = write_raster(tmp_path / "b.tif", NUMBERS + 1000, edit_raster=declare_offset)
     error = capture_error(InputError, load_prediction_tiles, path)
     assert error or np.array_equal(load_prediction_tiles(path), expected)
-
-
-@mark_known_issue("GDAL's metadata item NODATA_VALUES is ignored")
-def test_nodata_values_are_masked(tmp_path):
-    def declare_nodata(raster):
-        raster.update_tags(NODATA_VALUES="1 2 3")
-
-    pixels = COLORS.copy()
-    pixels[:8] = [1, 2, 3]
-    path = write_raster(tmp_path / "a.tif", pixels, edit_raster=declare_nodata)
-    missing_count, expected_count = count_missing_pixels(path)
-    with guard_setup():
-        assert expected_count == 256
-    assert missing_count == expected_count
-
-
-@mark_known_issue("the mask that GDAL appends to a JPEG file is ignored")
-def test_mask_in_a_jpeg_file_is_applied(tmp_path):
-    def write_mask(raster):
-        raster.write_mask(np.repeat(np.arange(32) >= 8, 32).reshape(32, 32))
-
-    path = write_raster(tmp_path / "a.jpg", COLORS, "JPEG", write_mask)
-    missing_count, expected_count = count_missing_pixels(path)
-    with guard_setup():
-        assert expected_count == 256
-    assert missing_count == expected_count
-
-
-@mark_known_issue("Pillow does not decode 12-bit JPEG")
-def test_12_bit_jpeg_is_read(tmp_path):
-    (path := tmp_path / "a.jpg").write_bytes(imagecodecs.jpeg8_encode(NUMBERS, bitspersample=12))
-    with guard_setup():
-        assert imagecodecs.jpeg8_decode(path.read_bytes()).max() > 255
-    assert capture_error(ValueError, read_image, path) is None
-
-
-@mark_known_issue("GDAL stores an alpha band as a LERC mask, which is taken for NaN")
-def test_lerc_file_with_an_alpha_band_is_read(tmp_path):
-    pixels = np.dstack([COLORS, 255 * np.eye(32, dtype=np.uint8)])
-    path = write_raster(tmp_path / "a.tif", pixels, compress="lerc", alpha="YES")
-    assert capture_error(ValueError, read_image, path) is None
-
-
-def build_workbook():
-    workbook = openpyxl.Workbook()
-    workbook.active.append(["satellite", "Forest"])
-    workbook.active.append(["sat0", 7])
-    return workbook
-
-
-@mark_known_issue("the limit on a sheet's cells counts formatted empty cells")
-def test_workbook_with_a_distant_formatted_empty_cell_is_read(tmp_path):
-    workbook = build_workbook()
-    workbook.active["XFD3000"].font = Font(bold=True)
-    workbook.save(path := tmp_path / "a.xlsx")
-    assert capture_error(InputError, read_table, path, ["satellite"]) is None
-
-
-@mark_known_issue("resume compares a hash that covers the comments of a workbook")
-def test_comment_in_a_workbook_changes_no_hash(tmp_path):
-    workbook, path, hashes = build_workbook(), tmp_path / "a.xlsx", []
-    for text in ("first", "second"):
-        workbook.active["A3"], workbook.active["B2"].comment = f"# {text}", Comment(text, "")
-        workbook.save(path)
-        with guard_setup():
-            assert list(read_table(path, ["satellite"]).get_text("satellite")) == ["sat0"]
-        hashes.append(fingerprint._hash_input("data.label_counts", path))
-    assert hashes[0] == hashes[1]
-
-
-@mark_known_issue("resume compares a hash that covers the comments of an XML file")
-def test_comment_in_an_xml_file_changes_no_hash(tmp_path):
-    path, hashes = tmp_path / "a.xml", []
-    for text in ("first", "second"):
-        path.write_text(f'<?xml version="1.0"?>\n<ndm>\n<!-- {text} -->\n<omm/>\n</ndm>\n')
-        hashes.append(fingerprint._hash_input("constellation.elements", path))
-    assert hashes[0] == hashes[1]
-
-
-@mark_known_issue("constellation.phasing has no effect with one plane, but is accepted")
-def test_phasing_with_one_plane_is_refused():
-    overrides = {"constellation.planes": 1, "constellation.phasing": 0}
-    assert capture_error(InputError, orbital.load_scenario, overrides=overrides)

@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import openpyxl
 import pytest
 from cli_runner import run_command, run_json_command
 from cluster_support import SCENARIO, build_options
@@ -37,6 +38,7 @@ def hash_text(tmp_path, key, name, text):
         ("constellation.contacts", "a.ionrc", ION_PLAN, f"# a\n{ION_PLAN.strip()}  # b\n"),
         ("constellation.elements", "a.tle", ELEMENTS, f"# a\n{ELEMENTS}"),
         ("constellation.elements", "a.kvn", "CCSDS_OMM_VERS=2\n", "CCSDS_OMM_VERS=2\nCOMMENT a\n"),
+        ("constellation.elements", "a.xml", "<a>\n1</a>", "<a>\n<!-- b\nc -->\n1<!--d--></a>"),
     ],
 )
 def test_comment_changes_no_hash(tmp_path, key, name, text, commented_text):
@@ -56,6 +58,31 @@ def test_comment_changes_no_hash(tmp_path, key, name, text, commented_text):
 def test_header_or_row_that_starts_like_a_comment_is_hashed(tmp_path, text):
     hashes = {hash_text(tmp_path, "data.label_counts", "a.csv", text.format(n)) for n in (1, 2)}
     assert len(hashes) == 2
+
+
+@pytest.mark.parametrize("text", ["<a><![CDATA[<!--{}-->]]></a>", "<a><!--b-->{}<!--c--></a>"])
+def test_xml_content_is_hashed(tmp_path, text):
+    key = "constellation.elements"
+    assert len({hash_text(tmp_path, key, "a.xml", text.format(n)) for n in (1, 2)}) == 2
+
+
+def test_only_the_table_of_a_workbook_is_hashed(tmp_path):
+    def hash_workbook(comment, column="Forest", tile_count=7):
+        workbook = openpyxl.Workbook()
+        for row in (
+            [f"# {comment}"],
+            ["satellite", column],
+            ["sat0", tile_count],
+            [f"# {comment}"],
+        ):
+            workbook.active.append(row)
+        workbook.active["B3"].comment = openpyxl.comments.Comment(comment, "")
+        workbook.save(path := tmp_path / "a.xlsx")
+        return fingerprint._hash_input("data.label_counts", path)
+
+    expected = hash_workbook("first")
+    assert hash_workbook("second") == expected
+    assert expected not in (hash_workbook("first", "River"), hash_workbook("first", tile_count=8))
 
 
 @pytest.fixture(scope="module")

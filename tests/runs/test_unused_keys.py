@@ -36,6 +36,7 @@ def write_tables(tmp_path, monkeypatch):
             "constellation.overrides=power.csv constellation.contacts=walker.csv",
             "constellation.overrides=power.csv",
         ),
+        ("constellation.phasing=0", "constellation.planes=1", ""),
         ("data.skew=iid", "data.label_counts=a.csv", ""),
         ("data.alpha=2", "", "data.skew=dirichlet"),
         ("training.proximal_weight=1", "", "training.algorithm=fedprox"),

@@ -53,3 +53,45 @@ def test_strict_open_xml_is_read(read_workbook):
         for part, name in (("spreadsheetml", "main"), ("officeDocument", "relationships"))
     }
     assert read_workbook(namespaces) == ("sat0", 777)
+
+
+def build_counts_workbook():
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["satellite", "Forest"])
+    workbook.active.append(["sat0", 7])
+    return workbook
+
+
+def test_distant_formatted_empty_cell_is_ignored(tmp_path):
+    workbook = build_counts_workbook()
+    workbook.active["XFD3000"].font = openpyxl.styles.Font(bold=True)
+    workbook.save(path := tmp_path / "a.xlsx")
+    assert read_table(path, ["satellite"]).get_integers("Forest").tolist() == [7]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [[None, "About"], [None, "Counted in 2027"]],
+        [["Satellite", "Dove"], ["Source", "survey 3"]],
+        [["Column", "Meaning"], ["satellite", "its id"], ["Forest", "tiles"]],
+    ],
+)
+def test_sheet_of_notes_is_no_second_table(tmp_path, rows):
+    workbook = build_counts_workbook()
+    sheet = workbook.create_sheet("Notes", 0)
+    for row in rows:
+        sheet.append(row)
+    workbook.save(path := tmp_path / "a.xlsx")
+    assert read_table(path, ["satellite"]).get_integers("Forest").tolist() == [7]
+
+
+@pytest.mark.parametrize("row", [[], ["sat0"], ["sat0", "1,5"], ["sat0", -1e-9], ["sat0", "=1+1"]])
+def test_second_sheet_that_may_be_the_table_is_ambiguous(tmp_path, row):
+    workbook = build_counts_workbook()
+    sheet = workbook.create_sheet("Other")
+    sheet.append([None, "Forest"])
+    sheet.append(row)
+    workbook.save(path := tmp_path / "a.xlsx")
+    with pytest.raises(InputError, match="the sheets 'Sheet', 'Other'"):
+        read_table(path, ["satellite"])

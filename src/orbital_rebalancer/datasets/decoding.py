@@ -13,6 +13,14 @@ import numpy as np
 from PIL import ExifTags, Image, UnidentifiedImageError
 
 from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.datasets.jpeg import (
+    JPEG_SIGNATURE,
+    decode_deep_jpeg,
+    find_precision_offset,
+    read_jpeg_mask,
+)
+from orbital_rebalancer.datasets.lerc import has_lerc_alpha, read_lerc_alpha_page, refuse_lerc_masks
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
     SourceImage,
@@ -23,7 +31,7 @@ from orbital_rebalancer.datasets.source_image import (
 )
 
 if TYPE_CHECKING:
-    from tifffile import TiffFile, TiffPage, TiffPageSeries
+    from tifffile import TiffPage, TiffPageSeries
 
 _TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 _JPEG_2000_CODESTREAM = b"\xff\x4f\xff\x51"
@@ -33,6 +41,10 @@ _NETPBM_HEADER = re.compile(rb"P([2356])(?:(?:\s|#[^\r\n]*+)++(\d+)){3}\s")
 """The groups are the variant and the last number, which is the maximum sample value."""
 _PILLOW_FORMATS = ("JPEG", "PNG", "BMP", "GIF", "WEBP", "PPM", "TIFF")
 _SIDECAR_NODATA = re.compile(rb"<NoDataValue[^>]*>([^<]+)<")
+_SIDECAR_BAND = re.compile(
+    r'<PAMRasterBand band="(\d+)"[^>]*>((?:(?!<PAMRasterBand).)*)', re.DOTALL
+)
+_NODATA_VALUES = re.compile(r'(?:name|key)="NODATA_VALUES">([^<]+)<')
 
 
 def read_image(path: Path) -> SourceImage:
@@ -55,8 +67,10 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     image = decode_image(content)
     is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     sidecar = read_file(".aux.xml") or b""
-    if items := re.findall(r"<(Scale|Offset)>([^<]+)<", sidecar.decode(errors="replace")):
-        image = image._replace(scaling=_describe_scaling(items))
+    metadata = "" if is_legacy_reading() else sidecar.decode(errors="replace")
+    if items := _list_sidecar_scaling(metadata):
+        image = image._replace(scaling=_describe_scaling(items, image.pixels.shape[2]))
+    is_missing = is_missing | _match_nodata_values(image.pixels, metadata)
     if nodata_texts := set(_SIDECAR_NODATA.findall(sidecar)):
         if len(nodata_texts) > 1:
             raise ValueError("its .aux.xml file has several no-data values; expected one")
@@ -74,10 +88,30 @@ def decode_image(content: bytes) -> SourceImage:
         return _decode_jpeg_2000(content)
     if content.startswith(np.lib.format.MAGIC_PREFIX):
         return _decode_npy(content)
-    return _decode_with_pillow(content)
+    if content.startswith(JPEG_SIGNATURE):
+        return _decode_jpeg(content)
+    return _decode_with_pillow(content, _read_samples)
 
 
-def _decode_with_pillow(content: bytes) -> SourceImage:
+def _decode_jpeg(content: bytes) -> SourceImage:
+    offset = find_precision_offset(content)
+    if content[offset] == 8:
+        image = _decode_with_pillow(content, _read_samples)
+    else:  # Pillow reads the size and the orientation only from a header that states 8 bits.
+        image = _decode_with_pillow(
+            content[:offset] + b"\x08" + content[offset + 1 :],
+            lambda header, _: decode_deep_jpeg(
+                content, (header.height, header.width, len(header.getbands()))
+            ),
+        )
+    if is_legacy_reading():
+        return image
+    return image._replace(is_missing=read_jpeg_mask(content, *image.pixels.shape[:2]))
+
+
+def _decode_with_pillow(
+    content: bytes, read_samples: Callable[[Image.Image, bytes], SourceImage]
+) -> SourceImage:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # about the size, which is checked below
         try:
@@ -85,7 +119,7 @@ def _decode_with_pillow(content: bytes) -> SourceImage:
         except UnidentifiedImageError as error:
             raise ValueError("not a recognized image format") from error
         check_image_shape((image.height, image.width, 1), 1)
-        decoded = _read_samples(image, content)
+        decoded = read_samples(image, content)
         return decoded._replace(orientation=_read_exif_orientation(image))
 
 
@@ -166,24 +200,30 @@ def _decode_tiff(content: bytes) -> SourceImage:
             raise ValueError(f"holds {len(images)} images that differ in size or sample type")
         check_byte_count(sum(series.nbytes for series in full_size))
         page = images[0].keyframe
-        _require_complete_pages(full_size, len(content))
+        if not is_legacy_reading():
+            _require_complete_pages(full_size, len(content))
         is_jpeg = page.photometric == PHOTOMETRIC.YCBCR and page.compression == COMPRESSION.JPEG
         if page.photometric > PHOTOMETRIC.PALETTE and not is_jpeg:  # CMYK, YCbCr or L*a*b*
-            return _decode_with_pillow(content)
-        if page.compression == COMPRESSION.LERC:
-            _refuse_lerc_masks(tiff)
+            return _decode_with_pillow(content, _read_samples)
+        if page.compression == COMPRESSION.LERC and not has_lerc_alpha(page):
+            refuse_lerc_masks(tiff)
         photometric, bit_depth = page.photometric, page.bitspersample
         has_alpha = {EXTRASAMPLE.ASSOCALPHA, EXTRASAMPLE.UNASSALPHA} & set(page.extrasamples[-1:])
-        for series in images:
-            _disable_jpeg_color_conversion(series.keyframe)
+        if not is_legacy_reading():
+            for series in images:
+                _disable_jpeg_color_conversion(series.keyframe)
         pixels = np.dstack([_read_tiff_series(series) for series in images])
         check_image_shape(pixels.shape, pixels.itemsize)
         is_missing = _match_nodata(pixels, page.tags.valueof("GDAL_NODATA"))
+        metadata = page.tags.valueof("GDAL_METADATA") or ""
+        if not is_legacy_reading():
+            is_missing |= _match_nodata_values(pixels, metadata)
         for series in full_size:
             if series.keyframe.is_mask:
                 is_missing |= _read_tiff_series(series) == 0
         is_inverted = page.tags.valueof("PhotometricInterpretation") == PHOTOMETRIC.MINISWHITE
-        if is_inverted and pixels.dtype.kind in "bu":  # Each page's first sample is its gray value.
+        if is_inverted and pixels.dtype.kind in "bu" and not is_legacy_reading():
+            # Each page's first sample is its gray value.
             pixels[..., :: page.samplesperpixel] ^= pixels.dtype.type(2**bit_depth - 1)
         if photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
             colors = page.colormap.T >> (8 if page.colormap.max() > 255 else 0)
@@ -192,8 +232,7 @@ def _decode_tiff(content: bytes) -> SourceImage:
             is_missing, bit_depth = is_missing[..., :1], 8
         elif pixels.dtype == bool:
             pixels, bit_depth = pixels * np.uint8(255), 8
-        metadata = page.tags.valueof("GDAL_METADATA") or ""
-        scaling = _describe_scaling(re.findall(r'role="(scale|offset)"[^>]*>([^<]+)<', metadata))
+        scaling = _describe_scaling(_list_tiff_scaling(metadata), pixels.shape[2])
         orientation = page.tags.valueof("Orientation", 1)
         return SourceImage(pixels, bool(has_alpha), is_missing, scaling, orientation, bit_depth)
 
@@ -217,9 +256,35 @@ def _disable_jpeg_color_conversion(page: "TiffPage") -> None:
             page.photometric, page.extrasamples = PHOTOMETRIC.RGB, ()
 
 
-def _describe_scaling(items: list[tuple[str, str]]) -> str:
-    texts = {f"{role.lower()} {float(value):g}" for role, value in items}
-    return ", ".join(sorted(texts - {"scale 1", "offset 0"}))
+def _describe_scaling(items: list[tuple[int, str, str]], band_count: int) -> str:
+    """items are (band index, role, value). A value that not every band has names its bands."""
+    bands_by_text: dict[str, set[int]] = {}
+    for band, role, value in items:
+        bands_by_text.setdefault(f"{role.lower()} {float(value):g}", set()).add(band)
+    return ", ".join(
+        text
+        if len(bands) >= band_count or is_legacy_reading()
+        else f"{text} in bands {sorted(bands)}"
+        for text, bands in sorted(bands_by_text.items())
+        if text not in ("scale 1", "offset 0")
+    )
+
+
+def _list_sidecar_scaling(metadata: str) -> list[tuple[int, str, str]]:
+    return [
+        (int(number) - 1, role, value)
+        for number, body in _SIDECAR_BAND.findall(metadata)
+        for role, value in re.findall(r"<(Scale|Offset)>([^<]+)<", body)
+    ]
+
+
+def _list_tiff_scaling(metadata: str) -> list[tuple[int, str, str]]:
+    items = []
+    for attributes, value in re.findall(r"<Item ([^<>]*)>([^<]+)<", metadata):
+        if role := re.search(r'role="(scale|offset)"', attributes):
+            sample = re.search(r'sample="(\d+)"', attributes)
+            items.append((int(sample[1]) if sample else 0, role[1], value))
+    return items
 
 
 def _read_tiff_series(series: "TiffPageSeries") -> Pixels:
@@ -230,20 +295,18 @@ def _read_tiff_series(series: "TiffPageSeries") -> Pixels:
     height, width = (series.shape[axis] for axis in spatial_axes)
     shape = (height, width, series.size // (height * width))
     check_image_shape(shape, series.dtype.itemsize)
+    if has_lerc_alpha(series.keyframe):
+        return np.dstack([read_lerc_alpha_page(page.aspage()) for page in filter(None, series)])
     return np.moveaxis(series.asarray(maxworkers=1), spatial_axes, [0, 1]).reshape(shape)
 
 
-def _refuse_lerc_masks(tiff: "TiffFile") -> None:
-    """LERC stores NaN in a mask, which tifffile drops, so those samples would read as 0."""
-    import imagecodecs
-
-    page = tiff.pages.first
-    for segment, _ in tiff.filehandle.read_segments(page.dataoffsets, page.databytecounts):
-        masks = (
-            imagecodecs.lerc_decode(segment, masks=True)[1] if isinstance(segment, bytes) else None
-        )
-        if masks is not None and not masks.all():
-            raise ValueError("LERC compression with NaN pixels is not supported. Use Deflate")
+def _match_nodata_values(pixels: Pixels, metadata: str) -> BoolArray:
+    """Find the pixels whose bands all equal GDAL's item NODATA_VALUES, if it has a value each."""
+    texts = match[1].split() if (match := _NODATA_VALUES.search(metadata)) else []
+    if len(texts) != pixels.shape[2]:
+        return np.zeros(1, bool)
+    masks = map(_match_nodata, np.unstack(pixels, axis=2), texts)
+    return np.atleast_3d(np.all(list(masks), axis=0))
 
 
 def _match_nodata(pixels: Pixels, nodata_text: str | None) -> BoolArray:

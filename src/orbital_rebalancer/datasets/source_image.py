@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 
 MAX_IMAGE_PIXEL_COUNT = 8192 * 8192
 MAX_IMAGE_BYTES = 2**30
@@ -103,7 +104,8 @@ def select_bands(
         pixels, opacity = pixels[..., :-1], pixels[..., -1:]
         is_transparent = opacity != opacity.max()
         # With explicit bands, the last one may be near-infrared, which is 0 over water.
-        if not opacity.any() and (bands is None or (pixels == pixels[0, 0]).all()):
+        is_empty = not opacity.any() and (bands is None or (pixels == pixels[0, 0]).all())
+        if is_empty and not is_legacy_reading():
             is_transparent = opacity == 0
         masks.append(None if opacity[is_transparent].any() else is_transparent)
     selection: slice | list[int] = slice(pixels.shape[2])
@@ -128,6 +130,9 @@ def _find_fill_values(pixels: Pixels) -> BoolArray:
         is_missing = ~(np.abs(pixels) < np.float32(MAX_MAGNITUDE))
     if pixels.dtype.kind in "if" and pixels.min(where=~is_missing, initial=0) <= max(FILL_VALUES):
         is_fill = np.isin(pixels, FILL_VALUES)
-        minima = pixels.min(axis=(0, 1), where=~(is_missing | is_fill), initial=0)
+        axes: tuple[int, int] | None = (0, 1)
+        if is_legacy_reading():  # only the lowest sample, compared with those of all bands
+            is_fill, axes = is_fill & (pixels == pixels.min(where=~is_missing, initial=0)), None
+        minima = pixels.min(axis=axes, where=~(is_missing | is_fill), initial=0)
         is_missing |= is_fill & (pixels / 2 <= minima)
     return is_missing

@@ -13,6 +13,7 @@ from pathlib import Path, PurePosixPath
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.datasets.decoding import decode_with_sidecars, read_image
 from orbital_rebalancer.datasets.images import ImageReader
 from orbital_rebalancer.datasets.layout import find_classes, summarize_names
@@ -122,7 +123,8 @@ def open_source(source: Path, class_depth: int | None) -> Iterator[ImageListing]
 def _get_member_name(info: zipfile.ZipInfo) -> str:
     """A Unix archiver stores the name's own bytes, and a Windows one may use backslashes."""
     name = info.filename
-    if info.create_system == _UNIX_SYSTEM and not info.flag_bits & _UTF8_FLAG:
+    has_raw_name = info.create_system == _UNIX_SYSTEM and not info.flag_bits & _UTF8_FLAG
+    if has_raw_name and not is_legacy_reading():
         name = os.fsdecode(info.orig_filename.encode("cp437"))
     return name.replace("\\", "/")
 

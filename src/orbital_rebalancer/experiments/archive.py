@@ -3,12 +3,23 @@
 import itertools
 import shutil
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
+from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.runs.output_files import has_user_content
 from orbital_rebalancer.runs.outputs import MANIFEST_FILE
+from orbital_rebalancer.runs.status import get_cell_lock_path
+
+
+def get_grid_lock_path(directory: Path) -> Path:
+    return get_cell_lock_path(directory / "runs" / "grid")
+
+
+def lock_grid(directory: Path) -> AbstractContextManager[None]:
+    """Exclude the other shards from the tables, the manifest and the outdated runs of directory."""
+    return lock_file(get_grid_lock_path(directory))
 
 
 def archive_results(
@@ -17,7 +28,10 @@ def archive_results(
     outdated_runs: Sequence[Path] = (),
     loses_rows: bool = False,
 ) -> None:
-    """Move the tables and outdated_runs, unless the new tables would lose nothing."""
+    """Move the tables and outdated_runs, unless the new tables would lose nothing.
+
+    Hold lock_grid from the selection of outdated_runs on: another shard may be repeating them.
+    """
     tables = [path for name in table_names if (path := directory / name).exists()]
     if not (outdated_runs or (tables and loses_rows) or any(map(has_user_content, tables))):
         return
@@ -30,6 +44,5 @@ def archive_results(
     for path in (*tables, *outdated_runs):
         target = archive / path.relative_to(directory)
         target.parent.mkdir(exist_ok=True)
-        with suppress(FileNotFoundError):  # Another shard has moved it.
-            path.rename(target)
+        path.rename(target)
     sync_path(archive)

@@ -7,7 +7,7 @@ from typing import Any
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
-from orbital_rebalancer.experiments.archive import archive_results
+from orbital_rebalancer.experiments.archive import archive_results, lock_grid
 from orbital_rebalancer.experiments.read_files import (
     are_files_unchanged,
     hash_environment,
@@ -77,8 +77,9 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
     with lock_file(get_cell_lock_path(directory)):
         if is_cell_current(scenario, directory, keep_run):
             return
-        if is_cell_outdated(scenario, directory):
-            archive_results(directory.parents[1], (), [directory])
+        with lock_grid(directory.parents[1]):
+            if is_cell_outdated(scenario, directory):
+                archive_results(directory.parents[1], (), [directory])
         is_repeat = (directory / RESULT_FILE).exists()
         attempt_directory = directory.with_name(f".{directory.name}") if is_repeat else directory
         if attempt_directory.exists():

@@ -5,7 +5,7 @@ from statistics import fmean
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.experiments.archive import archive_results
+from orbital_rebalancer.experiments.archive import archive_results, lock_grid
 from orbital_rebalancer.experiments.grid import (
     RESULTS_FILE,
     Cell,
@@ -104,11 +104,12 @@ def run_comparison(
         "ratios": ratios,
         "runs": rows,
     }
-    archive_results(directory, TABLE_NAMES)
-    write_rows(directory / RESULTS_FILE, rows)
-    write_rows(directory / RATIOS_FILE, ratios)
-    with write_output(directory / COMPARISON_FILE) as temporary_path:
-        temporary_path.write_text(format_json(comparison), encoding="utf-8")
+    with lock_grid(directory):
+        archive_results(directory, TABLE_NAMES)
+        write_rows(directory / RESULTS_FILE, rows)
+        write_rows(directory / RATIOS_FILE, ratios)
+        with write_output(directory / COMPARISON_FILE) as temporary_path:
+            temporary_path.write_text(format_json(comparison), encoding="utf-8")
     return comparison
 
 

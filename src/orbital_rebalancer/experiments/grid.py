@@ -19,7 +19,7 @@ from xxhash import xxh3_64_hexdigest
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.experiments.archive import archive_results
+from orbital_rebalancer.experiments.archive import archive_results, get_grid_lock_path, lock_grid
 from orbital_rebalancer.experiments.cells import (
     DisturbedRunError,
     forget_infeasible_cell,
@@ -107,7 +107,13 @@ def run_grid(
     keys = [*options.overridden_keys, *cells[0].labels]
     require_used_keys(keys, (cell.scenario for cell in cells))
     directory = options.output_directory or _get_default_directory(kind, run_ids)
-    _require_own_directory(directory, kind)
+    try:
+        _require_own_directory(directory, kind)
+    except InputError:
+        if not os.access(get_grid_lock_path(directory), os.W_OK):
+            raise
+        with lock_grid(directory):  # Another shard may have been writing the first manifest.
+            _require_own_directory(directory, kind)
     results = [
         read_cell_result(cell, path)
         if is_cell_current(cell.scenario, path := directory / "runs" / run_id, options.keep_runs)
@@ -115,27 +121,27 @@ def run_grid(
         for cell, run_id in zip(cells, run_ids, strict=True)
     ]
     job_count = _validate_pending(results, directory, options)
-    directory.mkdir(parents=True, exist_ok=True)
-    outdated_runs = [
-        result.directory
-        for result in results
-        if result.status in ("pending", "infeasible")
-        and is_cell_outdated(result.cell.scenario, result.directory)
-    ]
-    loses_rows = not _read_run_ids(directory).issubset(run_ids)
-    archive_results(directory, table_names, list(dict.fromkeys(outdated_runs)), loses_rows)
-    manifest = [
-        {"run_id": result.directory.name, "labels": result.cell.labels} for result in results
-    ]
-    write_json(
-        directory / MANIFEST_FILE,
-        {"format_version": FORMAT_VERSION, "kind": kind, "cells": manifest},
-    )
-    for index, result in enumerate(results):
-        if result.status == "infeasible":
-            results[index] = _record_infeasible(result, result.summary["reason"])
-        elif result.status == "pending":
-            forget_infeasible_cell(result.directory)
+    with lock_grid(directory):
+        outdated_runs = [
+            result.directory
+            for result in results
+            if result.status in ("pending", "infeasible")
+            and is_cell_outdated(result.cell.scenario, result.directory)
+        ]
+        loses_rows = not _read_run_ids(directory).issubset(run_ids)
+        archive_results(directory, table_names, list(dict.fromkeys(outdated_runs)), loses_rows)
+        manifest = [
+            {"run_id": result.directory.name, "labels": result.cell.labels} for result in results
+        ]
+        write_json(
+            directory / MANIFEST_FILE,
+            {"format_version": FORMAT_VERSION, "kind": kind, "cells": manifest},
+        )
+        for index, result in enumerate(results):
+            if result.status == "infeasible":
+                results[index] = _record_infeasible(result, result.summary["reason"])
+            elif result.status == "pending":
+                forget_infeasible_cell(result.directory)
     _execute_pending(results, job_count, options)
     return directory, results
 

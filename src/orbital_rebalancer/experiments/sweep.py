@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.experiments.archive import archive_results
+from orbital_rebalancer.experiments.archive import archive_results, lock_grid
 from orbital_rebalancer.experiments.grid import (
     RESULTS_FILE,
     Cell,
@@ -56,6 +56,7 @@ def run_sweep(
     options: GridOptions | None = None,
 ) -> dict[str, Any]:
     """Run every combination of the axes' values, for each of seeds or the scenario's own seed."""
+    axes = _normalize_axis_names(axes)
     if seeds is not None and "seed" in axes:
         raise InputError("the seed is given twice: as seeds and as an axis.")
     values = {name: _list_axis_values(name, axis) for name, axis in axes.items()}
@@ -78,8 +79,9 @@ def run_sweep(
             cells.append(Cell(labels | {"seed": seeded.seed}, seeded))
     directory, results = run_grid("sweep", cells, options or GridOptions(), [RESULTS_FILE])
     rows = [build_result_row(result) for result in results]
-    archive_results(directory, [RESULTS_FILE])
-    write_rows(directory / RESULTS_FILE, rows)
+    with lock_grid(directory):
+        archive_results(directory, [RESULTS_FILE])
+        write_rows(directory / RESULTS_FILE, rows)
     conclusions = {
         point: f"{ranking.headline} {ranking.explanation}"
         for point, ranking in rank_sweep(rows, list(axes)).items()
@@ -90,6 +92,14 @@ def run_sweep(
         "conclusions": conclusions,
         "runs": rows,
     }
+
+
+def _normalize_axis_names(axes: Mapping[str, Any]) -> dict[str, Any]:
+    """Keys are case-insensitive, as in --vary."""
+    normalized = {name.lower(): axis for name, axis in axes.items()}
+    if len(normalized) < len(axes):
+        raise InputError(f"the axes {', '.join(axes)}: a key appears twice.")
+    return normalized
 
 
 def _list_axis_values(name: str, axis: Any) -> list[Any]:

@@ -1,4 +1,8 @@
-"""Caches the outline of a forecast, so that `validate`, `run` and `report` compute it once."""
+"""Caches the outline of a forecast for `validate`, `run` and `report`.
+
+Only calls with equal options share one. For a large fleet, `validate` limits max_epoch_count,
+and `run` does not.
+"""
 
 import gc
 from collections.abc import Sequence

@@ -4,12 +4,16 @@ import contextlib
 import re
 from pathlib import Path
 
+import msgspec
+
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.contact_table import detect_contact_format
 from orbital_rebalancer.constellation.formats.contact_list import CSV_COLUMNS
 from orbital_rebalancer.planning.policies.table import COLUMN_NAMES
 from orbital_rebalancer.scenario.faults import FAULT_COLUMNS
 from orbital_rebalancer.scenario.table_rows import find_header, split_rows
+from orbital_rebalancer.scenario.tables import read_rows
+from orbital_rebalancer.scenario.workbook import WORKBOOK_SUFFIXES
 
 REQUIRED_COLUMNS = {
     "constellation.contacts": CSV_COLUMNS,
@@ -25,13 +29,29 @@ REQUIRED_COLUMNS = {
 _COMMENT_PATTERN = re.compile(r' *"?#')
 _ELEMENT_COMMENT_PATTERN = re.compile(r"\s*#")
 _KVN_COMMENT_PATTERN = re.compile(r"\s*(#|COMMENT\b)")
+_XML_START_PATTERN = re.compile(rb"(\xef\xbb\xbf)?\s*<[?!A-Za-z]")
+_XML_COMMENT_PATTERN = re.compile(
+    rb"(<!\[CDATA\[.*?(?:]]>|\Z)|<\?.*?(?:\?>|\Z)|<!--(?!.*?-->).*)|<!--.*?-->", re.DOTALL
+)
+"""The group is text in which <!-- starts no complete comment."""
 
 
 def remove_comments(key: str, path: Path, data: bytes) -> bytes:
-    """Return data, the content of path, without comments. key is its scenario key."""
+    """Return data, the content of path, without comments. key is its scenario key.
+
+    Of a workbook, only the cells of the table remain.
+    """
+    if key in REQUIRED_COLUMNS and path.suffix.lower() in WORKBOOK_SUFFIXES:
+        with contextlib.suppress(InputError):
+            header, rows = read_rows(path, REQUIRED_COLUMNS[key])
+            table = header.delimiter, header.names, rows.cells, rows.first_short_rows
+            return msgspec.json.encode(table)
+        return data
+    if key == "constellation.elements" and _XML_START_PATTERN.match(data):
+        return _XML_COMMENT_PATTERN.sub(rb"\1", data)
     if key not in REQUIRED_COLUMNS or not (b"#" in data or b"COMMENT" in data):
         return data
-    with contextlib.suppress(InputError, UnicodeDecodeError):  # a workbook, or a malformed table
+    with contextlib.suppress(InputError, UnicodeDecodeError):  # a malformed table
         text = data.decode("utf-8-sig").replace("\r\n", "\n").replace("\n\ufeff", "\n")
         if "\r" not in text:
             return "\n".join(_list_content_lines(key, path, text)).encode()

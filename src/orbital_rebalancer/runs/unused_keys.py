@@ -73,6 +73,8 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
     links, data, training = scenario.links, scenario.data, scenario.training
     if scenario.constellation.elements:
         yield _WALKER_KEYS, "constellation.elements supplies the orbits"
+    elif scenario.constellation.planes == 1:
+        yield ["constellation.phasing"], "constellation.planes is 1"
     if scenario.constellation.contacts:
         yield _COMPUTED_CONTACT_KEYS, "constellation.contacts supplies every contact and its rate"
     elif links.pattern == "nearest" and links.terminal_count == 0:

@@ -4,6 +4,8 @@ import re
 import unicodedata
 from decimal import Decimal
 
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+
 NOTE_COLUMNS = ("comment", "description", "note", "remark")
 MISSING_VALUES = frozenset(("", "na", "n/a", "nan", "<na>", "null", "none"))
 """In lower case, what R, pandas and databases write for an empty cell."""
@@ -36,6 +38,11 @@ _UNITS: dict[str, dict[str, Decimal | int]] = {
 _DATA_UNIT = re.compile(r"(?i)([kmgt]i?|)(bits?|bytes?|b)(ps|/s|/sec|)")
 _BRACKETED_UNIT = re.compile(r"(.+)[(\[]([^()\[\]]+)[)\]]")
 _TRAILING_UNIT = re.compile(r"(.+)[\s_.](\S+)")
+
+
+def get_empty_id_texts() -> frozenset[str]:
+    """Return, in lower case, the texts that are no name. Up to format version 3, NA was one."""
+    return frozenset([""]) if is_legacy_reading() else MISSING_VALUES
 
 
 def normalize_name(name: str) -> str:

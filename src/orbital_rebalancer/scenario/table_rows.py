@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.table_headers import (
-    MISSING_VALUES,
+    get_empty_id_texts,
     is_note_column,
     is_total_label,
     names_column,
@@ -115,13 +115,13 @@ def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows
         skipinitialspace=True,
         strict=True,
     )
-    rows, column_count = Rows([], [], {}), len(header.names)
+    rows, column_count, empty_texts = Rows([], [], {}), len(header.names), get_empty_id_texts()
     try:
         header_row = next(reader)
         row_end = reader.line_num
         for row in reader:
             row_end = reader.line_num
-            if row == header_row or all(cell.strip().lower() in MISSING_VALUES for cell in row):
+            if row == header_row or all(cell.strip().lower() in empty_texts for cell in row):
                 continue
             if _COMMENT_PATTERN.match(row[0]) and not "".join(row[1:]).strip():
                 continue  # quoted by a spreadsheet
@@ -159,7 +159,7 @@ def _is_total_row(row: list[str], header: Header) -> bool:
         cell.strip()
         for name, cell in zip(header.names, row, strict=False)
         if cell.strip()[:1].isalpha()
-        and cell.strip().lower() not in MISSING_VALUES
+        and cell.strip().lower() not in get_empty_id_texts()
         and not is_note_column(name)
     ]
     is_pandas_margin = labels == header.names[-1:] == ["All"]

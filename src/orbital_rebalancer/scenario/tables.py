@@ -35,6 +35,7 @@ ID_COLUMNS = ("satellite", "source", "target", "class", "kind", "EPOCH", "OBJECT
 """Their cells are text even if they look like numbers, as the node id 1.1 does."""
 UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite needs a row there."
 _BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
+_NUMBER_PATTERN = re.compile(r"\W*+\d[\d\s.,'eE+-]*")
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
 
 
@@ -310,13 +311,29 @@ def read_table(
 ) -> CsvTable:
     """Read the table whose header row has required_columns. Rows above that row are titles."""
     path = Path(path)
+    header, rows = read_rows(path, required_columns)
+    return CsvTable(path, header, rows, [*required_columns, *optional_columns])
+
+
+def read_rows(path: Path, required_columns: Sequence[str]) -> tuple[Header, Rows]:
+    """Return the header and the cells of read_table."""
     if is_workbook := path.suffix.lower() in WORKBOOK_SUFFIXES:
         text = _select_sheet(path, required_columns)
     else:
         text = read_text(path).replace("\n\ufeff", "\n")  # Concatenated files have several marks.
     header = find_header(path, text, required_columns)
-    rows = split_rows(path, text, header, is_workbook)
-    return CsvTable(path, header, rows, [*required_columns, *optional_columns])
+    return header, split_rows(path, text, header, is_workbook)
+
+
+def _has_only_text(path: Path, text: str, required_columns: Sequence[str]) -> bool:
+    """Whether a sheet has text beside its first column, but no number. Every table has one."""
+    header = find_header(path, text, required_columns)
+    with contextlib.suppress(InputError):
+        cells = [cell.strip() for cell in split_rows(path, text, header, True).cells]
+        if any(_NUMBER_PATTERN.fullmatch(cell) or describe_cell_error(cell) for cell in cells):
+            return False
+        return any(cell for index, cell in enumerate(cells) if index % len(header.names))
+    return False
 
 
 def _select_sheet(path: Path, required_columns: Sequence[str]) -> str:
@@ -327,6 +344,10 @@ def _select_sheet(path: Path, required_columns: Sequence[str]) -> str:
         with contextlib.suppress(InputError):
             find_header(path, text, required_columns)
             titles.append(title)
+    if len(titles) > 1:  # A sheet of notes may mention the columns, or start in column B.
+        titles = [
+            t for t in titles if not _has_only_text(path, sheets[t], required_columns)
+        ] or titles
     if len(titles) > 1:
         raise InputError(
             f"{path}: ambiguous: the sheets {', '.join(map(repr, titles))} all have the columns "

@@ -105,6 +105,11 @@ def _format_sheet(values: Any, formulas: Any, needs_calculation: bool) -> str:
     formulas.reset_dimensions()
     format_cell = partial(_format_cell, needs_calculation=needs_calculation)
     rows = [list(map(format_cell, *pair)) for pair in zip(values.rows, formulas.rows, strict=True)]
+    for row in rows:  # A cell that has only a format does not enlarge the table.
+        while row and not row[-1]:
+            row.pop()
+    while rows and not rows[-1]:
+        rows.pop()
     column_count = max(map(len, rows), default=0)
     if len(rows) * column_count > MAX_UNPACKED_WORKBOOK_BYTES:
         raise ValueError(f"sheet {values.title!r} spans {len(rows)} x {column_count} cells")

@@ -10,7 +10,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.constellation.notices import format_column_notice
-from orbital_rebalancer.scenario.table_headers import MISSING_VALUES, names_column
+from orbital_rebalancer.scenario.table_headers import get_empty_id_texts, names_column
 from orbital_rebalancer.scenario.tables import CsvTable, fold_name, read_table
 
 CSV_COLUMNS = ("source", "target", "start_s", "end_s", "rate_bps")
@@ -74,8 +74,9 @@ def read_contacts_csv(path: Path) -> ContactList:
     sources, targets = _read_node_ids(table)
     starts_s, ends_s = table.get_numbers("start_s"), table.get_numbers("end_s")
     folded = {name: fold_name(name) for name in {*sources, *targets}}
+    empty_keys = get_empty_id_texts()
     valid_names = {
-        name for name, key in folded.items() if key not in MISSING_VALUES and key.isprintable()
+        name for name, key in folded.items() if key not in empty_keys and key.isprintable()
     }
     for column, names in (("source", sources), ("target", targets)):
         is_valid = np.fromiter(map(valid_names.__contains__, names), bool)

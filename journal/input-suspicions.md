@@ -1,0 +1,9 @@
+# Suspected bugs of inputs and experiments that are none
+
+| Suspicion | Result |
+|---|---|
+| Four-band YCbCr JPEG 2000 differs from GDAL's reading. | It does, but GDAL 3.10.3 is the one that errs. Of the written values 40, 120, 200 and 90, the product reads 37, 119, 199 and 90, and GDAL 36, 119, 199 and 0. `test_four_band_ycbcr_jpeg_2000_has_the_written_values` pins this. |
+| A contact that `--until-s` cuts keeps the whole contact's mean rate. | A run also uses that rate at every moment of the contact. With the mean of the shorter interval, the exported plan would give another run than the scenario. |
+| `ratios.csv` counts a run that hit the horizon as `horizon_s`. | The run is known not to reach the accuracy by then, so that is its lower bound, and `ratio_bound` and `missed_count` mark it. The time of its last commit would rank a run higher the sooner it stalled. The manual now names the value. |
+| From 200 satellites on, `validate` and `run` share no forecast. | `validate` simulates fewer epochs of a large fleet. Sharing would slow it down or coarsen the run's forecast, and neither result is wrong. The docstring of `runs/forecasts.py` was, and is corrected. |
+| A declared offset is ignored. | One that all images share is removed by the normalization. Different ones are refused, now [band by band](bug-band-offsets-compared-as-set.md). |
