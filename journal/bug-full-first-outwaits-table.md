@@ -8,7 +8,8 @@ The move ended after 1.5 idle orbits or a quarter of the horizon. Both lay after
 for `full-first`'s early start had hidden this.
 
 ## Fix
-The quarter is taken of the horizon or the contact table, whichever ends first.
+The quarter is taken of the horizon or the table's last downlink, whichever is first. While the ground leads, the last uplink
+counts too. A first fix used the table's last row of any link, and the independent test of the core broke it with permanent crosslinks.
 
 ## Cost
 That job reaches its target at 1,643 s. Release 0.3.0 took 113 s, since it gave up after one empty solve. A move that needs over a

@@ -12,8 +12,12 @@ start at the leader, so it never left.
 The table draws the leader only if its satellites will hold as many classes as the best part of the mesh holds now. Requiring
 all classes would undo the earlier fix for a plan whose supplied group lacks some.
 
+That first counted the classes of all the table's satellites together. The independent test of the core then stranded the leader
+with rows in two disconnected parts of 5 classes each. Now each group that an orbit's crosslinks connect is counted by itself.
+
 ## Cost
 A table for a part with fewer classes may stay unexecuted, as in 0.3.0.
 
 ## Test
-`test_move_table_does_not_draw_the_leader_to_satellites_that_lack_classes` in `tests/planning/test_plan_execution.py`.
+`test_move_table_does_not_draw_the_leader_to_satellites_that_lack_classes` and
+`test_move_table_does_not_pool_the_classes_of_disconnected_parts` in `tests/planning/test_plan_execution.py`.

@@ -67,9 +67,11 @@ def test_full_first_moves_after_an_empty_solve():
 
 
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
-def test_full_first_trains_before_a_short_contact_table_ends(aggregator):
+@pytest.mark.parametrize("crosslink_end_s", [2000, 50000])
+def test_full_first_trains_before_a_short_contact_table_ends(aggregator, crosslink_end_s):
     overrides = FULL_FIRST | {"training.aggregator": aggregator, "data.storage_bytes": 100 * 27e6}
-    scenario, world = build_table_world(2, connect_pairs([(2, 0), (0, 1)], end_s=2000), overrides)
+    contacts = connect_pairs([(2, 0)], end_s=2000) + connect_pairs([(0, 1)], end_s=crosslink_end_s)
+    scenario, world = build_table_world(2, contacts, overrides)
     planner = build_planner(scenario, world, 100 * np.eye(2, dtype=int))
     snapshot = planner.build_initial_snapshot()
     while not len((schedule := planner.schedule_epoch(snapshot)).training):
@@ -111,4 +113,15 @@ def test_move_table_does_not_draw_the_leader_to_satellites_that_lack_classes(tmp
     names = world.node_names
     path.write_text(f"source,target,class,tile_count\n{names[2]},{names[3]},class0,9")
     _, snapshots = run_epochs(scenario, world, 500 * np.eye(2, dtype=int)[[0, 1, 0, 0]], 5)
+    assert snapshots[-1].leader in (0, 1)
+
+
+def test_move_table_does_not_pool_the_classes_of_disconnected_parts(tmp_path):
+    contacts = connect_pairs([(6, 0), (6, 2), (6, 4), (0, 1), (2, 3), (4, 5)])
+    path = tmp_path / "moves.csv"
+    scenario, world = build_table_world(6, contacts, ORBIT | {"planner.policy": f"table:{path}"})
+    names = world.node_names
+    rows = [f"{names[2]},{names[3]},class0,9", f"{names[4]},{names[5]},class1,9"]
+    path.write_text("\n".join(["source,target,class,tile_count", *rows]))
+    _, snapshots = run_epochs(scenario, world, 500 * np.eye(2, dtype=int)[[0, 1, 0, 0, 1, 1]], 5)
     assert snapshots[-1].leader in (0, 1)

@@ -12,7 +12,7 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
-from orbital_rebalancer.planning.bundle_routing import find_downlink_end_s, route_bundle
+from orbital_rebalancer.planning.bundle_routing import find_ground_end_s, route_bundle
 from orbital_rebalancer.planning.restoration_planner import RestorationPlanner
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
@@ -159,5 +159,5 @@ class Job:
             read_clock_s=time.perf_counter,
             route_bundle=partial(route_bundle, self.world),
             read_contact=self.world.contacts.get_row,
-            downlink_end_s=find_downlink_end_s(self.world),
+            downlink_end_s=find_ground_end_s(self.world, is_uplink=False),
         )

@@ -54,12 +54,13 @@ def route_bundle(world: World, request: RouteRequest) -> Routing:
     )
 
 
-def find_downlink_end_s(world: World) -> float:
-    """Return the time after which no bundle reaches the ground. Only a table has one."""
+def find_ground_end_s(world: World, is_uplink: bool) -> float:
+    """Return the time after which nothing leaves, or reaches, the ground. Only a table has one."""
     contacts, ground = world.contacts, world.satellite_count
     if contacts.is_computed:
         return contacts.end_s
-    rows = contacts.rows[(contacts.rows["source"] < ground) & (contacts.rows["target"] >= ground)]
+    satellite, station = ("target", "source") if is_uplink else ("source", "target")
+    rows = contacts.rows[(contacts.rows[satellite] < ground) & (contacts.rows[station] >= ground)]
     return min(float((rows["end_s"] + rows["light_s"]).max(initial=0)), contacts.end_s)
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.bundle_routing import find_ground_end_s
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
 from orbital_rebalancer.planning.leadership import (
     build_lease_schedule,
@@ -261,7 +262,9 @@ class Planner:
         """Return whether the policy full-first should start to train."""
         deficits = compute_balanced_counts(self.initial_counts) - snapshot.held_counts
         timeout_s = TUNING.max_stalled_orbit_count * self.world.energy.period_s.max()
-        end_s = min(self._training.horizon_s, self.world.contacts.end_s)
+        end_s = min(self._training.horizon_s, find_ground_end_s(self.world, is_uplink=False))
+        if snapshot.leader is None:
+            end_s = min(end_s, find_ground_end_s(self.world, is_uplink=True))
         return bool(
             deficits.clip(0).sum() <= TUNING.balance_tolerance * snapshot.held_counts.sum()
             or snapshot.time_s - state.busy_until_s > timeout_s

@@ -23,6 +23,7 @@ from orbital_rebalancer.planning.policies.registry import (
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.epoch import TransferReservation, draft_round
+from orbital_rebalancer.planning.scheduling.links import label_components
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
 from orbital_rebalancer.planning.search import Search
 from orbital_rebalancer.planning.snapshots import delay_snapshot, estimate_arrival
@@ -48,6 +49,13 @@ STEADY_SPAN_S = 3000.0
 MAX_SATELLITE_SECONDS = 8e6
 MAX_SATELLITE_SLOT_COUNT = 80_000
 """Bounds on a timeline's span and slots, each times the satellites, and so on a search's time."""
+
+
+def _count_best_classes(labels: IntArray, counts: IntArray) -> int:
+    """Return the most classes that the satellites with one label hold together."""
+    has_class = np.zeros((labels.max() + 1, counts.shape[1]), bool)
+    np.logical_or.at(has_class, labels, counts > 0)
+    return int(has_class.sum(1).max())
 
 
 class Strategy:
@@ -316,7 +324,8 @@ class Strategy:
         """In a split mesh, keep only the satellites of a move table, with their final counts.
 
         Only satellites in the leader's reach get transfers, so its first path must meet them. It
-        does not if they would hold fewer classes than some part of the mesh already does.
+        does not if no connected group of them would hold as many classes as some part of the mesh
+        already does.
         """
         if (counts := self._table_counts) is None:
             return snapshot
@@ -324,11 +333,11 @@ class Strategy:
         labels = build_timeline(self._world, snapshot, 0.0, 1).labels.ravel()
         if not is_changed.any() or not np.ptp(labels):
             return snapshot
-        has_class = np.zeros((labels.max() + 1, counts.shape[1]), bool)
-        np.logical_or.at(has_class, labels, snapshot.held_counts > 0)
-        if counts[is_changed].any(0).sum() < has_class.sum(1).max():
+        counts = counts * is_changed[:, None]
+        class_count = _count_best_classes(label_components(self._world, snapshot.time_s), counts)
+        if class_count < _count_best_classes(labels, snapshot.held_counts):
             return snapshot
-        return msgspec.structs.replace(snapshot, held_counts=counts * is_changed[:, None])
+        return msgspec.structs.replace(snapshot, held_counts=counts)
 
     def _review_stock(self, snapshot: PlannerInput, state: PlannerState) -> None:
         """Let tiles travel with the leader only if that beats the best action without a move."""

@@ -4,6 +4,8 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.constellation.world import World
@@ -177,3 +179,14 @@ def _search_tree(
     ordered_edges = tight_edges[np.argsort(tie_breakers, kind="stable")]
     _, first_positions = np.unique(target[ordered_edges], return_index=True)
     return arrivals_s, links.select(ordered_edges[first_positions])
+
+
+def label_components(world: World, start_s: float, excluded: BoolArray | None = None) -> IntArray:
+    """Return equal labels for the satellites that the crosslinks of the next orbit connect."""
+    count, end_s = world.satellite_count, start_s + float(world.energy.period_s.max())
+    links = get_links(world, start_s, min(end_s, world.contacts.end_s))
+    links = links.select(np.maximum(links.source, links.target) < count)
+    if excluded is not None:
+        links = links.select(~excluded[links.source] & ~excluded[links.target])
+    graph = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
+    return np.asarray(connected_components(graph, directed=False)[1], np.int64)
