@@ -47,9 +47,11 @@ FAULT_ROWS = {
 LOSSY_KINDS = ("wipe_disk", "stale_disk", "corrupt_disk", *LIVE_DISK_FAULT_KINDS)
 
 
+@pytest.mark.parametrize("aggregator", ["ground", "auto"])
 @pytest.mark.parametrize("kind", FAULT_KINDS)
-def test_cluster_recovers_from_fault(start_run, tmp_path, kind):
-    summary = start_run(write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])).wait()
+def test_cluster_recovers_from_fault(start_run, tmp_path, kind, aggregator):
+    settings = write_faults(tmp_path / "faults.csv", FAULT_ROWS[kind])
+    summary = start_run(settings | {"training.aggregator": aggregator}).wait()
     assert summary["fault_count"] == len(FAULT_ROWS[kind])
     assert (summary["silenced_count"] > 0) == (kind not in LIVE_DISK_FAULT_KINDS)
     assert (summary["restored_tile_count"] > 0) == (kind in LOSSY_KINDS)

@@ -1,4 +1,7 @@
-"""What a host does to conserve memory changes no result."""
+"""Neither what a host does to conserve memory nor a caller's BLAS threads change a result."""
+
+import subprocess
+import sys
 
 import cli_runner
 import pytest
@@ -16,6 +19,12 @@ from orbital_rebalancer.runtime import host, model_workers
 host.MAX_UNTRIMMED_BYTES = local_round.MIN_RELEASED_PARAMETER_COUNT = 0
 model_workers.WORKER_MEMORY_BYTES = 0
 """
+API_SOURCE = """
+import sys, numpy, orbital_rebalancer
+numpy.ones((512, 512)) @ numpy.ones((512, 512))
+scenario = orbital_rebalancer.load_scenario(sys.argv[1], overrides=sys.argv[3:])
+print(orbital_rebalancer.run(scenario, sys.argv[2]).summary["model_sha256"])
+"""
 
 
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])
@@ -30,3 +39,13 @@ def test_run_with_faults_has_the_same_result(tmp_path, monkeypatch, aggregator):
     for key in ("model_sha256", "mission_time_s"):
         assert summary[key] == expected[key]
     assert not (tmp_path / "conserving" / "shared_arrays").exists()
+
+
+def test_api_caller_with_blas_threads_gets_the_result_of_the_command(tmp_path, monkeypatch):
+    options = [*cli_runner.QUICK_OPTIONS, *OPTIONS[:-1]]
+    expected = cli_runner.run_json_command("run", *options, "--output", tmp_path / "command")
+    for name in SINGLE_THREAD_ENVIRONMENT:
+        monkeypatch.setenv(name, "4")
+    arguments = [cli_runner.TEST_SCENARIO_PATH, tmp_path / "api", *options[1::2]]
+    output = subprocess.check_output([sys.executable, "-c", API_SOURCE, *arguments], text=True)
+    assert output.strip() == expected["model_sha256"]

@@ -71,6 +71,23 @@ def test_leader_that_restarts_in_mid_epoch_keeps_its_standbys(start_run):
     assert steps >= {(standby, BLOCKED_EPOCH - 1) for standby in schedule.standbys}
 
 
+def test_leader_restart_that_races_a_takeover_keeps_the_state_in_orbit(gated_run):
+    """Either the first standby takes over, or the leader goes on with its standbys."""
+    schedule, trainer = block_epoch(gated_run)
+    gated_run.find_satellite(schedule.leader).kill()
+    trainer.resume()
+    summary = gated_run.wait()
+    assert summary["unscheduled_fault_count"] == 1
+    steps = {(event.satellite, event.epoch) for event in list_events(summary, "StepRepeated")}
+    _, succession = read_records(gated_run.directory, Succession)
+    if succession.cause == "takeover":
+        assert succession.leader == schedule.standbys[0]
+        assert (schedule.standbys[1], BLOCKED_EPOCH + 1) in steps
+    else:
+        assert succession.leader == schedule.leader
+        assert steps >= {(standby, BLOCKED_EPOCH - 1) for standby in schedule.standbys}
+
+
 def test_lease_survives_a_kill_of_the_time_service(gated_run):
     _, trainer = block_epoch(gated_run)
     gated_run.find_coordinator().kill()
@@ -89,11 +106,15 @@ def test_forked_chain_loses_no_tile(start_run, tmp_path):
     assert summary["missing_tile_counts"] == {}
 
 
-def test_resume_while_relays_are_paused_gives_the_same_result(start_run, start_launcher, tmp_path):
+@pytest.mark.parametrize(("rate_bps", "start_s", "duration_s"), [(1e6, 66, 10), (3e5, 50, 30)])
+def test_resume_while_relays_are_paused_gives_the_same_result(
+    start_run, start_launcher, tmp_path, rate_bps, start_s, duration_s
+):
     """The pause begins and ends within the downlink of one checkpoint."""
     relays = ";".join(f"sat{index}" for index in range(1, 24))
-    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", [f"66,pause,{relays},10"])
-    settings |= {"ground.rate_bps": 1e6, "training.target_accuracy": 0.2}
+    rows = [f"{start_s},pause,{relays},{duration_s}"]
+    settings = ORBIT_SETTINGS | write_faults(tmp_path / "faults.csv", rows)
+    settings |= {"ground.rate_bps": rate_bps, "training.target_accuracy": 0.2}
     expected = get_outcome(start_run(settings).wait())
     expected_times_s = [entry.time_s for entry in read_records(tmp_path / "run", Delivery)]
     shutil.rmtree(directory := tmp_path / "run")

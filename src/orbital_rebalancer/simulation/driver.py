@@ -239,7 +239,7 @@ class InProcessCluster:
         if satellite not in self._killed:
             in_memory = read_saved_state(disk, self._volatile_states.get(satellite))
         if fault.kind == "corrupt_disk":
-            disk.corrupt_files()
+            disk.corrupt_records(self.job.dataset.spec.record_byte_count, fault_id)
         else:
             disk.replace_files(self._old_copies.pop((fault_id, satellite), {}))
         if in_memory is not None:

@@ -3,9 +3,12 @@
 import errno
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 from orbital_rebalancer.base.sectors import SECTOR_BYTES
+from orbital_rebalancer.runtime.disk_faults import corrupt_directory
 
 
 @dataclass
@@ -176,6 +179,15 @@ class MemoryDisk:
         for data in filter(None, contents.values()):
             data[self._rng.randrange(len(data))] ^= 0xFF
         self.replace_files({name: bytes(data) for name, data in contents.items()})
+
+    def corrupt_records(self, record_byte_count: int, fault_id: str) -> None:
+        """Apply the damage of a host's corrupt_disk, which a restart does not change."""
+        with TemporaryDirectory() as name:
+            directory = Path(name)
+            for file_name, data in self.copy_files().items():
+                (directory / file_name).write_bytes(data)
+            corrupt_directory(directory, record_byte_count, fault_id)
+            self.replace_files({path.name: path.read_bytes() for path in directory.iterdir()})
 
     def add_bad_sector(self, name: str, position: int) -> None:
         """Make the sector that holds position fail for as long as the file exists."""

@@ -131,14 +131,22 @@ def _skip_searches(snapshot: PlannerInput, leader: int) -> PlannerInput:
 class RotatingPlanner:
     """Adds standbys, handovers and ground-led epochs to the production planner's schedules."""
 
-    def __init__(self, job_index: int, rng: Random, is_led_by_ground: bool = False) -> None:
+    def __init__(
+        self,
+        job_index: int,
+        rng: Random,
+        is_led_by_ground: bool = False,
+        review_probability: float = 0.2,
+    ) -> None:
         self._job_index, self._seed = job_index, rng.getrandbits(32)
         self._handover_probability = rng.choice([0, 0.15, 0.4])
         self._ground_probability = 1 if is_led_by_ground else rng.choice([0, 0.5])
-        self._reviews_strategy = rng.random() < 0.2
+        self._reviews_strategy = rng.random() < review_probability
         self.settings: Settings = ()
         self.is_settling = False
         """Once set, the leader changes only when it has to."""
+        self.has_random_standbys = True
+        """A random standby may lose its link to the leader, and then forks the chain."""
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         rng = Random(self._seed + snapshot.epoch)
@@ -153,6 +161,8 @@ class RotatingPlanner:
         if rng.random() < self._handover_probability and not self.is_settling:
             nodes = set(range(len(snapshot.silent) + 1)) - {snapshot.leader}
             return replace(schedule, standbys=(), successor=rng.choice(sorted(nodes)))
+        if not self.has_random_standbys:
+            return schedule
         members = schedule.hops["target"][schedule.hops["kind"] == HopKind.BROADCAST].tolist()
         members = [
             node for node in members if node != snapshot.leader and not snapshot.silent[node]

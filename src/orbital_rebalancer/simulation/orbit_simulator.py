@@ -18,6 +18,7 @@ from orbital_rebalancer.simulation.nodes import SimulatedCrashError, SimulatedSa
 from orbital_rebalancer.simulation.orbit_jobs import (
     ORBIT_OVERRIDES,
     RotatingPlanner,
+    Settings,
     build_orbit_job,
 )
 from orbital_rebalancer.simulation.orbit_recovery import OrbitRecoveryMonitor
@@ -54,11 +55,17 @@ EARLY_FINISH_PROBABILITY = 0.1
 class OrbitSimulation(Simulation):
     """Scheduled faults go through a FaultSchedule, as on a host, and so outlast their epoch."""
 
+    fault_epoch_count, fault_phase_s = FAULT_EPOCH_COUNT, FAULT_PHASE_S
+
     def __init__(
-        self, seed: int, job_index: int | None = None, rates: dict[str, float] = ORBIT_FAULT_RATES
+        self,
+        seed: int,
+        job_index: int | None = None,
+        rates: dict[str, float] = ORBIT_FAULT_RATES,
+        settings: Settings = (),
     ) -> None:
         self._job_index = seed % len(ORBIT_OVERRIDES) if job_index is None else job_index
-        super().__init__(seed, build_orbit_job(self._job_index, ()), rates)
+        super().__init__(seed, build_orbit_job(self._job_index, settings), rates)
         scheduled_kinds = (
             "scheduled",
             "fork_partition",
@@ -90,8 +97,8 @@ class OrbitSimulation(Simulation):
 
     def _limit_faults(self, step: int) -> None:
         leader = self.coordinators[-1].leader
-        is_late = step >= FAULT_STEP_COUNT or leader.journal.time_s >= FAULT_PHASE_S
-        if is_late or self._armed_tag.epoch >= FAULT_EPOCH_COUNT:
+        is_late = step >= FAULT_STEP_COUNT or leader.journal.time_s >= self.fault_phase_s
+        if is_late or self._armed_tag.epoch >= self.fault_epoch_count:
             self._rates.clear()
             self._rotating_planner.is_settling = True
         if step % REPAIR_STEP_COUNT == 0:

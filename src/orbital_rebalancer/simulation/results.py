@@ -23,6 +23,7 @@ from orbital_rebalancer.simulation.storage_faults import (
     FIRST_STORAGE_SEED,
     build_storage_simulation,
 )
+from orbital_rebalancer.simulation.strict_simulator import FIRST_STRICT_SEED, StrictOrbitSimulation
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,8 @@ class SeedResult:
 
 
 def _build_simulation(seed: int) -> Simulation:
+    if seed >= FIRST_STRICT_SEED:
+        return StrictOrbitSimulation(seed)
     if seed >= FIRST_STORAGE_SEED:
         return build_storage_simulation(seed)
     if seed >= FIRST_CUSTODY_SEED:

@@ -97,6 +97,9 @@ PIECE_BYTE_COUNTS = (2**18, 2**12)
 class Simulation:
     """Fails with AssertionError on a deadlock, or if the cluster does not recover."""
 
+    idle_copy_probability = 0.1
+    """Of copying a disk for stale_disk at a boundary without a plan."""
+
     def __init__(
         self, seed: int, job: Job | None = None, rates: dict[str, float] | None = None
     ) -> None:
@@ -290,7 +293,7 @@ class Simulation:
         if not self._rates or self.rng.random() < 0.4:
             self._cut_links.clear()
         for node in self.satellites:
-            if isinstance(effect, BeginAttempt) or self.rng.random() < 0.1:
+            if isinstance(effect, BeginAttempt) or self.rng.random() < self.idle_copy_probability:
                 node.old_copies.append(node.disk.copy_files())
             node.is_disk_full = self.draw_fault("full_disk")
             if node.endpoint in stopped_satellites:

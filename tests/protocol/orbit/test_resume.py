@@ -24,7 +24,6 @@ STEP_STRIDE = int(os.environ.get("RESUME_STEP_STRIDE", 7))
 """With 1, the job is stopped after every step that changes anything that survives a restart."""
 RESTART_PROBABILITY = 0.01
 RANDOM_KINDS = ["crash", "pause", "partition", "link_drop", "wipe_disk", "stale_disk", "full_disk"]
-"""Without corrupt_disk: only the real injector damages the same records after a restart."""
 
 
 @pytest.mark.parametrize(
@@ -66,7 +65,11 @@ def list_payloads(cluster):
     return [entry.payload for entry in cluster.log.read_entries()]
 
 
-@pytest.mark.parametrize("kinds", [RANDOM_KINDS, list(LIVE_DISK_FAULT_KINDS)], ids=["all", "live"])
+@pytest.mark.parametrize(
+    "kinds",
+    [RANDOM_KINDS, list(LIVE_DISK_FAULT_KINDS), ["crash", "corrupt_disk"]],
+    ids=["all", "live", "corrupt"],
+)
 @pytest.mark.parametrize("seed", range(4))
 def test_restarts_during_random_faults_give_the_same_run(tmp_path, seed, kinds):
     settings = {
