@@ -1,8 +1,10 @@
 """A stored run continues on its recorded contacts, although its table now has another origin."""
 
+import sys
 import tarfile
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,7 +16,7 @@ from orbital_rebalancer.runs.identity import read_identity, write_identity
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
-from orbital_rebalancer.scenario.loader import load_scenario
+from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 
 
 @pytest.fixture
@@ -81,3 +83,32 @@ def test_edited_table_is_still_refused(project):
     path.write_text(path.read_text().replace("125000000", "125"))
     process = run_command("resume", project / "run", "--set=training.horizon_s=80", exit_status=2)
     assert "plan.ionrc" in process.stderr
+
+
+def test_stored_run_keeps_the_layout_and_metadata_of_its_model(project, monkeypatch):
+    pytest.importorskip("torch")
+    monkeypatch.setitem(sys.modules, "user_models", SimpleNamespace(build=build_tracking_module))
+    directory = RunDirectory(project / "run")
+    scenario = read_relocated_scenario(directory)
+    inputs = load_inputs(apply_overrides(scenario, {"training.model": "user_models:build"}))
+    spec = msgspec.structs.replace(inputs.dataset.spec, source_ranges=((0.0, 1.0),) * 3)
+    recorded_spec = msgspec.structs.replace(spec, source_scaling="", source_levels=(1.0, 1.0))
+    inputs = replace(inputs, dataset=replace(inputs.dataset, spec=recorded_spec))
+    restored = restore_recorded_inputs(inputs, directory)
+    assert restored.dataset.spec == spec
+    assert restored.trainer.parameter_count == inputs.trainer.parameter_count - spec.class_count
+
+
+def build_tracking_module(class_count, band_count, tile_size):
+    """Its buffer does not change under the initial weights."""
+    import torch
+
+    def track_logits(layer, inputs, logits):
+        if layer.training:
+            layer.mean.lerp_(logits.detach().mean(0), 0.5)
+
+    layer = torch.nn.Linear(band_count * tile_size**2, class_count, bias=False)
+    torch.nn.init.zeros_(layer.weight)
+    layer.register_buffer("mean", torch.zeros(class_count), persistent=False)
+    layer.register_forward_hook(track_logits)
+    return torch.nn.Sequential(torch.nn.Flatten(), layer)

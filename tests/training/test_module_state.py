@@ -277,11 +277,11 @@ class VersionedHead(nn.Linear):
         super()._load_from_state_dict(state, prefix, metadata, *arguments)
 
 
-def export_random_model(path):
-    trainer = build_trainer(load_scenario(None, {"training.model": MODEL_NAME}), SPEC)
+def export_random_model(path, spec=SPEC):
+    trainer = build_trainer(load_scenario(None, {"training.model": MODEL_NAME}), spec)
     noise = np.random.default_rng(0).random(trainer.parameter_count, np.float32) / 10
     parameters = trainer.initialize(5) + noise
-    save_model(path, trainer.export_tensors(parameters), MODEL_NAME, SPEC)
+    save_model(path, trainer.export_tensors(parameters), MODEL_NAME, spec)
     return trainer.predict_logits(parameters, TILES)
 
 
@@ -336,3 +336,64 @@ def test_an_exact_update_holds_no_frozen_weight(register_factory):
     start = fleet.state["parameters"]
     changed_count = np.count_nonzero(fleet.run_round(FEDAVG).parameters - start)
     assert len(fleet.updates[0].exact) - 2 == changed_count == 129 * 8 + 9 * 3
+
+
+def build_frozen_backbone(scale):
+    layer = nn.Linear(128, 8, bias=False).requires_grad_(False)
+    return nn.Sequential(nn.Flatten(), layer, ConstantScale(scale))
+
+
+class ConstantScale(nn.Module):
+    def __init__(self, scale):
+        super().__init__()
+        self.scale = scale
+
+    def forward(self, features):
+        return features * self.scale
+
+
+def build_zero_backbone():
+    return nn.Sequential(nn.Flatten(), build_zero_layer(128, 8).requires_grad_(False))
+
+
+@pytest.mark.parametrize(
+    "build_backbone",
+    [build_zero_backbone, *(partial(build_frozen_backbone, scale) for scale in (1e-12, 1e9))],
+)
+def test_class_rows_are_matched_at_any_feature_scale(register_factory, tmp_path, build_backbone):
+    register_factory(lambda: nn.Sequential(build_backbone(), nn.Linear(8, 3)))
+    export_random_model(path := tmp_path / "model.safetensors")
+    overrides = {"training.model": MODEL_NAME, "training.initial_model": str(path)}
+    spec = msgspec.structs.replace(SPEC, class_names=("c", "a", "b"))
+    trainer = build_trainer(load_scenario(None, overrides), spec)
+    tensors = trainer.export_tensors(trainer.initialize(0))
+    stored = safetensors.numpy.load_file(path)
+    for name in ("1.weight", "1.bias"):
+        np.testing.assert_array_equal(tensors[name], stored[name][[2, 0, 1]])
+
+
+class ManualLogSoftmax(nn.Module):
+    def forward(self, logits):
+        return logits - logits.logsumexp(1, keepdim=True)
+
+
+@pytest.mark.parametrize(
+    "last_layer", [nn.LogSoftmax(1), ManualLogSoftmax(), EvaluationOnly(nn.Softmax(1))]
+)
+def test_two_normalized_classes_are_matched_by_name(register_factory, tmp_path, last_layer):
+    register_factory(lambda: build_module(nn.Linear(8, 2), nn.Tanh(), nn.Linear(2, 2), last_layer))
+    spec = msgspec.structs.replace(SPEC, class_names=("a", "b"))
+    expected = export_random_model(path := tmp_path / "model.safetensors", spec)
+    np.testing.assert_allclose(compute_warm_logits(path, ("b", "a")), expected[:, ::-1], atol=1e-5)
+
+
+def test_a_legacy_layout_keeps_a_buffer_behind_zeros_constant(register_factory):
+    register_factory(
+        lambda: build_module(build_zero_layer(8, 8), Centering("persistent"), nn.Linear(8, 3))
+    )
+    model = build_trainer(load_scenario(None, {"training.model": MODEL_NAME}), SPEC, True).model
+    assert model.layout.size == 129 * 8 + 9 * 8 + 9 * 3
+    model.parameters += 0.1
+    model.start_training(np.random.default_rng(0))
+    model.compute_gradient(TILES, np.arange(12) % 3, np.zeros(3, np.float32))
+    assert not model.export_tensors()["4.mean"].any()

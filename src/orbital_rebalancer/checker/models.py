@@ -9,6 +9,7 @@ from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.records.log import ModelVersion
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.tensor_files import (
+    FROZEN_RANGES_NAME,
     NamedTensors,
     TensorFiles,
     convert_tensors_to_update,
@@ -74,7 +75,8 @@ class ModelCheck:
             for version in (previous, files)
         )
         mean = vector / (FIXED_POINT_SCALE * max(int(rows["sample_count"].sum()), 1))
-        if before and after and not _is_momentum_step(recipe, before, after, mean):
+        frozen_ranges = tensors.get(FROZEN_RANGES_NAME, np.empty((0, 2), np.int64))
+        if before and after and not _is_momentum_step(recipe, before, after, mean, frozen_ranges):
             self._findings.add_violation(
                 "wrong-server-step",
                 f"epoch {epoch}: version {model.version} does not follow from its update",
@@ -92,10 +94,20 @@ class ModelCheck:
 
 
 def _is_momentum_step(
-    recipe: Recipe, before: NamedTensors, after: NamedTensors, mean: np.typing.NDArray[np.float64]
+    recipe: Recipe,
+    before: NamedTensors,
+    after: NamedTensors,
+    mean: np.typing.NDArray[np.float64],
+    frozen_ranges: IntArray,
 ) -> bool:
     name, parameters = f"{recipe.algorithm}/momentum", before["parameters"]
-    change = mean[: len(parameters)].astype(np.float32)
+    is_encoded = np.ones(len(parameters), bool)
+    for offset, size in frozen_ranges:
+        is_encoded[offset : offset + size] = False
+    if len(mean) < (encoded_count := int(is_encoded.sum())):
+        return False
+    change = np.zeros(len(parameters), np.float32)
+    change[is_encoded] = mean[:encoded_count]
     step = change + np.float32(recipe.server_momentum) * before.get(name, np.float32(0))
     # A buffer takes its mean change, and its momentum stays 0.
     is_momentum_kept = (after.get(name, step) == step) | (after.get(name) == 0)

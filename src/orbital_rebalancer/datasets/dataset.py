@@ -23,6 +23,7 @@ from orbital_rebalancer.datasets.images import (
     crop_center_tiles,
     get_image_size,
     load_images,
+    measure_levels,
     require_common_scale,
     scale_images,
     stack_images,
@@ -34,7 +35,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import hash_images, hash_sources, split_images
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -128,21 +129,23 @@ def _decode_dataset(payload: memoryview) -> Dataset:
 
 
 def _build_cache_record(data: DataSettings) -> bytes:
-    images, labels, class_names, bands, notices, hashes = (
+    images, labels, class_names, bands, notices, hashes, scaling = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
     split = split_images(hashes, labels, class_names)
-    source_ranges = None
+    source_ranges, unit = None, {}
     if images.dtype != np.uint8:
         percents = [_CLIPPED_PERCENT, 100 - _CLIPPED_PERCENT]
         lows, highs = np.percentile(images[split.training], percents, axis=(0, 1, 2)).tolist()
         source_ranges = tuple(zip(lows, highs, strict=True))
+        unit = {"source_scaling": scaling, "source_levels": measure_levels(images[split.training])}
     images = scale_images(images, source_ranges)
     training_images = images[split.training]
     means, scales = _fit_normalization(training_images)
     spec = TileSpec(
         class_names, data.tile_size, images.shape[3], means, scales, bands, source_ranges
     )
+    spec = msgspec.structs.replace(spec, **unit)
     held_out = [crop_center_tiles(images[indices], spec) for indices in split[1:3]]
     content = {
         "spec": spec,
@@ -174,6 +177,7 @@ class _Source(NamedTuple):
     notices: tuple[str, ...]
     hashes: list[int]
     """They order the images for the split."""
+    scaling: str = ""
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -216,7 +220,7 @@ def _read_source(data: DataSettings) -> _Source:
     class_indices = {name: index for index, name in enumerate(class_names)}
     labels = np.array([class_indices[name] for name in label_names], np.int64)
     hashes = hashes or hash_images(stacked, data.split_seed)
-    return _Source(stacked, labels, class_names, bands, tuple(notices), hashes)
+    return _Source(stacked, labels, class_names, bands, tuple(notices), hashes, images[0].scaling)
 
 
 def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tuple[str, ...]:

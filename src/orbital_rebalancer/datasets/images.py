@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from PIL import Image
 
@@ -20,6 +21,8 @@ from orbital_rebalancer.datasets.spec import TileSpec
 _IMAGES_PER_WORKER = 500
 _LISTED_ERROR_COUNT = 10
 _MAX_SCALE_RATIO = 100  # between images in the same unit
+_MAX_BRIGHTNESS_RATIO = 20  # of an image's median to the top of the training range
+_DARKEST_PERCENT = 0.5  # of the training images
 _ALPHA_SAMPLE_COUNT = 32
 _MIN_GRADED_SHARE = 0.25
 """An opacity band has its lowest or highest value everywhere except along edges."""
@@ -170,18 +173,33 @@ def require_common_scale(images: Sequence[LoadedImage]) -> None:
         )
 
 
-def _require_training_unit(
-    images: Sequence[LoadedImage], source_ranges: Sequence[tuple[float, float]]
-) -> None:
+def measure_levels(images: Pixels) -> tuple[float, float]:
+    """Return the peak magnitude of the darkest images that are not 0, and the largest median."""
+    magnitudes = np.abs(images).reshape(len(images), -1)
+    peaks = magnitudes.max(axis=1)
+    darkest = np.percentile(peaks[peaks > 0], _DARKEST_PERCENT) if peaks.any() else 0
+    return float(darkest), float(np.median(magnitudes, axis=1, overwrite_input=True).max())
+
+
+def _require_training_unit(images: Sequence[LoadedImage], spec: TileSpec) -> None:
     """Raise InputError if the typical image is far outside the values of the training images.
 
     Only floating-point images can be too small: small integers are those of a dark scene.
     """
-    expected = float(np.abs(source_ranges).max())
+    name, scaling = images[0].name, images[0].scaling
+    if spec.source_scaling not in (msgspec.UNSET, scaling):
+        raise InputError(
+            f"{name} declares {scaling or 'no scale or offset'}, but the model's training data "
+            f"{spec.source_scaling or 'none'}. Convert the images to the unit of the training "
+            "data, and declare that with `gdal_translate -a_scale SCALE -a_offset OFFSET`"
+        )
+    lows, highs = np.array(spec.source_ranges).T
+    darkest, brightest = spec.source_levels or (lows.max(), 0.0)
+    expected = float(np.abs([*lows, *highs, brightest]).max())
     peak = float(np.median([abs(image.pixels).max() for image in images]))
     median = float(np.median([np.median(abs(image.pixels)) for image in images]))
-    is_small = 0 < _MAX_SCALE_RATIO * peak < expected and any(image.is_float for image in images)
-    if is_small or median > _MAX_SCALE_RATIO * expected > 0:
+    is_small = 0 < _MAX_SCALE_RATIO * peak < darkest and any(image.is_float for image in images)
+    if is_small or median > _MAX_BRIGHTNESS_RATIO * expected > 0:
         raise InputError(
             f"the pixels of {summarize_names([image.name for image in images])} reach about "
             f"{peak:g}, but those of the model's training data {expected:g}. Convert the images "
@@ -223,5 +241,5 @@ def load_tiles(paths: Sequence[Path], spec: TileSpec) -> ByteArray:
     )
     if spec.source_ranges is not None:
         require_common_scale(loaded)
-        _require_training_unit(loaded, spec.source_ranges)
+        _require_training_unit(loaded, spec)
     return crop_center_tiles(scale_images(images, spec.source_ranges), spec)

@@ -26,6 +26,10 @@ class TileSpec(msgspec.Struct, frozen=True):
     """Indices of the source bands that tiles hold, or None for all."""
     source_ranges: tuple[tuple[float, float], ...] | None = None
     """Per band, the source values that map to 0 and 255, or None for 8-bit sources."""
+    source_scaling: str | msgspec.UnsetType = msgspec.UNSET
+    """The scales and offsets that the images declare. Unset for 8-bit sources."""
+    source_levels: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
+    """The result of measure_levels. Unset for 8-bit sources. Models of 0.3.0 lack both."""
 
     @property
     def class_count(self) -> int:

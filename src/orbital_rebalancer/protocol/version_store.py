@@ -16,6 +16,7 @@ from orbital_rebalancer.records.log import ModelVersion, RoundOutcome
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.state_digest import compute_state_digest
 from orbital_rebalancer.records.tensor_files import (
+    FROZEN_RANGES_NAME,
     TensorFiles,
     build_file_name,
     convert_tensors_to_update,
@@ -66,7 +67,10 @@ class VersionStore(ModelServer):
     ) -> Effects[ModelVersion]:
         """Advance state and make it durable. The caller commits the result, or ends its term."""
         outcome = yield from self.take_step(recipe, update_sum, contributions)
-        data = encode_tensors(convert_update_to_tensors(update_sum))
+        tensors = convert_update_to_tensors(update_sum)
+        if frozen := self._layout.frozen:
+            tensors[FROZEN_RANGES_NAME] = np.array([(part.offset, part.size) for part in frozen])
+        data = encode_tensors(tensors)
         files = {build_file_name(len(self._versions), "update", data): data}
         return (yield from self._evaluate_version(outcome, files))
 

@@ -17,6 +17,8 @@ from orbital_rebalancer.records.updates import PackedUpdate
 NamedTensors: TypeAlias = dict[str, NDArray[Any]]
 
 FILE_NAME_PATTERN = re.compile(r"(\d+)-(model|state|update)-([0-9a-f]{64})\.safetensors")
+FROZEN_RANGES_NAME = "frozen_ranges"
+"""In an update's file, for the checker: each frozen range's offset and size. Since format 4."""
 
 
 class TensorFiles(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -41,6 +41,8 @@ class Inputs:
     dataset: Dataset
     label_counts: IntArray
     faults: list[Fault]
+    has_legacy_layout: bool = False
+    """Whether the model's flat vector is that of a run that began before format version 4."""
 
     @property
     def class_names(self) -> tuple[str, ...]:
@@ -53,7 +55,7 @@ class Inputs:
     @cached_property
     def trainer(self) -> Trainer:
         """Raises InputError if the model fails validate_training."""
-        return build_validated_trainer(self.scenario, self.dataset)
+        return build_validated_trainer(self.scenario, self.dataset, self.has_legacy_layout)
 
     @cached_property
     def pilot(self) -> Pilot | None:

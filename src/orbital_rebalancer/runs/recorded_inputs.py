@@ -12,6 +12,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import hash_dataset
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.inputs import Inputs, load_inputs
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
@@ -26,10 +27,12 @@ def restore_recorded_inputs(inputs: Inputs, directory: RunDirectory) -> Inputs:
         inputs = load_inputs(apply_overrides(inputs.scenario, {"data.split_by_tile": True}))
     if not _has_started_before_format_4(directory):
         return inputs
+    if is_import_path(inputs.scenario.training.model):
+        inputs = replace(inputs, has_legacy_layout=True)
     input_hashes = read_identity(directory).description.input_hashes
     if "constellation.contacts" in input_hashes and directory.contacts.exists():
         inputs = _restore_contacts(inputs, directory)
-    return _restore_class_names(inputs, input_hashes.get("data.source"))
+    return _restore_class_names(_remove_source_unit(inputs), input_hashes.get("data.source"))
 
 
 def _has_started_before_format_4(directory: RunDirectory) -> bool:
@@ -48,6 +51,16 @@ def _restore_contacts(inputs: Inputs, directory: RunDirectory) -> Inputs:
     if is_prefix or not (rows["end_s"] > 0).all():  # A power loss can leave holes in the file.
         return inputs
     return replace(inputs, world=replace(inputs.world, contacts=ContactPlan(rows)))
+
+
+def _remove_source_unit(inputs: Inputs) -> Inputs:
+    """A lost model file must be written again with the metadata that its logged hash covers."""
+    if inputs.dataset.spec.source_ranges is None:
+        return inputs
+    spec = msgspec.structs.replace(
+        inputs.dataset.spec, source_scaling=msgspec.UNSET, source_levels=msgspec.UNSET
+    )
+    return replace(inputs, dataset=replace(inputs.dataset, spec=spec))
 
 
 def _restore_class_names(inputs: Inputs, dataset_hash: str | None) -> Inputs:

@@ -17,8 +17,11 @@ PYTORCH_FACTORIES = {
 }
 
 
-def build_model(name: str, spec: TileSpec, batch_size: int) -> Model:
-    """Return a built-in model, or the PyTorch module of the factory package.module:name."""
+def build_model(name: str, spec: TileSpec, batch_size: int, is_legacy: bool = False) -> Model:
+    """Return a built-in model, or the PyTorch module of the factory package.module:name.
+
+    is_legacy selects the flat vector of a run that began before format version 4.
+    """
     if name in NUMPY_ENCODERS:
         return Network(NUMPY_ENCODERS[name], spec, batch_size)
     if find_spec("torch") is None:
@@ -29,4 +32,4 @@ def build_model(name: str, spec: TileSpec, batch_size: int) -> Model:
     from orbital_rebalancer.training.pytorch.model import TorchModel
 
     factory = import_object(PYTORCH_FACTORIES.get(name, name), "training.model")
-    return TorchModel(name, factory, spec)
+    return TorchModel(name, factory, spec, is_legacy)

@@ -38,9 +38,11 @@ WARM_UP_COUNT = 5
 """Rounds for each recipe. CPython 3.11 specializes a function in its eighth call."""
 
 
-def build_validated_trainer(scenario: Scenario, dataset: Dataset) -> Trainer:
+def build_validated_trainer(
+    scenario: Scenario, dataset: Dataset, is_legacy: bool = False
+) -> Trainer:
     """Return the scenario's trainer, once it has passed validate_training."""
-    trainer, validation = build_trainer(scenario, dataset.spec), dataset.validation
+    trainer, validation = build_trainer(scenario, dataset.spec, is_legacy), dataset.validation
     validate_training(scenario, trainer, dataset.spec, validation.tiles, validation.labels)
     return trainer
 

@@ -94,8 +94,8 @@ class Trainer:
         return self.model.export_tensors()
 
 
-def build_trainer(scenario: Scenario, spec: TileSpec) -> Trainer:
+def build_trainer(scenario: Scenario, spec: TileSpec, is_legacy: bool = False) -> Trainer:
     """Build the trainer. Call this before forking, so that satellites share its constants."""
-    model = build_model(scenario.training.model, spec, EVALUATION_BATCH_SIZE)
+    model = build_model(scenario.training.model, spec, EVALUATION_BATCH_SIZE, is_legacy)
     precompute_keys(CHUNK_LENGTH)
     return Trainer(model, scenario, spec)

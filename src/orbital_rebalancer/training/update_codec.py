@@ -131,11 +131,13 @@ class FixedPointCodec:
                 f"sample_count must be between 1 and {MAX_SAMPLE_COUNT}, got {sample_count}"
             )
         mean = (total.exact / float(FIXED_POINT_SCALE * sample_count)).astype(np.float32)
-        statistics = split_tensors(mean[self._size :], self._statistic_shapes)
+        # Before format version 4, an update held the frozen weights too.
+        spans = self._spans if len(mean) == self.exact_count else [slice(0, self._layout_size)]
         change, offset = np.zeros(self._layout_size, np.float32), 0
-        for span in self._spans:
+        for span in spans:
             change[span] = mean[offset : offset + span.stop - span.start]
             offset += span.stop - span.start
+        statistics = split_tensors(mean[offset:], self._statistic_shapes)
         return Update(change, statistics, float(mean[-1])), np.empty(0, np.float32)
 
     def predict_ranges(

@@ -1,7 +1,8 @@
 """Finds the tensors of a module that have one slice for each class, from forward passes."""
 
 from collections import defaultdict
-from itertools import chain
+from itertools import chain, product
+from typing import Any
 
 import torch
 
@@ -15,6 +16,8 @@ from orbital_rebalancer.training.pytorch.probing import (
 
 MAX_PROBED_CLASS_COUNT = 4
 """A ReLU after the last layer can make one class's logit constant."""
+NOISE_SCALES = (1.0, 1e6, 1e12, 1e18, 1e24)
+"""Features that vanish hide a small change of a weight, and large ones that of a bias."""
 
 
 def find_class_tensors(
@@ -28,8 +31,8 @@ def find_class_tensors(
     ):
         if tensor.is_floating_point() and tensor.numel():
             names[tensor].append(name)
-    with perturb_parameters(module):
-        logits = run_evaluation(module, images)
+    with perturb_parameters(module, includes_frozen=True):
+        logits = _compute_raw_logits(module, images)
         axes = {
             tensor: axis
             for tensor in names
@@ -38,8 +41,40 @@ def find_class_tensors(
         }
         for tensor, axis in axes.items():
             tensor.data.copy_(tensor.data.roll(1, axis))
-        is_complete = are_logits_close(logits.roll(1, 1), run_evaluation(module, images))
+        is_complete = are_logits_close(logits.roll(1, 1), _compute_raw_logits(module, images))
     return [ClassTensor(tuple(names[tensor]), axis) for tensor, axis in axes.items()], is_complete
+
+
+class _SoftmaxRecorder(torch.overrides.TorchFunctionMode):
+    """Keeps the input of each softmax, log_softmax and logsumexp of a matrix."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.inputs: list[torch.Tensor] = []
+
+    def __torch_function__(
+        self, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        if getattr(function, "__name__", "").endswith(("softmax", "logsumexp")):
+            values = args[0] if args else kwargs["input"]
+            if values.ndim == 2:
+                self.inputs.append(values.clone().float())
+        return function(*args, **(kwargs or {}))
+
+
+def _is_normalized(logits: torch.Tensor) -> bool:
+    return bool((logits.logsumexp(1).abs() < 1e-5).all())
+
+
+def _compute_raw_logits(module: torch.nn.Module, images: torch.Tensor) -> torch.Tensor:
+    """Return the logits before a final log-softmax, through which each depends on all others."""
+    with _SoftmaxRecorder() as recorder:
+        logits = run_evaluation(module, images)
+    inputs: list[torch.Tensor] = recorder.inputs
+    for values in inputs:
+        if values.shape == logits.shape and are_logits_close(logits.exp(), values.softmax(1)):
+            return values
+    return logits
 
 
 def _is_class_axis(
@@ -50,15 +85,17 @@ def _is_class_axis(
     axis: int,
 ) -> bool:
     """Return whether a change of one slice along axis changes only the logit with its index."""
-    is_normalized = bool((logits.logsumexp(1).abs() < 1e-5).all())
+    is_normalized = _is_normalized(logits)
     generator, class_count = torch.Generator().manual_seed(0), logits.shape[1]
-    for index in range(min(class_count, MAX_PROBED_CLASS_COUNT)):
+    for scale, index in product(NOISE_SCALES, range(min(class_count, MAX_PROBED_CLASS_COUNT))):
         saved = tensor.data.select(axis, index).clone()
-        noise = 0.5 + torch.rand(saved.shape, generator=generator)
+        noise = scale * (0.5 + torch.rand(saved.shape, generator=generator))
         tensor.data.select(axis, index).add_(noise)
-        changes = run_evaluation(module, images) - logits
+        changes = _compute_raw_logits(module, images) - logits
         tensor.data.select(axis, index).copy_(saved)
-        if is_normalized:  # A log-softmax shifts the other logits by a common value.
+        if not changes.isfinite().all():
+            break
+        if is_normalized:  # A log-softmax in TorchScript shifts the other logits by a common value.
             changes = changes - changes[:, index - 1, None]
         peaks = changes.abs().amax(0)
         if peaks.max() > 1e-5 * logits.abs().max():

@@ -59,8 +59,14 @@ class TorchModel:
     the module derives from its weights for evaluation must not outlast compute_logits.
     """
 
-    def __init__(self, name: str, factory: Callable[..., object], spec: TileSpec) -> None:
-        """name is the value of training.model, for error messages."""
+    def __init__(
+        self, name: str, factory: Callable[..., object], spec: TileSpec, is_legacy: bool = False
+    ) -> None:
+        """name is the value of training.model, for error messages.
+
+        With is_legacy, the flat vector lacks the buffers that only trained weights change, as it
+        did before format version 4. They keep their initial values.
+        """
         _limit_threads()
         self.spec, self._factory = spec, factory
         self._means = torch.tensor(spec.pixel_mean, dtype=torch.float32)[:, None, None]
@@ -80,7 +86,9 @@ class TorchModel:
             self._loaded = find_loaded_weights(self._module, other_module)
             del other_module
             self.loaded_weights_hash = self._loaded.content_hash
-            self._buffer_names = self._find_mutable_buffers(images)
+            names, late_names = self._find_mutable_buffers(images)
+            self._buffer_names = names if is_legacy else names + late_names
+            self._constant_buffer_names = late_names if is_legacy else []
             self._statistics = RunningStatistics(self._module, self._buffer_names)
             tensors = self._select_tensors(self._module)
             layout, self._observed_layers = trace_layout(self._module, tensors, images)
@@ -175,7 +183,8 @@ class TorchModel:
         self._gradient.fill(0)
         self._statistics.prepare_step(self._step_index, len(tiles))
         self._step_index += 1
-        layers = self._observed_layers
+        layers, get_buffer = self._observed_layers, self._module.get_buffer
+        constants = {name: get_buffer(name).clone() for name in self._constant_buffer_names}
         hooks = nullcontext() if observe is None else observe_layers(layers, len(tiles), observe)
         with torch.enable_grad(), hooks:
             logits = self._module(self._convert_tiles(tiles)).float() + torch.tensor(logit_offsets)
@@ -187,6 +196,8 @@ class TorchModel:
             loss = losses.mean()
             torch.autograd.backward(loss)
         self.loss = loss.item()
+        for name, value in constants.items():
+            get_buffer(name).data.copy_(value)
         self._bind_tensors()
         return self._gradient
 
@@ -289,12 +300,13 @@ class TorchModel:
             checks.check_parameter_types(module)
         return module
 
-    def _find_mutable_buffers(self, images: torch.Tensor) -> list[str]:
+    def _find_mutable_buffers(self, images: torch.Tensor) -> tuple[list[str], list[str]]:
+        """Return the buffers that change under the initial weights, and those under others only."""
         names = checks.find_mutable_buffers(self._module, images)
         checks.check_logits(self._module, images, self.spec.class_count)
         with perturb_parameters(self._module):
-            names += checks.find_mutable_buffers(self._module, images)
-        return list(dict.fromkeys(names))
+            other_names = checks.find_mutable_buffers(self._module, images)
+        return names, [name for name in other_names if name not in names]
 
     def _check_forward_passes(self, images: torch.Tensor) -> bool:
         """Check both modes, and return whether a tile's training logits depend on its batch."""

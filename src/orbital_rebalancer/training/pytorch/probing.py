@@ -40,7 +40,7 @@ def preserve_state(module: torch.nn.Module) -> Iterator[None]:
 
 
 @contextmanager
-def perturb_parameters(module: torch.nn.Module) -> Iterator[None]:
+def perturb_parameters(module: torch.nn.Module, includes_frozen: bool = False) -> Iterator[None]:
     """Add noise to the trainable parameters, in place of training. module is in training mode.
 
     The initial weights can hide any property of a module: a layer of zeros gives constant logits.
@@ -48,7 +48,7 @@ def perturb_parameters(module: torch.nn.Module) -> Iterator[None]:
     with preserve_state(module):
         generator = torch.Generator().manual_seed(0)
         for parameter in module.parameters():
-            if parameter.requires_grad and parameter.numel():
+            if (includes_frozen or parameter.requires_grad) and parameter.numel():
                 values = parameter.data
                 input_count = (values[0] if values.ndim > 1 else values).numel()
                 scale = max(float(values.square().mean()), 1 / input_count) ** 0.5

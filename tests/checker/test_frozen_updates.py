@@ -1,0 +1,69 @@
+"""Exact updates omit frozen weights. Those of format version 3 held them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from orbital_rebalancer.checker.findings import Findings
+from orbital_rebalancer.checker.models import ModelCheck
+from orbital_rebalancer.protocol.effects import LoadTensors, StoreTensors
+from orbital_rebalancer.protocol.model_server import ModelConfig
+from orbital_rebalancer.protocol.version_store import VersionStore
+from orbital_rebalancer.records.arrays import CONTRIBUTION
+from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
+from orbital_rebalancer.training.packing import compute_checksum
+from orbital_rebalancer.training.recipes import build_recipe
+from orbital_rebalancer.training.update_codec import FixedPointCodec, Update
+
+LAYOUT = ParameterLayout(12, 2, 1.0, (Matrix("head", 2, 2, 3, 9),))
+UNFROZEN_LAYOUT = replace(LAYOUT, matrices=(), vectors=(Segment("all", 0, 12),))
+CHANGE = np.float32([0, 0, 0, 1, 2, 3, 4, 0, 0, 5, 6, 0]) / 8
+RECIPE = build_recipe("fedavgm", TrainingSettings(update_bits=64))
+
+
+def run_effects(effects, files):
+    result = None
+    while True:
+        try:
+            effect = effects.send(result)
+        except StopIteration as stop:
+            return stop.value
+        result = files.get(effect.name) if isinstance(effect, LoadTensors) else None
+        if isinstance(effect, StoreTensors):
+            files.update(effect.files)
+
+
+def build_store(layout):
+    config = ModelConfig(layout, lambda: np.ones(12, np.float32), np.ndarray.tobytes)
+    return VersionStore(config, lambda parameters: np.ones(2))
+
+
+def commit_round(layout, files):
+    """Return the files of version 0, and version 1."""
+    store = build_store(layout)
+    store.add_initial_version(initial := run_effects(store.store_initial_state(), files))
+    update = FixedPointCodec(layout, {}).encode(Update(CHANGE, {}, 1.0), 4, None, None)
+    rows = np.zeros(1, CONTRIBUTION)
+    rows["sample_count"], rows["checksum"] = 4, compute_checksum(update)
+    return initial, run_effects(store.apply_round(RECIPE, update, rows), files)
+
+
+@pytest.mark.parametrize("layout", [LAYOUT, UNFROZEN_LAYOUT])
+@pytest.mark.parametrize(("sample_count", "codes"), [(4, []), (5, ["wrong-server-step"])])
+def test_server_step_is_verified_for_both_update_lengths(layout, sample_count, codes):
+    initial, version = commit_round(layout, files := {})
+    version.contributions["sample_count"] = sample_count
+    ModelCheck(initial, files.get, findings := Findings()).add_version(1, version, RECIPE)
+    assert [violation.code for violation in findings.build_result(0).violations] == codes
+
+
+def test_lost_state_is_recomputed_from_an_update_with_frozen_weights():
+    initial, version = commit_round(UNFROZEN_LAYOUT, files := {})
+    expected = files.pop(version.files.state)
+    store = build_store(LAYOUT)
+    store.add_initial_version(initial)
+    store.add_version(version, RECIPE)
+    run_effects(store.recover_state(), files)
+    assert files[version.files.state] == expected
