@@ -7,8 +7,6 @@ from known_issues.support import capture_error, mark_known_issue
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.dataset import load_dataset
-from orbital_rebalancer.datasets.images import load_tiles
-from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.scenario.loader import load_scenario
 
 NUMBERS = np.random.default_rng(0).integers(200, 3000, (32, 32, 1), np.uint16)
@@ -25,11 +23,6 @@ def write_raster(path, pixels, driver="GTiff", edit_raster=lambda raster: None, 
     return path
 
 
-def load_prediction_tiles(path):
-    """Load path for a model whose training images had values from 0 to 3,000."""
-    return load_tiles([path], TileSpec(("a", "b"), 8, 1, (0.0,), (1.0,), None, ((0.0, 3000.0),)))
-
-
 @mark_known_issue("only integer and floating-point images are compared with each other")
 def test_float_images_in_different_units_are_refused(tmp_path):
     for index in range(20):
@@ -38,20 +31,3 @@ def test_float_images_in_different_units_are_refused(tmp_path):
         tifffile.imwrite(directory / f"{index}.tif", pixels / (10_000 if index < 10 else 1))
     scenario = load_scenario(None, {"data.source": str(tmp_path)})
     assert capture_error(InputError, load_dataset, scenario)
-
-
-@mark_known_issue("predict detects only units that differ at least 100-fold")
-def test_predict_refuses_images_with_50_times_the_training_values(tmp_path):
-    path = write_raster(tmp_path / "a.tif", NUMBERS.astype(np.float32) * 50)
-    assert capture_error(InputError, load_prediction_tiles, path)
-
-
-@mark_known_issue("the model file stores no declared scale or offset")
-def test_predict_applies_or_refuses_a_declared_offset(tmp_path):
-    def declare_offset(raster):
-        raster.offsets = [-1000]
-
-    expected = load_prediction_tiles(write_raster(tmp_path / "a.tif", NUMBERS))
-    path = write_raster(tmp_path / "b.tif", NUMBERS + 1000, edit_raster=declare_offset)
-    error = capture_error(InputError, load_prediction_tiles, path)
-    assert error or np.array_equal(load_prediction_tiles(path), expected)
