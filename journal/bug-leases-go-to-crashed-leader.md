@@ -12,8 +12,7 @@ are suspects are skipped. `check` starts the next commit's suspects from it, and
 **Failed attempt.** The summary and `check` at first disagreed on whether that leader counts as silenced and missed, so `check`
 failed such runs. The simulator writes no summary, and did not show it. `tests/checker/test_revocation_summary.py` does.
 
-**Cost.** An optional field in format 4. A healthy leader whose probe was lost misses one round. A checkpoint of several
-parcels still has no keeper, so the new lease uplinks the model.
+**Cost.** An optional field in format 4. A healthy leader whose probe was lost misses one round.
 
 **Tests.** `test_revoked_leader_is_a_suspect_and_gets_no_further_lease` and `test_checker_rejects_a_suspect_without_a_revocation`
 in `tests/protocol/orbit/test_failed_leaders.py`.

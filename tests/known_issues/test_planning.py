@@ -2,12 +2,8 @@
 
 import numpy as np
 from known_issues.support import guard_setup, mark_known_issue
-from orbit_support import build_fault, build_mesh_job, list_records, run_job
 from planning.scheduling_worlds import build_table_world, connect_pairs, run_epochs
-from protocol.orbit.test_failed_leaders import write_rows
 
-from orbital_rebalancer.records.history import ParcelSent
-from orbital_rebalancer.records.log import Succession
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.update_codec import StochasticCodec, Update, UpdateGrid
@@ -42,29 +38,3 @@ def test_mean_of_kronecker_factors_beyond_their_range_is_unbiased():
     with guard_setup():
         assert compute_error(10) < 0.01
     assert compute_error(1) < 0.01
-
-
-@mark_known_issue("a relay leads in place of the successor only if the handover is one parcel")
-def test_relay_that_has_received_all_parcels_of_a_failed_handover_leads(tmp_path):
-    def run_failed_handover(rate_bps):
-        """Return the count of parcels that the relay sat2 has received, and whether it led."""
-        rows = [f"sat0,sat2,0,9000,{rate_bps}", f"sat1,sat2,100,9000,{rate_bps}"]
-        rows += [f"sat2,sat3,0,9000,{rate_bps}", "gs0,sat0,0,20,1e9", "gs0,sat2,590,9000,1e9"]
-        job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 600})
-        faults = [build_fault("crash", (index,), 90, 9000) for index in (0, 1)]
-        cluster = run_job(job, faults, successors={2: 1})
-        parcels = [
-            event
-            for event in cluster.events
-            if isinstance(event, ParcelSent) and (event.kind, event.target) == ("Replication", 2)
-        ]
-        assert len(parcels) == parcels[0].count
-        assert parcels[-1].segments[-1][1] < 90
-        successions = [(item.leader, item.cause) for item in list_records(cluster, Succession)]
-        return len(parcels), (2, "handover") in successions
-
-    with guard_setup():
-        assert run_failed_handover(1e9) == (1, True)
-        parcel_count, has_led = run_failed_handover(1e7)
-        assert parcel_count > 1
-    assert has_led

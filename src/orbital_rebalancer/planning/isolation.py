@@ -18,6 +18,10 @@ FIRST_TIMEOUT_S = 120.0
 TIMEOUT_RATIO = 4
 """Each return of the lease multiplies the timeout by this, since the suspects may be down."""
 SLOT_COUNT = 12
+UPLINK_SPAN_RATIO = 4
+"""A Grant is prompt if its model's uplink takes at most this multiple of Isolation.probe_s."""
+MAX_DEFERRAL_S = 600.0
+"""A leader that lacks classes defers the return for this long if a Grant would not be prompt."""
 MIN_PROBE_EPOCH_COUNT = 4
 """The parent of a probe rotates, so some probes use the failed links."""
 
@@ -58,11 +62,24 @@ def _find_cut_off(
     return np.asarray(is_cut_off & (actual != actual[leader]))
 
 
+def _compute_uplink_bits(
+    world: World, snapshot: PlannerInput, probe_s: float, groups: list[BoolArray]
+) -> float:
+    """Return the smallest uplink capacity among groups for a prompt Grant after probe_s."""
+    later = replace(snapshot, time_s=min(snapshot.time_s + probe_s, world.contacts.end_s))
+    span_s, slot_count = UPLINK_SPAN_RATIO * probe_s, UPLINK_SPAN_RATIO * SLOT_COUNT
+    timeline = build_timeline(world, later, span_s, slot_count)
+    bits = np.diff(timeline.bounds_s) @ timeline.uplink_bps
+    return min(float(bits[is_member].sum()) for is_member in groups)
+
+
 def _build_mask(snapshot: PlannerInput, satellites: tuple[int, ...]) -> BoolArray:
     return np.isin(np.arange(len(snapshot.silent)), satellites)
 
 
-def review_isolation(world: World, snapshot: PlannerInput, last: Isolation) -> Isolation:
+def review_isolation(
+    world: World, snapshot: PlannerInput, last: Isolation, model_bits: float
+) -> Isolation:
     """Return the state of a leader in orbit. With unreachable satellites, it returns the lease."""
     leader, time_s = snapshot.leader, snapshot.time_s
     assert leader is not None, "the ground calls select_candidates"
@@ -88,10 +105,17 @@ def review_isolation(world: World, snapshot: PlannerInput, last: Isolation) -> I
         is_unreachable |= (
             _find_cut_off(world, snapshot, leader, last.follows_outage) & ~is_connected
         )
-    if _rank_group(snapshot, is_unreachable) <= _rank_group(snapshot, is_connected):
+    own_rank, other_rank = (_rank_group(snapshot, mask) for mask in (is_connected, is_unreachable))
+    if other_rank <= own_rank:
         return Isolation(last.return_count, time_s + timeout_s)
+    last = replace(last, first_review_s=min(last.first_review_s, time_s))
+    # Nobody trains until the next Grant arrives, which goes to is_connected if the others are down.
+    groups = [is_connected, is_unreachable]
+    is_prompt = _compute_uplink_bits(world, without_suspects, span_s, groups) >= model_bits
+    is_overdue = other_rank[0] > own_rank[0] and time_s >= last.first_review_s + MAX_DEFERRAL_S
     has_downlink = actual.downlink_bps[:, is_connected].any()
-    if not (has_downlink and nominal.uplink_bps[1:, is_unreachable].any()):
+    has_uplink = nominal.uplink_bps[1:, is_unreachable].any()
+    if not (has_downlink and has_uplink and (is_prompt or is_overdue)):
         return replace(last, review_s=time_s + FIRST_TIMEOUT_S / 2)
     connected, unreachable = (
         tuple(np.flatnonzero(mask).tolist()) for mask in (is_connected, is_unreachable)

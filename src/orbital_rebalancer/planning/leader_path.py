@@ -52,6 +52,8 @@ class Isolation(msgspec.Struct, frozen=True):
     """It also probes in the epochs before this one."""
     follows_outage: bool = False
     """Whether the review is also due to PlannerInput.follows_outage."""
+    first_review_s: float = np.inf
+    """The first of the consecutive reviews that have found a better group."""
 
 
 class LeaderPath(msgspec.Struct, frozen=True):

@@ -117,7 +117,8 @@ class LeaderPlanner:
             is_candidate = select_candidates(snapshot, isolation)
             snapshot = msgspec.structs.replace(snapshot, silent=snapshot.silent | ~is_candidate)
         else:
-            isolation = review_isolation(self._world, snapshot, isolation)
+            model_bits = 8 * self._scenario.training.model_bytes
+            isolation = review_isolation(self._world, snapshot, isolation, model_bits)
         if snapshot.leader is not None and isolation.unreachable:
             path = LeaderPath((snapshot.time_s,), (snapshot.leader,), slot_s=path.slot_s)
         else:

@@ -18,9 +18,14 @@ from orbit_support import (
     write_contacts,
 )
 
+from orbital_rebalancer.planning import isolation
 from orbital_rebalancer.protocol.ground_log import GroundLog
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
-from orbital_rebalancer.records.log import Commit, Finish, Lease, Succession
+from orbital_rebalancer.records.history import ParcelSent
+from orbital_rebalancer.records.log import Commit, Finish, Lease, Plan, Succession
+
+ALL_CLASSES = {"data.tiles_per_satellite": 200}
+FEW_CLASSES = {"data.skew": "shards", "data.classes_per_satellite": 3}
 
 
 def list_station_rows(station, satellites, rate_bps=1e9):
@@ -29,6 +34,11 @@ def list_station_rows(station, satellites, rate_bps=1e9):
 
 def list_holders(cluster):
     return [lease.holder for lease in list_records(cluster, Lease) if lease.holder is not None]
+
+
+def list_returns(cluster):
+    """Return the committed plans whose successor is the ground."""
+    return [plan for plan in list_records(cluster, Plan) if plan.schedule.successor == 4]
 
 
 def run_planned_job(job, faults=()):
@@ -149,23 +159,115 @@ def test_leader_that_was_down_during_its_only_contact_returns_the_lease(
     assert list_records(cluster, Commit)[-1].reported[1:].sum() >= 2
 
 
-def test_keeper_that_is_not_connected_to_the_chosen_holder_gets_no_lease(tmp_path):
+@pytest.mark.parametrize("data", [ALL_CLASSES, FEW_CLASSES], ids=["all_classes", "few_classes"])
+@pytest.mark.parametrize(
+    "rows",
+    [["gs0,sat0,0,20,1e9", "gs0,sat0,140,200,1e9"], list_station_rows("gs0", range(4), 2e4)],
+    ids=["no_uplink", "slow_uplink"],
+)
+def test_leader_keeps_the_lease_if_the_next_grant_would_be_late(tmp_path, rows, data):
+    contacts = write_contacts(tmp_path, [*rows, "gs0,sat1,200,260,1e9", "gs0,sat0,900,9000,1e9"])
+    job = build_mesh_job(tmp_path, **contacts, **data, **{"training.horizon_s": 320})
+    cluster = run_planned_job(job, [build_fault("crash", (1, 2, 3), 20, 280)])
+    assert list_holders(cluster) == [0]
+    assert not list_returns(cluster)
+
+
+@pytest.mark.parametrize("data", [ALL_CLASSES, FEW_CLASSES], ids=["all_classes", "few_classes"])
+def test_only_a_leader_without_all_classes_accepts_a_late_grant(tmp_path, monkeypatch, data):
+    monkeypatch.setattr(isolation, "MAX_DEFERRAL_S", 60.0)
+    rows = ["gs0,sat0,0,20,1e9,1e9", "sat0,gs0,20,9000,1e9,0", "gs0,sat1,20,9000,1e9,1e9"]
+    rows += [
+        f"sat{first},sat{second},0,9000,1e9,1e9" for first, second in combinations(range(4), 2)
+    ]
+    contacts = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
+    job = build_mesh_job(tmp_path, **contacts, **data, **{"training.horizon_s": 320})
+    faults = [build_fault("link_drop", (0, peer), 20, 9000) for peer in (1, 2, 3)]
+    assert bool(list_returns(run_planned_job(job, faults))) == (data is FEW_CLASSES)
+
+
+def list_successions(cluster):
+    return [(item.leader, item.cause) for item in list_records(cluster, Succession)]
+
+
+def list_parcels(cluster, kind):
+    return [item for item in cluster.events if isinstance(item, ParcelSent) and item.kind == kind]
+
+
+def test_disconnected_keeper_gets_the_lease_and_returns_it_to_the_others(tmp_path, monkeypatch):
     rows = ["sat0,sat1,0,50,1e9", "sat0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9"]
     rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
-    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
-    cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
-    assert list_holders(cluster) == [0, 3]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 300})
+
+    @wrap_function(monkeypatch, LeaseManager, "grant_lease")
+    def grant_lease(original, manager, holder):
+        return original(manager, holder if manager._log.committed.lease else 0)
+
+    cluster = run_planned_job(job, [build_fault("crash", (0,), 45, 9000)])
+    assert list_holders(cluster) in ([0, 1, 2], [0, 1, 3])
+    grants = [item for item in list_parcels(cluster, "Grant") if item.target == 1]
+    assert {item.tensor_byte_count for item in grants} == {0}
+
+
+@pytest.mark.parametrize("relays", [[2], [2, 3]], ids=["one_relay", "two_relays"])
+def test_relay_of_all_parcels_of_a_checkpoint_gets_the_lease_without_a_model(tmp_path, relays):
+    contacts = write_contacts(tmp_path, list_station_rows("gs0", relays, 1e6))
+    job = build_mesh_job(tmp_path, **contacts, **{"training.horizon_s": 700})
+    cluster = build_cluster(job, [build_fault("crash", (0,), 200, 9000)])
+    while len(list_holders(cluster)) < 2:
+        assert cluster.run_step()
+    cluster.restart_job()
+    while cluster.run_step():
+        pass
+    assert min(item.count for item in list_parcels(cluster, "Report") if item.tensor_byte_count) > 1
+    has_uplink = any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
+    assert (list_holders(cluster), has_uplink) == (([0, 2], False), ([0, 3], True))[len(relays) - 1]
+    assert max(list_version_times_s(cluster)) > 600
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize("rate_bps", [1e7, 1e9], ids=["several_parcels", "one_parcel"])
+def test_handover_avoids_a_failed_last_hop(tmp_path, rate_bps):
+    rows = [f"sat{i},sat{j},0,9000,{rate_bps}" for i, j in [(0, 1), (0, 2), (1, 2), (2, 3)]]
+    rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 600})
+    cluster = run_job(job, [build_fault("link_drop", (0, 1), 0, 9000)], successors={2: 1})
+    assert list_successions(cluster)[:2] == [(0, "lease"), (1, "handover")]
+    assert get_violation_codes(cluster) == set()
+
+
+def test_failed_handover_does_not_wait_for_a_late_detour(tmp_path):
+    rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
+    rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 600})
+    cluster = run_job(job, [build_fault("crash", (1,), 30, 9000)], successors={2: 1})
+    assert list_successions(cluster)[:2] == [(0, "lease"), (0, "handover")]
+
+
+@pytest.mark.parametrize("budget_wh", [None, 100])
+def test_relay_that_has_received_all_parcels_of_a_failed_handover_leads(tmp_path, budget_wh):
+    rows = ["sat0,sat2,0,9000,1e7", "sat1,sat2,100,9000,1e7", "sat2,sat3,0,9000,1e7"]
+    rows += ["gs0,sat0,0,20,1e9", "gs0,sat2,590,9000,1e9"]
+    settings = write_rows(tmp_path, rows) | {"training.horizon_s": 600}
+    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
+    faults = [build_fault("crash", (0, 1), 90, 9000)]
+    cluster = run_job(build_mesh_job(tmp_path, **settings), faults, successors={2: 1})
+    parcels = [item for item in list_parcels(cluster, "Replication") if item.target == 2]
+    assert len(parcels) == parcels[0].count > 1
+    assert list_successions(cluster)[:2] == [(0, "lease"), (2, "handover")]
     assert get_violation_codes(cluster) == set()
 
 
 @pytest.mark.parametrize("budget_wh", [None, 100])
 @pytest.mark.parametrize(
-    "pairs", [[(0, 1), (0, 2), (1, 2)], [(0, 2), (1, 2)]], ids=["direct", "relayed"]
+    "rows",
+    [["sat0,sat1,0,9000,1e7", "sat1,sat2,0,9000,1e7"], ["sat1,sat2,0,9000,1e8"]],
+    ids=["direct", "relayed"],
 )
 def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
-    tmp_path, pairs, budget_wh
+    tmp_path, rows, budget_wh
 ):
-    rows = [f"sat{first},sat{second},0,9000,1e7" for first, second in [*pairs, (2, 3)]]
+    rows = [*rows, "sat0,sat2,0,9000,1e7", "sat2,sat3,0,9000,1e7"]
     rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
     settings = write_rows(tmp_path, rows) | {"training.horizon_s": 600}
     settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
@@ -178,8 +280,10 @@ def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
     assert get_violation_codes(cluster) == set()
 
 
-def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path):
-    rows = [f"sat{index},sat2,0,9000,1e7" for index in (0, 1, 3)] + ["gs0,sat0,0,9000,1e9"]
+@pytest.mark.parametrize(("rate_bps", "leader"), [(1e7, 2), (1e8, 0)], ids=["relay", "former"])
+def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path, rate_bps, leader):
+    rows = [f"sat{index},sat2,0,9000,1e7" for index in (0, 3)]
+    rows += [f"sat1,sat2,0,9000,{rate_bps}", "gs0,sat0,0,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 250})
     faults = [build_fault("crash", (1,), 30, 9000)]
     planner = ScriptedPlanner(job.planner, successors={2: 1})
@@ -190,7 +294,7 @@ def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path):
     while cluster.run_step():
         if rng.random() < 0.05:
             cluster.restart_job()
-    assert [item.cause for item in list_records(cluster, Succession)] == ["lease", "handover"]
+    assert list_successions(cluster) == [(0, "lease"), (leader, "handover")]
     assert [entry.payload for entry in cluster.log.read_entries()] == [
         entry.payload for entry in expected.log.read_entries()
     ]

@@ -41,7 +41,7 @@ class Parcel(msgspec.Struct, frozen=True):
     pauses: tuple[tuple[float, float], ...] = ()
     """When urgent parcels have used its next contact since ready_s."""
     keepers: tuple[int, ...] = ()
-    """The relays that have kept a copy of its checkpoint."""
+    """The relays that have kept a copy of this part of a checkpoint."""
     energy_wh: float = 0.0
     """What its origin has charged for its further hops. A budget allows no other energy."""
     former_leader: int | None = None
@@ -54,7 +54,12 @@ class Parcel(msgspec.Struct, frozen=True):
 
     @property
     def is_checkpoint(self) -> bool:
-        return self.kind == "Report" and self.count == 1 and not self.is_urgent
+        return self.kind == "Report" and not self.is_urgent
+
+    @property
+    def is_handover(self) -> bool:
+        is_whole = self.kind == "Replication" and self.confers_leadership
+        return is_whole or self.former_leader is not None
 
     @property
     def is_report_fragment(self) -> bool:

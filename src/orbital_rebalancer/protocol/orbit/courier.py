@@ -1,5 +1,6 @@
 """A node's custody of parcels: it keeps each one until the next node has stored it."""
 
+import math
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -46,6 +47,10 @@ MAX_FAILURE_COUNT = 4
 """A parcel is dropped after more failed hops. Its origin sends again what is still needed."""
 MAX_AVOIDED_NODE_COUNT = 32
 """Detours around this many relays do not count as failures."""
+MAX_HANDOVER_DETOUR_COUNT = 2
+"""A handover tries this many other last hops, since only a link to the successor may be down."""
+HANDOVER_DETOUR_RATIO = 4
+"""Such a detour may take this multiple of the failed hop's duration for each of its hops."""
 RETRY_DELAY_S = 1.0
 RECHARGE_DELAY_S = 30.0
 """A fragment that its sender cannot afford is tried again after this time."""
@@ -172,6 +177,13 @@ class Courier:
         """Return None if a disk fault has removed the parcel from the outbox."""
         return next((parcel for parcel in self.mailbox.outbox if parcel.key == key), None)
 
+    def list_common_keepers(self, parcel: Parcel) -> tuple[int, ...]:
+        """Return the keepers of parcel that also have each received fragment of its bundle."""
+        others = [other for other in self.mailbox.inbox if other.bundle == parcel.bundle]
+        return tuple(
+            keeper for keeper in parcel.keepers if all(keeper in other.keepers for other in others)
+        )
+
     def restart_parcels(self, time_s: float) -> None:
         """Discard the progress of the outbox before time_s."""
         self.mailbox.outbox = [
@@ -189,7 +201,7 @@ class Courier:
         power_w = self._energy.transmit_w[self.node] if self.node < self._ground else 0.0
         if receiver is not None and receiver < self._ground:
             power_w += self._energy.receive_w[receiver]
-        duration_s = sum(end_s - start_s for start_s, end_s in segments)
+        duration_s = _sum_durations_s(segments)
         return replace(parcel, energy_wh=parcel.energy_wh - float(power_w) * duration_s / HOUR_S)
 
     def transmit_parcel(self, parcel: Parcel, call: Transmit) -> Iterator[Effect]:
@@ -266,23 +278,39 @@ class Courier:
             return []  # a second copy would spend its energy, or that of its lease, again
         parcel = self._charge_hop(parcel, call.segments if call.is_sent else [], None)
         may_open = parcel.confers_leadership and self.node != self._ground
-        has_fallback = may_open or parcel.former_leader is not None
-        is_refused_by_destination = call.is_sent and len(parcel.route) == 1
-        may_retry = parcel.failure_count < MAX_FAILURE_COUNT
-        if may_retry and not (has_fallback and is_refused_by_destination):
-            rerouted = yield from self._reroute_parcel(parcel, call)
+        may_retry, max_hop_s = parcel.failure_count < MAX_FAILURE_COUNT, math.inf
+        if (may_open or parcel.is_handover) and call.is_sent and len(parcel.route) == 1:
+            # Nobody trains until it arrives, and the destination may be down.
+            may_retry &= parcel.is_handover
+            may_retry &= len(parcel.avoided_contacts) < MAX_HANDOVER_DETOUR_COUNT
+            max_hop_s = HANDOVER_DETOUR_RATIO * max(_sum_durations_s(call.segments), RETRY_DELAY_S)
+        if may_retry:
+            rerouted = yield from self._reroute_parcel(parcel, call, max_hop_s)
             if rerouted is not None:
                 mailbox.outbox.append(rerouted)
                 self.data[parcel.key] = data
                 return []
         if parcel.former_leader is not None:
-            return (yield from self._report_failed_handover(parcel, parcel.former_leader))
+            return (yield from self._abandon_handover(parcel, data, parcel.former_leader))
         is_grant_fragment = parcel.kind == "Grant" and parcel.count > 1
         if self.has_budget and is_grant_fragment and self.node != self._ground:
             return (yield from self._report_failed_handover(parcel, self._ground))
         if may_open:
             yield self._record_reception(parcel, [data])
         return [data] if may_open else []
+
+    def _abandon_handover(
+        self, parcel: Parcel, data: bytes, former_leader: int
+    ) -> Effects[list[bytes]]:
+        """Return the bundle's fragments if this relay has them all, or else tell former_leader."""
+        others = [other for other in self.mailbox.outbox if other.bundle == parcel.bundle]
+        if former_leader == self.node or len(others) + 1 < parcel.count:
+            return (yield from self._report_failed_handover(parcel, former_leader))
+        data_by_index = {other.index: self.data[other.key] for other in others}
+        fragments = [data_by_index.get(index, data) for index in range(parcel.count)]
+        self.discard_parcels(others)
+        yield self._record_reception(parcel, fragments)
+        return fragments
 
     def _record_reception(self, parcel: Parcel, fragments: list[bytes]) -> Record:
         head_hash = _get_head_hash(join_fragments(fragments))
@@ -301,7 +329,10 @@ class Courier:
             self.post_bundle(former_leader, failure, routing)
         return []
 
-    def _reroute_parcel(self, parcel: Parcel, call: Acknowledge) -> Effects[Parcel | None]:
+    def _reroute_parcel(
+        self, parcel: Parcel, call: Acknowledge, max_hop_s: float
+    ) -> Effects[Parcel | None]:
+        """Return parcel with a new route, unless that takes more than max_hop_s for each hop."""
         nodes, contacts = parcel.avoided_nodes, parcel.avoided_contacts
         if call.is_sent and len(parcel.route) > 1:
             nodes += (call.target,)
@@ -320,6 +351,8 @@ class Courier:
             routing = yield AskService(replace(request, avoided_nodes=nodes))
         if not routing.routes or (self.has_budget and routing.energy_wh > parcel.energy_wh):
             return None
+        if routing.arrival_s > ready_s + max_hop_s * len(routing.routes[0]):
+            return None
         is_detour = nodes != parcel.avoided_nodes and len(nodes) <= MAX_AVOIDED_NODE_COUNT
         is_detour |= parcel.is_report_fragment and not call.is_sent  # it may wait for many passes
         return replace(
@@ -331,6 +364,10 @@ class Courier:
             avoided_nodes=nodes,
             avoided_contacts=contacts,
         )
+
+
+def _sum_durations_s(segments: Segments) -> float:
+    return sum(end_s - start_s for start_s, end_s in segments)
 
 
 def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float) -> Parcel:

@@ -141,9 +141,8 @@ class LeaseManager:
         return replace(status, committed_checkpoint=state.keepers[0][0] if state.keepers else "")
 
     def grant_lease(self, holder: int) -> Effects[None]:
-        """The lease goes to a relay that has the model, if one is connected to holder."""
-        keepers = (satellite for _, satellite, _ in self._list_keepers())
-        holder = next((keeper for keeper in keepers if self._is_connected(keeper, holder)), holder)
+        """The lease goes to a relay that has the model, if one is known."""
+        holder = next((satellite for _, satellite, _ in self._list_keepers()), holder)
         yield from self._append_lease(holder, self._log.committed.time_s, "granted")
 
     def _list_keepers(self) -> list[tuple[str, int, int]]:
@@ -153,17 +152,6 @@ class LeaseManager:
             for bundle, satellite, version in self._state.keepers
             if version == committed.model_version and not committed.suspects[satellite]
         ]
-
-    def _is_connected(self, keeper: int, holder: int) -> bool:
-        """Whether a small bundle reaches holder about as soon from keeper as from the ground."""
-        if keeper == holder:
-            return True
-        time_s, bits = self._log.committed.time_s, self._courier.count_bits(0)
-        keeper_s, ground_s = (
-            self._config.route_bundle(RouteRequest(source, holder, time_s, bits)).arrival_s
-            for source in (keeper, self._ground)
-        )
-        return keeper_s <= ground_s + compute_heartbeat_interval_s(time_s)
 
     def handle_call(self, call: Call, time_s: float) -> Effects[Status]:
         courier, state = self._courier, self._state
@@ -180,8 +168,9 @@ class LeaseManager:
             self._cancel_dropped_grant(parcel, call)
             yield from self._save_state()
         elif isinstance(call, Arrival):
+            keepers = courier.list_common_keepers(call.parcel)
             if fragments := (yield from courier.accept_parcel(call.parcel, call.data)):
-                self._open_bundle(call.parcel.bundle, fragments, call.parcel.keepers)
+                self._open_bundle(call.parcel.bundle, fragments, keepers)
             yield from self._save_state()
         elif isinstance(call, Wake):
             yield from self._handle_wake()

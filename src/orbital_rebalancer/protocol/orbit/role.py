@@ -73,6 +73,8 @@ class RoleState(msgspec.Struct):
     """The last reports that it relayed. A new lease can start from one of them."""
     committed_checkpoint: str = ""
     """The one of them that the ground has last named. It is kept besides the newest."""
+    fragment_counts: dict[str, int] = {}
+    """The Parcel.count of those checkpoints that have several parcels. Some may be absent."""
     totals_wh: dict[int, float] = {}
     """Under a budget, the Heartbeat.total_wh of the last leases that ended on this satellite."""
 
@@ -176,12 +178,24 @@ class OrbitRole:
     def _keep_checkpoint(self, parcel: Parcel, call: Acknowledge) -> None:
         state = self._state
         if call.is_accepted and len(parcel.route) <= KEEPER_COUNT and parcel.is_checkpoint:
-            self._parts[parcel.bundle] = self._courier.data[parcel.key]
-            state.checkpoints.append(parcel.bundle)
+            if parcel.bundle not in state.fragment_counts:
+                state.checkpoints.append(parcel.bundle)
+            if parcel.count > 1:
+                state.fragment_counts[parcel.bundle] = parcel.count
+            name = self._list_checkpoint_parts(parcel.bundle)[parcel.index]
+            self._parts[name] = self._courier.data[parcel.key]
         if call.committed_checkpoint in state.checkpoints:
             state.committed_checkpoint = call.committed_checkpoint
         kept = {state.committed_checkpoint, *state.checkpoints[-KEPT_CHECKPOINT_COUNT:]}
         state.checkpoints = [name for name in state.checkpoints if name in kept]
+        state.fragment_counts = {
+            name: count for name, count in state.fragment_counts.items() if name in kept
+        }
+
+    def _list_checkpoint_parts(self, bundle: str) -> list[str]:
+        """Return the name of the part for each fragment of the checkpoint bundle."""
+        count = self._state.fragment_counts.get(bundle, 0)
+        return [f"{bundle}-{index}" for index in range(count)] or [bundle]
 
     def _can_take_over(self) -> bool:
         has_returned = self._state.tenure and self._state.tenure.lease_return
@@ -195,7 +209,8 @@ class OrbitRole:
 
     def _encode_parts(self, has_replica_changed: bool) -> None:
         parts, names = self._parts, ["waiting", self._state.handover_bundle]
-        names += self._state.checkpoints
+        for bundle in self._state.checkpoints:
+            names += self._list_checkpoint_parts(bundle)
         if has_replica_changed:
             parts["waiting"] = encode(self._waiting)
         if self._replica is not None:
@@ -283,7 +298,7 @@ class OrbitRole:
             self._drop_replica()
 
     def _keep_handover(self, posted: list[Parcel]) -> None:
-        """Copy the handover among posted, if it has several parcels, since no relay can open it."""
+        """Copy the handover among posted, if it has several parcels, since relays may lack some."""
         if parcels := [parcel for parcel in posted if parcel.former_leader is not None]:
             self._state.handover_bundle = name = parcels[0].bundle
             self._parts[name] = encode([self._courier.data[parcel.key] for parcel in parcels])
@@ -325,12 +340,13 @@ class OrbitRole:
 
     def _accept_lease(self, grant: Grant) -> Effects[None]:
         committed: CommittedState = _STATE_DECODER.decode(zlib.decompress(grant.state))
-        if grant.checkpoint and grant.checkpoint not in self._state.checkpoints:
+        names = self._list_checkpoint_parts(grant.checkpoint)
+        if grant.checkpoint and not self._parts.keys() >= set(names):
             yield from self._decline_lease(grant, committed)
             return
         self._end_tenure()
         if grant.checkpoint:
-            report = join_fragments([self._parts[grant.checkpoint]])
+            report = join_fragments([self._parts[name] for name in names])
             self._server.restart_from_checkpoint(report.tensors, committed.round_count)
         else:
             self._server.restart_from_weights(grant.tensors, committed.round_count)

@@ -1,0 +1,20 @@
+# A failed link made the leader repeat its handover
+
+**Found by** the independent test of the fixes. Eight satellites in two groups met for 700 s, and two of the six links between
+them were down. The handover of several parcels failed, the contact passed, and 28 of 30 rounds were abandoned. Release 0.3.0
+lost none. With a state of one parcel both versions failed: the leader handed over four times on the same dead link.
+
+**Cause.** A failed last hop was taken for a failed successor. The release did that for one parcel, and
+[a later fix](bug-handover-state-dropped.md) for several. The leader then led again, and the router chose the same link.
+
+**Fix.** A parcel of a handover tries up to two other last hops. A detour counts only if each of its hops takes at most four times
+as long as the failed one, waits included. Both jobs now hand over once, and abandon no round.
+
+**Failed attempt.** Restoring the release's unbounded detours is one line. But if the successor has crashed, the parcel may then
+wait for a contact in the next orbit, and nobody trains until then.
+
+**Cost.** If the successor is down, training resumes up to two detours later, and one of its neighbours may lead instead of the
+former leader. Under an energy budget a detour is often unaffordable, and the handover can still fail again on the same link.
+
+**Tests.** `test_handover_avoids_a_failed_last_hop` and `test_failed_handover_does_not_wait_for_a_late_detour` in
+`tests/protocol/orbit/test_failed_leaders.py`.
