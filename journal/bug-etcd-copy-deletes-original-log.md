@@ -11,6 +11,7 @@ while the original exists. An empty log is now restored from a stopped run's sna
 archive marker, because the others may have committed more after host 0 stopped.
 
 **Cost.** A moved run leaves its old log in etcd until `free-etcd --delete`: a move cannot be told from a copy to another
-machine. For the same reason, a copy of a directory of `launch` on another machine is not recognized.
+machine. For the same reason, a copy of a directory of `launch` on another machine is not recognized
+([what it does instead](bug-remote-copy-deletes-log.md)).
 
 **Tests.** The three tests of copies and backups in `tests/cluster/test_log_identity.py`.

@@ -13,8 +13,5 @@ it. The same command on host 0 then appended a `Continuation`, found no other ho
 
 **Test.** `tests/cluster/test_log_identity.py::test_late_host_zero_reopens_only_a_job_that_finished_under_other_limits`.
 
-**Still open**, both from the same tester, with expected failures in that file. No fix was attempted.
-- An empty host 0 with later limits publishes the old result (`test_empty_host_zero_extends_a_finished_job`). To reopen
-  the job, it would have to verify the new limits against energy debits that only its lost history held.
-- A host that missed the end, and resumes before host 0 on a new etcd, reports a lost log and changes nothing
-  (`test_host_that_missed_the_end_waits_for_host_zero_on_a_new_etcd`). It cannot tell that case from a real loss.
+The same tester found [an empty host 0 that ignored new limits](bug-empty-host-0-ignores-new-limits.md) and
+[a false report of a lost log](bug-early-host-reports-lost-log.md).

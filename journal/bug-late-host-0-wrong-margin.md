@@ -12,8 +12,8 @@ on such a run, without a manual copy.
 
 **What remains.** Each handover is limited to 512 MiB. etcd is the only process that outlives the job, and its quota
 is shared: an unlimited handover would stop every other job, and before `Finish` this one too. Nothing is lost, since a majority of the
-hosts holds every tensor file, and the newest model is always handed over first. Older files beyond the limit must be copied
-before host 0 returns. A host whose history exceeds the limit or the quota says the same.
+hosts holds every tensor file, and the newest model is always handed over first. Older files beyond the limit are
+[fetched by `resume`](bug-late-host-0-lacks-models.md). A host whose history exceeds the limit or the quota asks for a manual copy.
 
 **Cost.** The other hosts exit later by the time of the upload, only if host 0 is absent.
 

@@ -1,13 +1,15 @@
-# `open_run` cannot read a log that is still in etcd
+# `open_run` could not read a log that was still in etcd
 
-**Found by** the fix of [the stale status](bug-status-of-stopped-run-is-stale.md).
+**Found by** the fix of [the stale status](bug-status-of-stopped-run-is-stale.md). `open_run` raised `InputError` for a
+killed or running run on etcd, and `status` named model version 4 where etcd held 5.
 
-**Symptom.** `open_run` raises `InputError` for a killed run on etcd, and `status` names model version 4 where etcd
-holds 5.
+**Cause.** Both read only `commit-log.sqlite`, which such a run writes when it stops or ends.
 
-**Cause.** Both read only `commit-log.sqlite`, which such a run writes when it ends.
+**Fix** (`runs/etcd_snapshot.py`). `open_run`, its tables, and `status` of a stopped run copy the log to a temporary SQLite file.
+On several hosts they do so even beside a snapshot, since the others may have gone on. The copy has its own interpreter: a
+notebook cannot fork safely, and a process that has opened etcd cannot fork at all. Another job's log is not read.
 
-**Still open.** No fix was attempted.
+**Cost.** One interpreter start and one copy of the log per call, or 3 s if etcd does not answer. `status` of a running run
+still reads only `progress.json` there. `check` and `report` still need the directory's own copy.
 
-**Test** (an expected failure). `test_open_run_reads_a_log_in_etcd` and `test_status_names_the_newest_model_in_etcd` in
-`tests/known_issues/test_hosts.py`.
+**Test.** `test_status_and_open_run_read_the_log_of_a_killed_run` in `tests/cluster/test_etcd_resume.py`.

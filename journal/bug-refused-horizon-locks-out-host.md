@@ -14,8 +14,8 @@ first, because the host's coordinator may append under the new settings, and a r
 its files, unless it has provisioned tiles for a log that has entries.
 
 ## What failed or is left
-Host 0 must reopen a finished job before the others can join it. If they then refuse its settings, the run is `stopped` under the
-old ones, and `resume` finishes it again.
+Host 0 must reopen a finished job before the others can join it. If they then refuse its settings, the run was left `stopped`
+([the later fix](bug-refused-extension-unfinishes-run.md)).
 
 ## Cost
 None.

@@ -18,7 +18,7 @@ A gap after every stopped file would excuse absent evidence at each ordinary `re
 
 ## Cost
 If host 0 was merely stopped while the others went on, the two adjacent epochs count as a gap too. A lost start that
-skipped neither an epoch nor a term leaves no trace, and looks like removed events.
+skipped neither an epoch nor a term left no trace ([the later fix](bug-lost-start-of-host-0-violated.md)).
 
 ## Test
 `test_start_of_host_0_that_a_restored_backup_lacks_is_a_gap` and the test after it in `tests/checker/test_verdicts.py`.

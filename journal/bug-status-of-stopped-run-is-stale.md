@@ -12,8 +12,8 @@ For a stopped run, `status` replays the log. For a running one, it reads the log
 Writing `progress.json` after each commit would not do, because a kill can fall between the two.
 
 ## Cost
-`status` of a stopped run takes as long as `open_run`, and reports a damaged log. A log that is still in etcd is not
-read, so there `status` can lag by one commit.
+`status` of a stopped run takes as long as `open_run`, and reports a damaged log. A log that is still in etcd needed
+[another fix](bug-open-run-refuses-etcd-log.md).
 
 ## Test
 `test_status_names_the_newest_version_of_the_log` in `tests/runs/test_run_readers.py`.

@@ -11,6 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.etcd_snapshot import open_current_log
 from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
 from orbital_rebalancer.runs.log_summary import summarize_log
@@ -42,7 +43,12 @@ COLUMN_NAMES: dict[str, tuple[str, ...]] = {
 
 def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
     """Return the table of the run in path that the RunResult property table_name describes."""
-    directory, csv_path = RunDirectory(path), path / f"{table_name}.csv"
+    with open_current_log(RunDirectory(path)) as directory:
+        return _read_table(directory, table_name)
+
+
+def _read_table(directory: RunDirectory, table_name: str) -> pandas.DataFrame:
+    csv_path = directory.root / f"{table_name}.csv"
     if not directory.commit_log.exists() and csv_path.exists():  # a run of a grid
         # Names such as 007 and NA stay text.
         converters = dict.fromkeys(TEXT_COLUMNS, unescape_text)
@@ -55,7 +61,7 @@ def read_frame(path: Path, table_name: str) -> pandas.DataFrame:
     if not directory.commit_log.exists():
         raise InputError(
             f"{directory.commit_log} is absent, and the table {table_name} needs it. A grid keeps "
-            "it with keep_runs=True, and a run on etcd writes it when it ends."
+            "it with keep_runs=True."
         )
     reader = LogReader(directory)
     if table_name == "satellites":

@@ -18,6 +18,7 @@ from orbital_rebalancer.checker.history_files import is_partial_line
 from orbital_rebalancer.records.history import (
     EpochStarted,
     HostStopped,
+    HostZeroSeen,
     Trained,
     UnscheduledFault,
     read_events,
@@ -166,6 +167,30 @@ def test_start_of_host_0_that_a_restored_backup_lacks_is_a_gap(run):
     result = run.check()
     assert "contribution-not-trained" not in get_codes(result)
     assert result.unverified["contribution-not-trained"] > 0
+
+
+def test_start_of_host_0_that_only_another_host_recorded_is_a_gap(run):
+    split_hosts(run)
+    events = run.files[0]
+    # No tile arrives in this epoch, so the later start needs no Recovered events.
+    epoch = max(event.epoch for event in events if type(event) is EpochStarted) - 1
+    stop, start = (events.index(EpochStarted(1, epoch + offset)) for offset in (0, 1))
+    starts = [replace(events[0], checksum_sums=None, start_id=start_id) for start_id in (2, 3)]
+    run.files[:1] = [
+        [replace(events[0], start_id=1), *events[1 : stop + 1], HostStopped()],
+        [starts[0], *events[stop:start], HostStopped()],
+        [starts[1], *events[start:]],
+    ]
+    run.files[3][1:1] = map(HostZeroSeen, (1, 2, 3))
+    assert not get_codes(run.check())
+    run.files[1] = [starts[0], events[stop], HostStopped()]  # The file exists without its events.
+    assert "contribution-not-trained" in get_codes(run.check())
+    del run.files[1]  # Host 0 is restored from a backup that precedes its second start.
+    result = run.check()
+    assert not get_codes(result)
+    assert result.unverified["contribution-not-trained"] > 0
+    run.files[2].remove(HostZeroSeen(2))
+    assert "contribution-not-trained" in get_codes(run.check())
 
 
 def test_restart_of_host_0_without_a_skipped_epoch_is_no_gap(run):

@@ -1,13 +1,20 @@
 """Stopped and finished runs whose commit log is in etcd."""
 
+import contextlib
+import json
 import signal
 
 import pytest
-from cli_runner import wait_until
-from cluster_support import HOST_COUNT, get_outcome
+from cli_runner import run_json_command, wait_until
+from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome
 from etcd_support import SECRET
 
 import orbital_rebalancer as orbital
+from orbital_rebalancer.records.log import Commit, decode_log_record
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.identity import read_identity
+from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.transport.credentials import derive_credentials
 
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
@@ -32,9 +39,9 @@ def test_finished_run_continues_with_a_later_horizon(start_host, resume_host):
     options = "--set", "training.horizon_s=10000"
     leader = resume_host(directory, *options)
     wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
-    for launcher in launchers[1:]:
-        resume_host(launcher.directory, *options)
+    others = [resume_host(launcher.directory, *options) for launcher in launchers[1:]]
     assert leader.wait()["verdict"] == "passed"
+    assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
     assert earlier_rows.count("\n") > 2
     assert (directory / "rounds.csv").read_text().startswith(earlier_rows)
 
@@ -49,4 +56,37 @@ def test_interrupted_run_has_tables_and_continues(start_host, resume_host, refer
     assert (directory / "model.safetensors").exists()
     assert not orbital.check(directory).violations
     launchers = [resume_host(launcher.directory) for launcher in launchers]
-    assert get_outcome(launchers[0].wait()) == get_outcome(reference)
+    summary, *_ = (launcher.wait() for launcher in launchers)
+    assert get_outcome(summary) == get_outcome(reference)
+
+
+def test_status_and_open_run_read_the_log_of_a_killed_run(
+    start_run, etcd_settings, tmp_path, monkeypatch
+):
+    launcher = start_run(etcd_settings | SETTINGS, environment=ENVIRONMENT, is_gated=True)
+    launcher.wait_for_middle_epoch()
+    directory = launcher.directory
+    endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])
+    run_name = read_identity(RunDirectory(directory)).options.run_name
+    log = EtcdLog(endpoints, run_name, derive_credentials(SECRET, tmp_path / "tls"))
+
+    def read_last_commit():
+        records = (decode_log_record(entry.payload) for entry in log.read_entries())
+        return [record for record in records if isinstance(record, Commit)][-1]
+
+    with contextlib.closing(log):
+        wait_until(lambda: read_last_commit().epoch == GATE_EPOCH - 1)
+        version = read_last_commit().model.version
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    assert orbital.open_run(directory).summary["model_version"] == version
+    launcher.stop(signal.SIGKILL)
+    paths = sorted(directory.rglob("*"))
+    assert run_json_command("status", directory)["model_version"] == version
+    assert len(orbital.open_run(directory).rounds) == version
+    assert sorted(directory.rglob("*")) == paths
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET[::-1])
+    status = run_json_command("status", directory)
+    assert status["model_version"] == version - 1
+    assert "cannot read the commit log from etcd" in status["warnings"][-1]
+    with pytest.raises(orbital.InputError, match="cannot read the commit log from etcd"):
+        orbital.open_run(directory)

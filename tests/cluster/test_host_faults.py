@@ -93,6 +93,9 @@ def test_host_that_is_partitioned_until_the_end_learns_of_it(start_host, host_ad
         isolated.process.wait()
         assert isolated.process.returncode in (0, 4), isolated.read_stderr()
         assert (isolated.directory / "summary.json").exists()
+        # Host 0 cannot fetch the history of an isolated host 2.
+        for launcher, exit_status in zip(launchers, (4 if index else 0, 0), strict=True):
+            launcher.wait(exit_status)
 
 
 def test_standby_replaces_a_leader_that_it_knows_only_through_another_host(
@@ -151,6 +154,7 @@ def test_follower_that_returns_after_the_end_exits_with_status_0(start_host):
     launchers[0].wait_for_middle_epoch()
     launchers[2].stop(signal.SIGKILL)
     assert launchers[0].wait(exit_status=4)["unscheduled_fault_count"] == 1
+    launchers[1].wait()
     assert start_host(2, {}).wait()["reason"] == "host 0 has the results"
 
 

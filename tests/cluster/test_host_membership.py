@@ -1,6 +1,5 @@
 """Hosts that run other code, and hosts that never return."""
 
-import json
 import shutil
 import signal
 
@@ -39,6 +38,7 @@ def test_host_that_returns_with_other_settings_does_not_end_the_job(start_host):
     replacement.wait(exit_status=2)
     assert "have different settings" in replacement.read_stderr()
     assert launchers[0].wait(exit_status=4)["reached_target"]
+    launchers[1].wait()
 
 
 def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement(
@@ -61,9 +61,11 @@ def test_tiles_of_an_erased_host_are_missing_until_a_resume_with_its_replacement
 
     leader = resume_host(launchers[0].directory)
     wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
-    resume_host(launchers[1].directory)
-    start_host(2, settings)
-    summary = json.loads(leader.process.communicate()[0])
+    others = [resume_host(launchers[1].directory), start_host(2, settings)]
+    assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
+    wait_until(lambda: leader.process.poll() is not None)
+    # Host 0 may or may not have fetched every event of the erased host before the SIGKILL.
+    summary = leader.wait(exit_status=4 if leader.process.returncode else 0)
     assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
     assert summary["restored_tile_count"] == sum(incomplete["missing_tile_counts"].values())
     assert get_outcome(summary) == get_outcome(incomplete)

@@ -3,7 +3,7 @@
 import signal
 
 from cli_runner import wait_until
-from cluster_support import HOST_COUNT
+from cluster_support import HOST_COUNT, list_events
 from etcd_support import SECRET
 
 SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
@@ -26,6 +26,8 @@ def test_refused_horizon_changes_no_setting_and_the_host_rejoins(start_host):
     for launcher in launchers:
         launcher.release()
     returned.wait()
+    launchers[1].wait()
+    assert launchers[0].wait()["verdict"] == "passed"
 
 
 def test_first_launch_that_is_refused_can_be_repeated_with_other_settings(start_host):
@@ -33,7 +35,7 @@ def test_first_launch_that_is_refused_can_be_repeated_with_other_settings(start_
     for launcher in refused:
         launcher.wait(exit_status=2)
     launchers = [start_host(index, SETTINGS) for index in range(HOST_COUNT)]
-    assert launchers[0].wait()["verdict"] == "passed"
+    assert [launcher.wait().get("verdict") for launcher in launchers] == ["passed", None, None]
 
 
 def test_extension_replaces_each_inventory_and_every_host_exits_0(start_host, start_launcher):
@@ -64,5 +66,9 @@ def test_extension_replaces_each_inventory_and_every_host_exits_0(start_host, st
     wait_until(lambda: not (directories[0] / name).exists())
     for launcher in launchers:
         launcher.release()
-    assert [launcher.wait().get("host_index") for launcher in launchers] == [2, 1, None]
+    summaries = [launcher.wait() for launcher in launchers]
+    assert [summary.get("host_index") for summary in summaries] == [2, 1, None]
+    starts = [event for event in list_events(summaries[2], "HostStarted") if not event.host_index]
+    seen_ids = {event.start_id for event in list_events(summaries[2], "HostZeroSeen")}
+    assert len(seen_ids) == 2 and seen_ids < {event.start_id for event in starts}
     assert (directories[0] / name).read_bytes() == (directories[2] / name).read_bytes()

@@ -4,9 +4,10 @@ import contextlib
 import json
 import shutil
 import signal
+from functools import partial
 
 import pytest
-from cli_runner import run_command, wait_until
+from cli_runner import run_command, run_json_command, wait_until
 from cluster_support import HOST_COUNT, get_outcome, list_events, stop_launchers
 from etcd_support import SECRET
 
@@ -18,6 +19,8 @@ ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
 SHORT_JOB = SETTINGS | {"training.horizon_s": 150}
 FAILOVER = {"cluster.failure_timeout_s": 1, "cluster.standby_count": 2}
+HANDOVER_BYTES = 2**16
+"""More than the newest model of the scenario, and less than all of them."""
 WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
 
 
@@ -267,27 +270,114 @@ def test_copy_of_a_host_is_refused_and_a_replacement_adopts_the_stored_job_id(
     assert len(list_events(summary, "HostStarted")) == 5
 
 
-@pytest.mark.xfail(strict=True, reason="the host reports a lost log (P2) instead of waiting")
 def test_host_that_missed_the_end_waits_for_host_zero_on_a_new_etcd(
     start_host, resume_host, etcd_access, tmp_path
 ):
-    absent = finish_without_host(start_host, 2, {}, (4, 0))
+    settings = {"cluster.failure_timeout_s": 2}
+    launchers = start_hosts(start_host, settings, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    launchers[2].stop(signal.SIGKILL)
+    wait_for_exits(launchers[:2], 4, 0)
     endpoints, credentials = etcd_access
     with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
         log.delete_log()  # as in a new etcd
-    launcher = resume_host(absent.directory)
-    wait_for_stage(launcher, WAITING_STAGE)
-    assert launcher.process.poll() is None, launcher.read_stderr()
+    directories = [launcher.directory for launcher in launchers]
+    alone = resume_host(directories[2], "--set=cluster.stall_timeout_s=5")
+    alone.wait(exit_status=1)
+    assert "host 0 did not restore its copy" in alone.read_stderr()
+    early = resume_host(directories[2])
+    wait_for_stage(early, WAITING_STAGE)
+    summary, *_ = wait_for_exits([*map(resume_host, directories[:2]), early], 0, 0, 0)
+    assert (summary["verdict"], summary["missing_tile_counts"]) == ("passed", {})
 
 
-@pytest.mark.xfail(strict=True, reason="an empty host 0 publishes the old result")
 def test_empty_host_zero_extends_a_finished_job(start_host, resume_host):
     settings = FAILOVER | {"training.aggregator": "ground", "training.horizon_s": 400}
     settings |= {"training.target_accuracy": 0.999, "training.stop_on_plateau": "false"}
     directory = finish_without_host(start_host, 0, settings, (0, 0)).directory
     shutil.rmtree(directory)
-    for index in (1, 2):
+    refused = start_host(0, settings | {"training.horizon_s": 300})
+    refused.wait(exit_status=2)
+    assert "has finished under training.horizon_s = 400" in refused.read_stderr()
+    others = [
         resume_host(directory.with_name(f"host-{index}"), "--set=training.horizon_s=600")
-    start_host(0, settings | {"training.horizon_s": 600}).wait(exit_status=3)
+        for index in (1, 2)
+    ]
+    wait_for_exits([start_host(0, settings | {"training.horizon_s": 600}), *others], 3, 0, 0)
     summary = json.loads((directory / "summary.json").read_text())
     assert "training.horizon_s = 600" in summary["reason"]
+    assert summary["mission_time_s"] > 400
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []
+
+
+def test_refused_empty_host_zero_can_be_launched_again(start_host):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    launchers[0].stop(signal.SIGKILL)
+    shutil.rmtree(launchers[0].directory)
+    start_host(0, SETTINGS | {"training.horizon_s": 20000}).wait(exit_status=2)
+    launchers[0] = start_host(0, SETTINGS)
+    for launcher in launchers:
+        launcher.release()
+    assert wait_for_exits(launchers, 4, 0, 0)[0]["violations"] == []
+
+
+def test_refused_extension_leaves_the_run_finished(start_host, resume_host):
+    launchers = start_hosts(start_host, SHORT_JOB)
+    wait_for_exits(launchers, 3, 0, 0)
+    directories = [launcher.directory for launcher in launchers]
+    expected = [run_json_command("status", path) for path in directories]
+    expected[0]["term_count"] += 2
+    options = [f"--set=training.horizon_s={limit_s}" for limit_s in (300, 400)]
+    wait_for_exits(list(map(resume_host, directories, options)), 2, 2)
+    assert [run_json_command("status", path) for path in directories] == expected
+    assert run_json_command("check", directories[0])["verdict"] == "passed"
+    wait_for_exits([resume_host(path, options[0]) for path in directories], 3, 0, 0)
+    assert "training.horizon_s = 300" in run_json_command("status", directories[0])["reason"]
+    assert run_json_command("check", directories[0])["verdict"] == "passed"
+
+
+@pytest.mark.parametrize("has_same_path", [False, True], ids=["other_path", "same_path"])
+def test_finishing_a_copy_on_another_machine_keeps_the_log_of_the_original(
+    start_host, resume_host, tmp_path, reference, has_same_path
+):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGKILL)
+    original = launchers[0].directory
+    hidden = original.rename(tmp_path / "hidden")  # The other machine does not have it.
+    copy = shutil.copytree(hidden, original if has_same_path else tmp_path / "copy")
+    if has_same_path:
+        identity = json.loads((copy / "run.json").read_text())
+        (copy / "run.json").write_text(json.dumps(identity | {"machine_hash": "another machine"}))
+    resume_host(copy, "--finish").wait(exit_status=3)
+    assert json.loads((copy / "run.json").read_text())["is_relocated"]
+    copied_status = run_json_command("status", copy)
+    shutil.rmtree(copy)
+    hidden.rename(original)
+    assert run_json_command("status", original)["model_version"] == copied_status["model_version"]
+    resumed = [resume_host(each.directory, "--set=training.horizon_s=10001") for each in launchers]
+    summary, *_ = wait_for_exits(resumed, 4, 0, 0)  # Only the copy has the events of its term.
+    assert (summary["model_sha256"], summary["violations"]) == (reference["model_sha256"], [])
+
+
+def test_resume_fetches_the_models_that_exceeded_the_handover(start_host, resume_host, tmp_path):
+    (tmp_path / "limit").mkdir()
+    (tmp_path / "limit" / "sitecustomize.py").write_text(
+        "from orbital_rebalancer.runtime import history_handover, tensor_replication\n"
+        f"tensor_replication.MAX_HANDOVER_BYTES = {HANDOVER_BYTES}\n"
+    )
+    environment = {"PYTHONPATH": str(tmp_path / "limit")}
+    start_limited_host = partial(start_host, environment=environment)
+    settings = FAILOVER | {"training.horizon_s": 400, "training.target_accuracy": 0.999}
+    directory = finish_without_host(start_limited_host, 0, settings, (0, 0)).directory
+    shutil.rmtree(directory / "tensors")  # as if host 0 had missed every version
+    start_host(0, settings).wait(exit_status=3)
+    late_summary = run_json_command("status", directory)
+    assert len(list(directory.glob("models/*"))) < late_summary["model_version"]
+    resumed = [resume_host(tmp_path / f"host-{index}") for index in range(HOST_COUNT)]
+    wait_for_exits(resumed, 3, 0, 0)
+    summary = run_json_command("status", directory)
+    assert run_json_command("check", directory)["verdict"] == "passed"
+    assert get_outcome(summary) == get_outcome(late_summary)
+    assert len(list(directory.glob("models/*"))) == summary["model_version"]

@@ -36,3 +36,10 @@ def test_standby_takes_over_if_the_leader_cannot_write_its_tensors(start_host):
     assert "cannot write to" in launchers[0].read_stderr()
     launchers[2].move_gate(GATE_EPOCH + 2)  # Either standby may win the election.
     launchers[1].advance_to_epoch(GATE_EPOCH + 2)
+    tensors.unlink()
+    tensors.with_name("moved-tensors").rename(tensors)
+    launchers[0] = start_host(0, settings)
+    wait_until(lambda: launchers[0].find_satellite(0) or launchers[0].process.poll() is not None)
+    for launcher in launchers:
+        launcher.release()
+    assert [launcher.wait().get("verdict") for launcher in launchers] == ["passed", None, None]

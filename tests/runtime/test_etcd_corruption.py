@@ -6,6 +6,7 @@ import shutil
 from contextlib import closing
 
 import pytest
+from cli_runner import run_command
 from etcd_support import SECRET, get_member_id, read_payloads, require_etcd, wait_until
 
 from orbital_rebalancer.etcd.content import compute_digests, is_database_crash
@@ -97,7 +98,7 @@ def test_corrupt_member_is_replaced_after_a_whole_cluster_restart(cluster):
     assert_all_members_become_intact(cluster)
 
 
-def test_last_intact_database_is_kept_beside_two_corrupt_ones(cluster, capfd):
+def test_last_intact_database_is_kept_beside_two_corrupt_ones(cluster, capfd, tmp_path):
     cluster.kill_member(0)
     for index in (1, 2):
         flip_bit(cluster, index, CHECKSUMMED)
@@ -105,6 +106,12 @@ def test_last_intact_database_is_kept_beside_two_corrupt_ones(cluster, capfd):
     cluster.start_member(0)
     wait_until(lambda: "keeping its data" in capfd.readouterr().err or cluster.is_ready())
     assert CHECKSUMMED in get_database_path(cluster, 0).read_bytes()
+    (secret_path := tmp_path / "secret").write_text(SECRET)
+    run_command(
+        "free-etcd", ",".join(cluster.endpoints), "--delete=run", "--secret-file", secret_path
+    )
+    cluster.wait_until_ready(180)
+    assert count_log_entries(cluster.endpoints[:1], cluster.credentials) == {}
 
 
 def test_client_reads_an_entry_from_another_member(cluster):

@@ -21,6 +21,7 @@ from orbital_rebalancer.records.history import (
     HistoryEvent,
     HostStarted,
     HostStopped,
+    HostZeroSeen,
     Published,
     Rewound,
     SatelliteEvent,
@@ -274,10 +275,16 @@ class History:
     def _follows_lost_file(self, files: list[HostFile], index: int) -> bool:
         """Whether a start of host 0 may be absent before files[index], as after a restored backup.
 
-        The job must then have gone on meanwhile: by an epoch, or in a term that no host recorded.
+        Another host must then have seen that start, or the job must have gone on meanwhile: by an
+        epoch, or in a term that no host recorded.
         """
         if self.is_single_host or files[0].start.host_index or not 0 < index < len(files):
             return False
+        previous_id, next_id = (file.start.start_id for file in files[index - 1 : index + 1])
+        absent_ids = {event.start_id for event in self.list_events(HostZeroSeen)}
+        absent_ids -= {file.start.start_id for file in files}
+        if any(previous_id < start_id < next_id for start_id in absent_ids):
+            return True
         earlier, file = [other for other in files[:index] if other.terms], files[index]
         if not (earlier and file.terms and files[index - 1].is_stopped):
             return False

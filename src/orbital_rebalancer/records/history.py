@@ -287,6 +287,14 @@ class HostStarted(HistoryEvent, frozen=True):
     stop_satellite: int
     checksum_sums: list[int] | None
     """If this start provisioned the stores: per class, the sum of tile checksums mod 2^64."""
+    start_id: int = 0
+    """The number in the file's name. 0 before format 4."""
+
+
+class HostZeroSeen(HistoryEvent, frozen=True):
+    """The launcher was contacted by the start of host 0 that has this HostStarted.start_id."""
+
+    start_id: int
 
 
 class EpochStarted(HistoryEvent, frozen=True):
@@ -326,6 +334,7 @@ AnyEvent = (
     | FaultInjected
     | UnscheduledFault
     | HostStarted
+    | HostZeroSeen
     | EpochStarted
     | HostStopped
 )

@@ -1,6 +1,7 @@
 """Keeps a copy of a run directory from changing the original's log in etcd."""
 
 import contextlib
+import dataclasses
 import secrets
 from pathlib import Path
 
@@ -8,16 +9,28 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fingerprint import hash_value
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.scenario.paths import decode_path
+
+MACHINE_ID_PATH = Path("/etc/machine-id")
+
+
+def read_machine_hash() -> str | None:
+    """Return a hash of this machine's id, which must not be published, or None without an id."""
+    with contextlib.suppress(OSError):
+        if machine_id := MACHINE_ID_PATH.read_bytes().strip():
+            return hash_value(["orbital-rebalancer", machine_id])
+    return None
 
 
 def separate_from_original(log: StoppedLog) -> StoppedLog:
     """Return the log that log.directory may append to, finish and delete.
 
     A directory of `run` that has been copied or moved gets a log of its own. The hosts of `launch`
-    share theirs, so a copy is refused while its original exists.
+    share theirs, so a copy is refused while its original exists. If the original may be on another
+    machine, the directory uses the log but never deletes it.
     """
     identity = read_identity(log.directory)
     if not log.scenario.cluster.etcd_endpoints or identity.directory is None:
@@ -25,9 +38,11 @@ def separate_from_original(log: StoppedLog) -> StoppedLog:
     original = RunDirectory(Path(decode_path(identity.directory)))
     with contextlib.suppress(OSError):
         if original.root.samefile(log.directory.root):
-            return log
+            is_same_machine = identity.machine_hash in (None, read_machine_hash())
+            return dataclasses.replace(log, is_shared=identity.is_relocated or not is_same_machine)
     if not identity.options.hosts:
         return log.fork_log(secrets.token_hex(8))
+    log = dataclasses.replace(log, is_shared=True)
     try:
         original_identity = read_identity(original)
     except (InputError, OSError, msgspec.DecodeError):

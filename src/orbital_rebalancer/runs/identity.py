@@ -32,6 +32,10 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """Of the code that last ran the job."""
     directory: str | None = None
     """Where the run was when scenario.toml was written, as encode_path returns it."""
+    machine_hash: str | None = None
+    """Of the machine on which scenario.toml was written."""
+    is_relocated: bool = False
+    """Whether directory or machine_hash has changed while the log in etcd kept its name."""
 
 
 def is_resumable_key(key: str) -> bool:

@@ -5,8 +5,9 @@ from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.runs.log_guard import build_violation
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.runtime.cluster import mark_provisioned
+from orbital_rebalancer.runtime.cluster import has_executed_plans, mark_provisioned
 from orbital_rebalancer.runtime.log_state import LogState
 
 POLL_INTERVAL_S = 0.25
@@ -25,26 +26,37 @@ def wait_for_open_job(
     """
     directory, settings = log.directory, log.scenario.cluster
     has_satellites = directory.satellites.exists()
+    has_journals = has_executed_plans(directory, log.satellites)
 
     def has_finished(state: LogState) -> bool:
         # The log of a finished job may also have been deleted, while host 0 has its copy.
         return state.has_finished or (not state.has_entries and directory.summary.exists())
 
-    if not has_finished(state := log.read_state()):
+    def is_log_absent(state: LogState) -> bool:
+        # Either the log is lost, or this host missed the end and etcd has been replaced since.
+        return has_journals and not (state.has_entries or has_finished(state))
+
+    if not (has_finished(state := log.read_state()) or is_log_absent(state)):
         return True
-    if has_satellites and not (is_resumed or has_new_limits):
+    if has_finished(state) and has_satellites and not (is_resumed or has_new_limits):
         return False
     if not has_satellites:
         mark_provisioned(log.scenario, log.deployment, False)
     changed_s = time.monotonic()
     with enter_stage("Waiting for host 0 to start or reopen the job"):
-        while has_finished(state):
+        while has_finished(state) or is_log_absent(state):
             # Host 0 keeps the log in etcd while tiles are missing, and `resume` restores them.
             expects_work = has_new_limits or not has_satellites or state.has_entries
             timeout_s = settings.stall_timeout_s
-            if not (expects_work or state.restored_entry_count):
+            if not (expects_work or state.restored_entry_count or is_log_absent(state)):
                 timeout_s = min(timeout_s, REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s)
             if time.monotonic() - changed_s > timeout_s:
+                if is_log_absent(state):
+                    raise build_violation(
+                        f"the commit log is empty, but the satellites in {directory.satellites} "
+                        "have executed plans, and host 0 did not restore its copy of the log "
+                        "within cluster.stall_timeout_s"
+                    )
                 if has_satellites and not has_new_limits:
                     return False
                 raise InfeasibleError(

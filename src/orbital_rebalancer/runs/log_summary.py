@@ -16,6 +16,7 @@ from orbital_rebalancer.runs.epoch_costs import (
     compute_move_energy,
     count_missed_updates,
 )
+from orbital_rebalancer.runs.etcd_snapshot import open_current_log
 from orbital_rebalancer.runs.fault_history import (
     count_unscheduled_faults,
     read_injected_faults,
@@ -317,8 +318,13 @@ def summarize_log(reader: LogReader) -> LogSummary:
 
 def read_summary(directory: RunDirectory) -> dict[str, Any]:
     """Return summary.json, or for a run that has not finished the summary of its log so far."""
-    if directory.summary.exists():
-        return read_json(directory.summary)
+    with open_current_log(directory) as current_directory:
+        if directory.summary.exists():
+            return read_json(directory.summary)
+        return _summarize_unfinished_run(current_directory)
+
+
+def _summarize_unfinished_run(directory: RunDirectory) -> dict[str, Any]:
     scenario = read_stored_scenario(directory.scenario)
     if not has_started_log(directory, scenario):
         return {

@@ -11,6 +11,7 @@ from orbital_rebalancer.runs.check import build_check_report
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.log_guard import read_stored_payloads, verify_finished_run
+from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
@@ -18,6 +19,7 @@ from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
+from orbital_rebalancer.storage.tensor_store import TensorStore
 from orbital_rebalancer.transport.credentials import read_secret
 
 
@@ -64,11 +66,24 @@ def _has_finished_under_limits(directory: RunDirectory, scenario: Scenario) -> b
     return any(isinstance(record, Finish) and record.limits == limits for record in records)
 
 
+def _can_fetch_models(directory: RunDirectory, scenario: Scenario) -> bool:
+    """Return whether host 0 lacks a model file, which it would fetch before another Finish."""
+    if len(read_identity(directory).options.hosts) <= 1:
+        return False
+    if not _has_finished_under_limits(directory, scenario):  # After --finish, it would train.
+        return False
+    records = LogReader(directory).read_records()
+    names = {record.model.files.model for record in records if isinstance(record, LoggedVersion)}
+    return bool(names - {"", *TensorStore(directory.tensors).list_files()})
+
+
 def _has_remaining_work(
     directory: RunDirectory, summary: dict[str, Any], scenario: Scenario, overrides: dict[str, Any]
 ) -> bool:
     if summary.get("host_index"):
         return True  # The log tells this host whether host 0 has reopened the job.
+    if _can_fetch_models(directory, scenario):
+        return True
     if not summary["reached_target"] and overrides.keys().isdisjoint(STOPPING_KEYS):
         return False
     if not directory.commit_log.exists():

@@ -24,10 +24,9 @@ from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.copied_run import separate_from_original
+from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
 from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
-    describe_settings,
     hash_product_code,
     hash_value,
 )
@@ -51,10 +50,14 @@ from orbital_rebalancer.runs.outputs import (
     write_json,
 )
 from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
+from orbital_rebalancer.runs.reopening import (
+    has_changed_limits,
+    prepare_replacement,
+    validate_limits,
+)
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stale_releases import find_stale_releases
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
-from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.cluster import (
@@ -132,14 +135,15 @@ def launch_host(
     profile = read_profile(directory) if directory.profile.exists() else inputs.profile
     job = build_job(inputs, compute_job_id(description), profile)
     location = encode_path(os.path.abspath(run_directory))
+    code_hash, machine_hash = hash_product_code(), read_machine_hash()
     identity = RunIdentity(
-        FORMAT_VERSION, job.job_id, options, description, hash_product_code(), location
+        FORMAT_VERSION, job.job_id, options, description, code_hash, location, machine_hash
     )
     stopping_values = [description.settings[key] for key in STOPPING_KEYS]
     contacts = inputs.world.contacts  # An empty replacement lacks a stored run's recorded rows.
     table = b"" if contacts.is_computed else contacts.rows.tobytes()
     job_hash = hash_value([job.job_id, stopping_values, table])
-    fingerprint = Fingerprint(hash_product_code(), job_hash)
+    fingerprint = Fingerprint(code_hash, job_hash)
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):
             require_unchanged_job(directory, identity, job)
@@ -169,16 +173,20 @@ def launch_host(
 
         verify_log()
         if options.host_index > 0 and mode != "finish":
-            has_new_limits = has_started and _has_new_limits(job, log)
+            has_new_limits = has_started and has_changed_limits(job, log)
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits):
                 _hand_over_after_restart(job, log)
                 return _publish_host_summary(directory, options.host_index)
+        summary = read_json(directory.summary) if directory.summary.exists() else None
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         provisioning_wall_s = 0.0
-        identity = msgspec.structs.replace(identity, job_id=job.job_id, options=options)
-        with store_settings(log, identity) as on_accept:
-            if must_reopen:  # After a stop, the difference from run.json makes `resume` repeat it.
-                log.reopen_job()
+        identity = msgspec.structs.replace(
+            identity, job_id=job.job_id, options=options, is_relocated=log.is_shared
+        )
+        with store_settings(log, identity) as (on_accept, on_refusal):
+            # After a stop, the difference from run.json makes `resume` repeat the reopening.
+            if (mode != "finish" and prepare_replacement(job, log)) or must_reopen:
+                on_refusal.append(partial(_restore_finish, job, log, log.reopen_job(), summary))
             if len(options.hosts) <= 1:
                 on_accept()
             if mode != "finish":
@@ -207,10 +215,16 @@ def _has_been_reopened(
     return False  # etcd may have been stopped after the job
 
 
-def _has_new_limits(job: Job, log: StoppedLog) -> bool:
-    settings, accepted = describe_settings(job.scenario), read_accepted_settings(log.directory)
-    is_changed = any(settings[key] != accepted[key] for key in STOPPING_KEYS)
-    return is_changed and not log.has_finished_under_limits()
+def _restore_finish(
+    job: Job, log: StoppedLog, undo_reopening: Callable[[], bool], summary: dict[str, Any] | None
+) -> None:
+    """After the other hosts have refused the new settings, publish the previous summary again."""
+    with contextlib.suppress(InputError, InfeasibleError):  # The caller reports the refusal.
+        if log.deployment.host_index > 0:
+            if summary is not None:
+                _publish_summary(log.directory, summary)
+        elif undo_reopening() and summary is not None:
+            _write_summary(job, log, summary["provisioning_wall_s"], summary["wall_time_s"])
 
 
 def _hand_over_after_restart(job: Job, log: StoppedLog) -> None:
@@ -226,10 +240,9 @@ def _prepare_continuation(
     job: Job, log: StoppedLog, mode: LaunchMode, computed_job_id: str
 ) -> bool:
     """Validate new stopping settings, and return whether the log must be reopened."""
-    directory, has_new_limits = log.directory, _has_new_limits(job, log)
+    directory, has_new_limits = log.directory, has_changed_limits(job, log)
     if has_new_limits:
-        host_index, accepted = log.deployment.host_index, read_accepted_settings(directory)
-        log.inspect_payloads(partial(require_feasible_limits, job, directory, host_index, accepted))
+        validate_limits(job, log, read_accepted_settings(directory))
     log.restore_snapshot()
     log.write_job_alias(computed_job_id, job.job_id)
     migrate_run(directory)
@@ -289,8 +302,10 @@ def _run_cluster(
             if topology.host_index > 0:
                 raise InfeasibleError(str(error)) from error
             log.finish_job("diverged", str(error))
-        except BaseException:
-            if topology.host_index == 0:
+        except BaseException as error:
+            # A refused replacement must leave its directory empty.
+            has_joined = directory.progress.exists() or not isinstance(error, InputError)
+            if topology.host_index == 0 and (has_joined or topology.host_count == 1):
                 # The log may be empty or unreachable, and the disk full.
                 with contextlib.suppress(InputError, InfeasibleError, OSError):
                     log.save_snapshot()
@@ -315,7 +330,9 @@ def _write_host_inventory(job: Job, log: StoppedLog) -> None:
     wait_for_result(Task("the store verification", verify_stores, *timeouts_s))
 
 
-def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dict[str, Any]:
+def _write_summary(
+    job: Job, log: StoppedLog, provisioning_wall_s: float, wall_time_s: float | None = None
+) -> dict[str, Any]:
     directory = log.directory
     if log.deployment.hosts:  # another job may have taken the log's name meanwhile
         log.verify_log(job.job_id)
@@ -327,7 +344,7 @@ def _write_summary(job: Job, log: StoppedLog, provisioning_wall_s: float) -> dic
         for path in filter(Path.exists, (*parent.iterdir(), parent)):
             sync_path(path)
     summary["provisioning_wall_s"] = provisioning_wall_s
-    summary["wall_time_s"] = _measure_process_age_s()
+    summary["wall_time_s"] = wall_time_s or _measure_process_age_s()
     _publish_summary(directory, summary)
     if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
         log.delete_from_etcd()

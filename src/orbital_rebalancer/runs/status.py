@@ -1,5 +1,6 @@
 """The state of a live, stopped or finished run or grid, read from its directory."""
 
+import contextlib
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -38,12 +39,26 @@ def read_status(directory: Path) -> dict[str, Any]:
     is_running = is_locked(run_directory.lock)  # First: the run may finish meanwhile.
     if (summary := _read_verified_summary(run_directory)) is not None:
         return {"kind": "run", "state": "finished", **summary}
-    progress = read_progress(directory)
-    if run_directory.commit_log.exists():
-        from orbital_rebalancer.runs.logged_progress import update_progress
-
-        progress = update_progress(run_directory, progress, is_running)
+    progress = _read_logged_progress(run_directory, is_running)
     return {"kind": "run", "state": "running" if is_running else "stopped", **progress}
+
+
+def _read_logged_progress(directory: RunDirectory, is_running: bool) -> dict[str, Any]:
+    """A running launcher's progress.json lags only briefly, so its log is not copied from etcd."""
+    from orbital_rebalancer.runs.etcd_snapshot import open_current_log
+    from orbital_rebalancer.runs.logged_progress import update_progress
+
+    progress = read_progress(directory.root)
+    with contextlib.ExitStack() as stack:
+        try:
+            if not is_running:
+                directory = stack.enter_context(open_current_log(directory))
+        except InputError as error:
+            warning = f"the log may be ahead of these values: {error}"
+            return progress and progress | {"warnings": [*progress.get("warnings", ()), warning]}
+        if directory.commit_log.exists() and directory.commit_log.stat().st_size:
+            return update_progress(directory, progress, is_running)
+    return progress
 
 
 def _read_verified_summary(directory: RunDirectory) -> dict[str, Any] | None:

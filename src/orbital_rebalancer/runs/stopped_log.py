@@ -7,10 +7,11 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
@@ -28,8 +29,8 @@ from orbital_rebalancer.records.log import (
     Finish,
     FinishStatus,
     LogRecord,
+    StoppingLimits,
     decode_log_record,
-    get_stopping_limits,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
@@ -39,12 +40,17 @@ from orbital_rebalancer.runs.log_guard import (
     read_stored_payloads,
     verify_log,
 )
-from orbital_rebalancer.runs.log_summary import read_summary
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
 from orbital_rebalancer.runtime.election import has_job_finished
-from orbital_rebalancer.runtime.history_handover import collect_history_handovers
+from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
 from orbital_rebalancer.runtime.history_sync import remove_inventory
-from orbital_rebalancer.runtime.history_writer import HistoryWriter, choose_history_path
+from orbital_rebalancer.runtime.history_writer import (
+    HistoryWriter,
+    choose_history_path,
+    get_start_id,
+)
 from orbital_rebalancer.runtime.log_state import LogState
 from orbital_rebalancer.runtime.tensor_replication import collect_handover
 from orbital_rebalancer.runtime.topology import Deployment
@@ -57,6 +63,11 @@ SNAPSHOT_TIMEOUT_S = 3.0
 """A run may have stopped because etcd is unreachable, so its snapshot does not wait long."""
 
 
+def _read_last_records(log: CommitLog, record_count: int) -> list[LogRecord]:
+    entries = log.read_entries(max(log.get_length() - record_count, 0))
+    return [decode_log_record(entry.payload) for entry in entries]
+
+
 @dataclass(frozen=True)
 class StoppedLog:
     """The caller holds the lock of directory. Each operation opens the log in a child process."""
@@ -66,6 +77,8 @@ class StoppedLog:
     directory: RunDirectory
     satellites: range
     """Those of this host."""
+    is_shared: bool = False
+    """Whether directory may be a copy, whose original still needs the keys in etcd."""
 
     @enter_stage("Verifying the commit log")
     def verify_log(self, job_id: str) -> None:
@@ -101,16 +114,20 @@ class StoppedLog:
     def read_state(self, timeout_s: float | None = None) -> LogState:
         return query_log_state(self.scenario, self.deployment, self.directory.commit_log, timeout_s)
 
-    def has_finished_under_limits(self) -> bool:
-        """Return whether the other hosts have finished the job under the limits of scenario."""
+    def read_finish_limits(self) -> StoppingLimits | None:
+        """Return the limits under which a leader has finished this job of several hosts, if any."""
 
-        def compare_limits(log: CommitLog) -> bool:
-            entries = log.read_entries(max(log.get_length() - 1, 0))
-            records = (decode_log_record(entry.payload) for entry in entries)
-            return any(isinstance(item, Finish) and item.limits == limits for item in records)
+        def read_limits() -> bytes:
+            log = self.deployment.open_log(self.scenario, self.directory.commit_log)
+            with contextlib.closing(log):
+                records = _read_last_records(log, 1)
+            return encode(next((item.limits for item in records if isinstance(item, Finish)), None))
 
-        limits = get_stopping_limits(self.scenario.training)
-        return len(self.deployment.hosts) > 1 and self._use_log(compare_limits)
+        if len(self.deployment.hosts) <= 1:
+            return None
+        reply = call_in_child(read_limits, self.scenario.cluster.failure_timeout_s)
+        limits: StoppingLimits | None = msgspec.msgpack.decode(reply, type=StoppingLimits | None)
+        return limits
 
     def fork_log(self, run_name: str) -> "StoppedLog":
         """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""
@@ -162,11 +179,20 @@ class StoppedLog:
         def copy_run(log: CommitLog) -> None:
             self._update_copy(log)
             collect_handover(self.deployment, self.scenario, TensorStore(self.directory.tensors))
-            length = log.get_length()
-            collect_history_handovers(self.deployment, self.scenario, self.directory, length)
+            self._collect_histories(log)
+            if not self.is_shared:
+                delete_handovers(self.deployment, self.scenario)
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_run)
+
+    def copy_histories(self) -> None:
+        """Copy the histories that the other hosts have left in etcd."""
+        self.directory.history.mkdir(exist_ok=True)
+        self._use_log(self._collect_histories)
+
+    def _collect_histories(self, log: CommitLog) -> None:
+        collect_history_handovers(self.deployment, self.scenario, self.directory, log.get_length())
 
     def save_snapshot(self, timeout_s: float | None = SNAPSHOT_TIMEOUT_S) -> None:
         """Copy the entries of an unfinished job from etcd, for its tables, `check` and `report`."""
@@ -190,7 +216,7 @@ class StoppedLog:
             self._use_log(delete_copy)
 
     def delete_from_etcd(self) -> None:
-        if self.scenario.cluster.etcd_endpoints:
+        if self.scenario.cluster.etcd_endpoints and not self.is_shared:
             self._use_log(lambda log: log.archive_log())
 
     def finish_job(self, status: FinishStatus, reason: str) -> None:
@@ -202,7 +228,7 @@ class StoppedLog:
             )
         self.copy_from_etcd()
         finish = Finish(previous_hash=b"", status=status, reason=reason)
-        if read_summary(self.directory)["reached_target"]:
+        if summarize_log(LogReader(self.directory)).build_summary()["reached_target"]:
             finish = Finish(previous_hash=b"", status="reached", reason="target reached")
         self._use_log(lambda log: self._append_entry(log, finish))
 
@@ -214,8 +240,24 @@ class StoppedLog:
         sync_path(self.directory.root)
 
     @enter_stage("Reopening the commit log")
-    def reopen_job(self) -> None:
-        """Revoke the log's Finish, if it ends with one, and the inventories that followed it."""
+    def reopen_job(self) -> Callable[[], bool]:
+        """Revoke the log's Finish, if it ends with one, and the inventories that followed it.
+
+        Return host 0's function to undo both. Its result is False if a leader has appended since.
+        """
+
+        def repeat_finish(log: CommitLog) -> bool:
+            length, records = log.get_length(), _read_last_records(log, 2)
+            if list(map(type, records)) == [Finish, Continuation]:
+                self._append_entry(log, records[0], length)
+            return has_job_finished(log) and log.get_length() == length + 1
+
+        def undo_reopening() -> bool:
+            if not (had_finished and self._use_log(repeat_finish)):
+                return False
+            for path, content in inventories.items():
+                publish_file(path, [content])
+            return True
 
         def append_continuation(log: CommitLog) -> None:
             if log.get_length():
@@ -225,10 +267,14 @@ class StoppedLog:
         if self.scenario.training.energy_budget_wh and self.deployment.host_index == 0:
             debited_wh = sum_energy_wh(read_loads(self.directory, Debited, LoadDebited))
 
+        had_finished = len(self.deployment.hosts) > 1 and self.read_state().has_finished
+        paths = self.directory.history.glob("host-*.inventory.json") if had_finished else ()
+        inventories = {path: path.read_bytes() for path in paths}
         for host_index in range(len(self.deployment.hosts) or 1):
             remove_inventory(self.directory, host_index)
         if self.deployment.host_index == 0:
             self._use_log(append_continuation)
+        return undo_reopening
 
     def _has_copy(self) -> bool:
         return bool(self.scenario.cluster.etcd_endpoints) and self.directory.commit_log.exists()
@@ -252,8 +298,13 @@ class StoppedLog:
 
         return call_in_child(apply_action, self.scenario.cluster.failure_timeout_s) == b"true"
 
-    def _append_entry(self, log: CommitLog, record: LogRecord) -> None:
-        """Lead a term of one entry, unless the job is already finished or open as record asks."""
+    def _append_entry(
+        self, log: CommitLog, record: LogRecord, expected_index: int | None = None
+    ) -> None:
+        """Lead a term of one entry, unless the job is already finished or open as record asks.
+
+        Append nothing if the entry would not get expected_index.
+        """
         if has_job_finished(log) == isinstance(record, Finish):
             if isinstance(record, Finish):
                 with self._open_history():  # the last launcher may have died before HostStopped
@@ -267,8 +318,9 @@ class StoppedLog:
             resolver.add_entry(decode_entry(entry.payload))
         with self._open_history() as history:
             history.write(Elected(term, index))
-            log.append(term, index, encode(replace(record, previous_hash=resolver.head_hash)))
-            history.write(Appended(term, index))
+            if expected_index in (None, index):
+                log.append(term, index, encode(replace(record, previous_hash=resolver.head_hash)))
+                history.write(Appended(term, index))
 
     @contextlib.contextmanager
     def _open_history(self) -> Iterator[HistoryWriter]:
@@ -276,6 +328,6 @@ class StoppedLog:
         path = choose_history_path(self.directory.history, 0)
         with contextlib.closing(HistoryWriter(path)) as history:
             first, stop = self.satellites.start, self.satellites.stop
-            history.write(HostStarted(FORMAT_VERSION, 0, first, stop, None))
+            history.write(HostStarted(FORMAT_VERSION, 0, first, stop, None, get_start_id(path)))
             yield history
             history.write(HostStopped())

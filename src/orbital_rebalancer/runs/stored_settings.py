@@ -24,8 +24,12 @@ def read_accepted_settings(directory: RunDirectory) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def store_settings(log: StoppedLog, identity: RunIdentity) -> Iterator[Callable[[], None]]:
+def store_settings(
+    log: StoppedLog, identity: RunIdentity
+) -> Iterator[tuple[Callable[[], None], list[Callable[[], None]]]]:
     """Store log.scenario. Yield the function to call once the log and all hosts accept it.
+
+    Also yield a list for the callbacks that undo the caller's own changes after a refusal.
 
     In a run that has started, scenario.toml changes first, since `check` and `resume` must read
     the settings under which an entry may have been appended. run.json bounds the settings of
@@ -46,13 +50,18 @@ def store_settings(log: StoppedLog, identity: RunIdentity) -> Iterator[Callable[
     if previous_content is None:  # scenario.toml marks the start of the run
         write_identity(directory, identity)
     publish_scenario(format_scenario(log.scenario).encode())
+    refusal_callbacks: list[Callable[[], None]] = []
     try:
-        yield accept_settings
+        yield accept_settings, refusal_callbacks
     except InputError:
         if accept_settings.cache_info().currsize == 0:
             if previous_content is not None:
                 publish_scenario(previous_content)
-            elif not any(directory.satellites.glob("*/segment-*")) or log.is_empty():
+            for callback in refusal_callbacks:
+                callback()
+            if previous_content is None and (
+                not any(directory.satellites.glob("*/segment-*")) or log.is_empty()
+            ):
                 _remove_unstarted_run(directory)
         raise
     accept_settings()

@@ -31,11 +31,12 @@ from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.control import Progress, StopRun
 from orbital_rebalancer.runtime.gauge_file import initialize_gauges
-from orbital_rebalancer.runtime.history_handover import list_handover_names, write_history_handover
+from orbital_rebalancer.runtime.history_handover import delete_handovers, write_history_handover
 from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import (
     HistoryWriter,
     choose_history_path,
+    get_start_id,
     truncate_at_holes,
 )
 from orbital_rebalancer.runtime.host import Host
@@ -43,7 +44,6 @@ from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.log_state import LogState, read_log_state
 from orbital_rebalancer.runtime.model_workers import ModelWorkers, count_model_workers
 from orbital_rebalancer.runtime.tasks import Task
-from orbital_rebalancer.runtime.tensor_replication import open_handover_log
 from orbital_rebalancer.runtime.topology import (
     ClusterTopology,
     Deployment,
@@ -179,10 +179,7 @@ def _clear_previous_job(host: Host) -> None:
     scenario, deployment = host.job.scenario, host.deployment
 
     def clear_logs() -> bytes:
-        for name in list_handover_names(host.topology.host_count):
-            with contextlib.closing(open_handover_log(deployment, scenario, name)) as log:
-                if log.get_length():
-                    log.delete_log()
+        delete_handovers(deployment, scenario)
         with contextlib.closing(cast("EtcdLog", deployment.open_log(scenario, Path()))) as log:
             log.clear_archive()
         return b""
@@ -207,9 +204,12 @@ def hand_over_history(scenario: Scenario, deployment: Deployment, directory: Run
         )
 
 
-def _has_executed_plans(host: Host) -> bool:
-    directories = map(host.directory.get_satellite_directory, host.satellites)
-    return any((directory / JOURNAL_NAME).exists() for directory in directories)
+def has_executed_plans(directory: RunDirectory, satellites: range) -> bool:
+    """Return whether one of satellites has a journal, so that the log must have had entries."""
+    return any(
+        (path / JOURNAL_NAME).exists()
+        for path in map(directory.get_satellite_directory, satellites)
+    )
 
 
 @enter_stage("Provisioning the satellites' tiles")
@@ -227,9 +227,11 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
     remove_inventory(host.directory, host.topology.host_index)
     host.stale_releases_path.unlink(missing_ok=True)
     history = HistoryWriter(host.history_path)
-    index = host.topology.host_index
+    index, start_id = host.topology.host_index, get_start_id(host.history_path)
     history.record(
-        HostStarted(FORMAT_VERSION, index, satellites.start, satellites.stop, checksum_sums)
+        HostStarted(
+            FORMAT_VERSION, index, satellites.start, satellites.stop, checksum_sums, start_id
+        )
     )
     history.close()
 
@@ -265,7 +267,8 @@ def run_host(
     publish_file(directory.world, [encode(job.build_world_record())])
     started_s = time.perf_counter()
     state = query_log_state(job.scenario, deployment, directory.commit_log)
-    if state == LogState() and topology.host_index > 0 and not _has_executed_plans(host):
+    has_journals = has_executed_plans(directory, host.satellites)
+    if state == LogState() and topology.host_index > 0 and not has_journals:
         # Host 0 may be about to restore the log. Either it sees the mark, or this host its marker.
         mark_provisioned(job.scenario, deployment, True)
         if (state := query_log_state(job.scenario, deployment, directory.commit_log)) != LogState():
@@ -273,7 +276,7 @@ def run_host(
     if state.has_finished and topology.host_index > 0:
         return 0.0
     is_fresh = not state.has_entries
-    if is_fresh and _has_executed_plans(host):
+    if is_fresh and has_journals:
         raise ViolationError(
             f"the commit log is empty, but the satellites in {directory.satellites} have executed "
             "plans, so committed model versions are lost (P2). Nothing was changed."

@@ -158,6 +158,8 @@ class FetchHistory(msgspec.Struct, frozen=True, tag=True):
 
     sizes: dict[str, int]
     stop: StopRun | None
+    start_id: int = 0
+    """HostStarted.start_id of the sender."""
 
 
 class HistoryChunks(msgspec.Struct, frozen=True, tag=True):

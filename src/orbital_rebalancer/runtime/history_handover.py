@@ -26,9 +26,12 @@ class _HistoryChunk(msgspec.Struct, array_like=True):
     """Of the commit log when the job ended. An inventory is valid only at that length."""
 
 
-def list_handover_names(host_count: int) -> list[str]:
-    """Return the argument of open_handover_log for each log that a job may leave in etcd."""
-    return ["tensors", *(f"history-{index}" for index in range(1, host_count))]
+def delete_handovers(deployment: Deployment, scenario: Scenario) -> None:
+    """Delete the tensor files and histories that a job has left in etcd for host 0."""
+    for name in ("tensors", *(f"history-{index}" for index in range(1, len(deployment.hosts)))):
+        with contextlib.closing(open_handover_log(deployment, scenario, name)) as log:
+            if log.get_length():
+                log.delete_log()
 
 
 def write_history_handover(
@@ -68,7 +71,7 @@ def write_history_handover(
 def collect_history_handovers(
     deployment: Deployment, scenario: Scenario, directory: RunDirectory, log_length: int
 ) -> None:
-    """Move the files that the other hosts left in etcd into the history directory."""
+    """Copy the files that the other hosts left in etcd into the history directory."""
     for host_index in range(1, len(deployment.hosts)):
         log = open_handover_log(deployment, scenario, f"history-{host_index}")
         with contextlib.closing(log):
@@ -80,8 +83,6 @@ def collect_history_handovers(
                     if is_host_file(chunk.name, host_index):
                         _store_file(directory, chunks, is_current)
                     chunks = []
-            if log.get_length():
-                log.delete_log()
 
 
 def _store_file(directory: RunDirectory, chunks: list[_HistoryChunk], is_current: bool) -> None:

@@ -13,6 +13,7 @@ from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.control import FetchHistory, HistoryChunks, StopRun
+from orbital_rebalancer.runtime.history_writer import get_start_id
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.transport.connection import Connection
 
@@ -83,13 +84,14 @@ class HistoryFetcher:
             lambda _, frame: replies.put_nowait(_DECODER.decode(frame)),
             lambda _: replies.put_nowait(None),
         )
+        start_id = get_start_id(self._host.history_path)
         is_first_request = True  # The peer may have restarted, and so replaced its inventory.
         try:
             while True:
                 sizes = get_file_sizes(directory, self._host_index)
                 if is_first_request:
                     sizes.pop(_get_inventory_name(self._host_index), None)
-                connection.send_frame(encode(FetchHistory(sizes, self.stop)))
+                connection.send_frame(encode(FetchHistory(sizes, self.stop, start_id)))
                 reply = await asyncio.wait_for(replies.get(), route.security.link_timeout_s)
                 if reply is None:
                     raise ConnectionError

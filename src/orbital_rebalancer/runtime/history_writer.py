@@ -42,6 +42,11 @@ def choose_history_path(directory: Path, host_index: int) -> Path:
     return directory / f"host-{host_index}-{max(time.time_ns(), last_ns + 1)}.jsonl"
 
 
+def get_start_id(path: Path) -> int:
+    """Return HostStarted.start_id for a result of choose_history_path."""
+    return int(path.stem.rpartition("-")[2])
+
+
 def truncate_at_holes(directory: Path) -> None:
     """Cut each history file where a power loss kept its size but not its data.
 

@@ -15,7 +15,12 @@ from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.protocol.messages import Tick, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import EpochStarted, HostStopped, UnscheduledFault
+from orbital_rebalancer.records.history import (
+    EpochStarted,
+    HostStopped,
+    HostZeroSeen,
+    UnscheduledFault,
+)
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock, set_parity
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import (
@@ -103,6 +108,7 @@ class Launcher:
         self._has_stopped = False
         self._mismatch: str | None = None
         self._is_fetched = asyncio.Event()
+        self._host_zero_start_id = 0
 
     async def run(self, is_fresh: bool, tasks: Sequence[Task]) -> StopRun | None:
         """Return why the run ended, or None if a signal interrupted it.
@@ -304,6 +310,9 @@ class Launcher:
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
         message = LAUNCHER_DECODER.decode(frame)
         if isinstance(message, FetchHistory):
+            if message.start_id != self._host_zero_start_id and not self._stop.done():
+                self._host_zero_start_id = message.start_id
+                self._history.write(HostZeroSeen(message.start_id))
             if message.stop is not None:
                 self._request_stop(message.stop)
             reply = read_chunks(self._host, message, self._has_stopped)

@@ -145,11 +145,9 @@ def open_handover_log(
 
 
 def collect_handover(deployment: Deployment, scenario: Scenario, store: TensorStore) -> None:
-    """Move the files that the last leader left in etcd into store."""
+    """Copy the files that the last leader left in etcd into store."""
     with contextlib.closing(open_handover_log(deployment, scenario)) as log:
         for entry in log.read_entries():
             name, data = msgspec.msgpack.decode(entry.payload, type=tuple[str, bytes])
             if is_intact(name, data):
                 store.write_files({name: data})
-        if log.get_length():
-            log.delete_log()

@@ -1,0 +1,52 @@
+"""Decides whether a start reopens a finished job, and validates its new stopping limits."""
+
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.records.log import StoppingLimits, get_stopping_limits
+from orbital_rebalancer.runs.fingerprint import describe_settings
+from orbital_rebalancer.runs.identity import STOPPING_KEYS
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
+from orbital_rebalancer.runs.stored_settings import read_accepted_settings
+
+
+def has_changed_limits(job: Job, log: StoppedLog) -> bool:
+    """Return whether the limits of job differ from those of run.json and of the log's Finish."""
+    settings, accepted = describe_settings(job.scenario), read_accepted_settings(log.directory)
+    is_changed = any(settings[key] != accepted[key] for key in STOPPING_KEYS)
+    return is_changed and log.read_finish_limits() != get_stopping_limits(job.scenario.training)
+
+
+def validate_limits(job: Job, log: StoppedLog, previous: dict[str, Any]) -> None:
+    """Raise InputError if the limits of job, in place of those in previous, would break P4."""
+    host_index = log.deployment.host_index
+    log.inspect_payloads(partial(require_feasible_limits, job, log.directory, host_index, previous))
+
+
+def prepare_replacement(job: Job, log: StoppedLog) -> bool:
+    """Return whether this is an empty host 0 of a job that has finished under other limits.
+
+    Such a host has no earlier run.json, so the log's Finish supplies the previous limits.
+    """
+    if log.deployment.host_index > 0 or log.directory.world.exists():
+        return False
+    limits = log.read_finish_limits()
+    if limits is None or limits == get_stopping_limits(job.scenario.training):
+        return False
+    if job.scenario.training.horizon_s < limits.horizon_s:
+        raise InputError(
+            f"the job {log.deployment.run_name!r} has finished under training.horizon_s = "
+            f"{limits.horizon_s:g}, which cannot be lowered to {job.scenario.training.horizon_s:g}."
+        )
+    log.copy_histories()  # They hold the energy debits of the other hosts.
+    validate_limits(job, log, _convert_limits_to_settings(limits))
+    return True
+
+
+def _convert_limits_to_settings(limits: StoppingLimits) -> dict[str, Any]:
+    return {f"training.{key}": value for key, value in msgspec.structs.asdict(limits).items()}
