@@ -12,7 +12,8 @@ Each decoder reports the stated bit depth, and the sidecar's scale and offset co
 state no depth, since their type says nothing about the sensor.
 
 ## Cost
-Such a source must be converted, and a stopped run on it cannot be resumed.
+Such a source must be converted. A stopped run on it
+[keeps the old reading](bug-corrected-readers-strand-runs.md).
 
 ## Test
 `test_mixed_depths_and_offsets_are_refused` in `tests/datasets/test_misread_images.py`.

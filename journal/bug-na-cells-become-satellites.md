@@ -10,7 +10,7 @@ The independent test of the inputs found it. A total row as R writes it added tw
 It is empty in the tests for a total row and for an empty row, and is refused as a node id.
 
 ## Cost
-None.
+A stored run with a node `NA` could not be resumed at first. It now [keeps the old reading](bug-corrected-readers-strand-runs.md).
 
 ## Test
 `test_missing_value_is_no_node` in `tests/constellation/test_misread_inputs.py`.

@@ -11,7 +11,7 @@ Only the minimum over all bands was tested.
 Each band masks every fill value that is at least twice as far below 0 as its other samples.
 
 ## Cost
-A stopped run on such images has other tiles now, so `resume` refuses it. It can still be read and checked.
+A stopped run on such images could not be resumed at first. It now [keeps the old reading](bug-corrected-readers-strand-runs.md).
 
 ## Test
 `test_several_fill_values_are_masked` in `tests/datasets/test_misread_images.py`.

@@ -14,7 +14,7 @@ expected the stored values of such a file, as GDAL's band reader gives them. The
 it now expects their exact complement.
 
 ## Cost
-A stopped run on such images has other tiles now, so `resume` refuses it. It can still be read and checked.
+A stopped run on such images could not be resumed at first. It now [keeps the old reading](bug-corrected-readers-strand-runs.md).
 
 ## Test
 `test_jpeg_tiff_of_plain_bands_has_the_values_of_gdal` and `test_min_is_white_tiff_is_read_as_a_viewer_shows_it` in

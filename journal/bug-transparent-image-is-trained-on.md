@@ -10,7 +10,7 @@ A pixel was transparent if its alpha was below the image's maximum, which no pix
 Alpha 0 is always transparent, so such an image is skipped with the usual notice.
 
 ## Cost
-A stopped run on such images has other tiles now, so `resume` refuses it. It can still be read and checked.
+A stopped run on such images could not be resumed at first. It now [keeps the old reading](bug-corrected-readers-strand-runs.md).
 
 ## Test
 `test_transparent_image_has_no_data` in `tests/datasets/test_misread_images.py`.

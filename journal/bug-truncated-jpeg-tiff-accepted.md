@@ -10,7 +10,7 @@ libjpeg pads a short stream and only warns.
 Every full-size page's segments must end inside the file, whatever the compression.
 
 ## Cost
-A stopped run on such images has other tiles now, so `resume` refuses it. It can still be read and checked.
+A stopped run on such images could not be resumed at first. It now [keeps the old reading](bug-corrected-readers-strand-runs.md).
 
 ## Test
 `test_truncated_jpeg_tiff_is_refused` in `tests/datasets/test_misread_images.py`.

@@ -2,11 +2,13 @@
 
 From version 3 on, the project has a second pair of runs, which a satellite leads.
 
-Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-ion]
+Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-ion | -misread]
 
-With -ion, version-N-ion.tar.xz has one run on an ION plan instead.
+With -ion, version-N-ion.tar.xz has one run on an ION plan instead. With -misread, it has one on
+images and a contact table that later releases read differently or refuse.
 """
 
+import io
 import itertools
 import json
 import os
@@ -15,7 +17,11 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import zipfile
 from pathlib import Path
+
+import numpy as np
+import tifffile
 
 SCENARIO = """\
 seed = 1
@@ -57,6 +63,19 @@ ground.nodes = [9]
 data = {tile_size = 4, tiles_per_satellite = 100}
 training = {model = "mlp", aggregator = "ground", target_accuracy = 0.99, horizon_s = 40}
 planner = {policy = "none", pilot = false}
+"""
+MISREAD_SCENARIO = """\
+constellation = {contacts = "contacts.csv", period_s = 5700}
+ground.nodes = ["NA"]
+data = {source = "images.zip", tile_size = 4, tiles_per_satellite = 20, skew = "iid"}
+training = {model = "mlp", aggregator = "ground", target_accuracy = 0.99, horizon_s = 3}
+planner = {policy = "none", pilot = false}
+"""
+MISREAD_CONTACTS = """\
+source,target,start_s,end_s,rate_bps
+a,NA,0,9000,1e9
+b,NA,0,9000,1e9
+Total,NA,0,18000,2e9
 """
 FAULTS = "time_s,kind,target,duration_s\n30,crash,sat4,10\n"
 
@@ -100,10 +119,39 @@ def create_ion_project(project, format_version, source_directory):
     for source, target in itertools.permutations((1, 2, 9), 2):
         lines.append(f"a contact {day}-02:00:00 {day}-04:00:00 {source} {target} 125000000")
     (project / "plan.ionrc").write_text("\n".join(lines))
+    run_to_horizon(project, source_directory)
+
+
+def run_to_horizon(project, source_directory):
     command = [sys.executable, "-m", "orbital_rebalancer", "run", "scenario.toml", "--output=run"]
     environment = os.environ | {"PYTHONPATH": source_directory}
     assert subprocess.run(command, cwd=project, env=environment).returncode == 3
     replace_paths(project)
+
+
+def write_misread_images(path):
+    """Both classes have the same distribution, so that the run cannot reach its target."""
+    random = np.random.default_rng(0)
+    nodata = [(42112, "s", 0, '<GDALMetadata><Item name="NODATA_VALUES">9</Item></GDALMetadata>')]
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, index in itertools.product(("Forest", "River"), range(40)):
+            pixels, options = random.integers(0, 20, (5, 5), np.uint16), {}
+            if index % 4 == 0:
+                options = {"photometric": "miniswhite"}
+            elif index % 4 == 1:
+                options = {"extratags": nodata}
+            elif index == 2:
+                options = {"bitspersample": 12}
+            tifffile.imwrite(file := io.BytesIO(), pixels, **options)
+            archive.writestr(f"{name}/{index}.tif", file.getvalue())
+
+
+def create_misread_project(project, format_version, source_directory):
+    """A run that ends at its horizon, with the nodes NA and Total."""
+    (project / "scenario.toml").write_text(MISREAD_SCENARIO)
+    (project / "contacts.csv").write_text(MISREAD_CONTACTS)
+    write_misread_images(project / "images.zip")
+    run_to_horizon(project, source_directory)
 
 
 def replace_paths(project):
@@ -117,7 +165,8 @@ def replace_paths(project):
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         suffix = "".join(sys.argv[3:])
-        create = create_ion_project if suffix else create_project
+        variants = {"-ion": create_ion_project, "-misread": create_misread_project}
+        create = variants.get(suffix, create_project)
         create(Path(directory), int(sys.argv[1]), os.path.abspath(sys.argv[2]))
         with tarfile.open(
             Path(__file__).with_name(f"version-{sys.argv[1]}{suffix}.tar.xz"), "w:xz"

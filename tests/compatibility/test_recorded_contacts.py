@@ -11,8 +11,6 @@ import pytest
 from cli_runner import run_command, run_json_command
 
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fingerprint import hash_dataset
-from orbital_rebalancer.runs.identity import read_identity, write_identity
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
@@ -56,26 +54,6 @@ def test_repeated_command_keeps_the_stored_split(project):
     restored = restore_recorded_inputs(inputs, directory)
     expected = load_inputs(read_relocated_scenario(directory)).dataset.fingerprint
     assert restored.dataset.fingerprint == expected != inputs.dataset.fingerprint
-
-
-def test_stored_run_keeps_class_names_that_were_decoded_as_cp437(project):
-    directory = RunDirectory(project / "run")
-    inputs = load_inputs(read_relocated_scenario(directory))
-
-    def rename_first_class(name):
-        names = (name, *inputs.class_names[1:])
-        spec = msgspec.structs.replace(inputs.dataset.spec, class_names=names)
-        return replace(inputs, dataset=replace(inputs.dataset, spec=spec))
-
-    identity = read_identity(directory)
-    identity.description.input_hashes["data.source"] = hash_dataset(
-        rename_first_class("For├¬t").dataset
-    )
-    write_identity(directory, identity)
-    for name, expected in (("Forêt", "For├¬t"), ("Prés", "Prés")):
-        assert (
-            restore_recorded_inputs(rename_first_class(name), directory).class_names[0] == expected
-        )
 
 
 def test_edited_table_is_still_refused(project):

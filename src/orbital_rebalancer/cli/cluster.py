@@ -46,15 +46,18 @@ def launch_cluster(
     scenario = resolve_scenario(scenario_path, variants, assignments, policy, seed)
 
     from orbital_rebalancer.cli.progress import display_progress
+    from orbital_rebalancer.records.run_directory import RunDirectory
     from orbital_rebalancer.runs.inputs import load_inputs
     from orbital_rebalancer.runs.resources import require_host_resources
     from orbital_rebalancer.runs.run import HostOptions, launch_host
+    from orbital_rebalancer.runs.stored_readers import select_stored_readers
     from orbital_rebalancer.transport.credentials import read_secret
 
     host_names = tuple(name.strip() for name in hosts.split(","))
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)
     with redirect_stdout(sys.stderr):  # A user's model or policy may print.
-        inputs = load_inputs(scenario)
+        with select_stored_readers(RunDirectory(output)):
+            inputs = load_inputs(scenario)
         if not output.exists():
             require_host_resources(inputs, output, len(host_names))
         print_settings(inputs)

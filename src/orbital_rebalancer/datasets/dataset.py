@@ -15,6 +15,7 @@ from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import publish_file
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 from orbital_rebalancer.datasets.images import (
@@ -35,7 +36,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import hash_images, hash_sources, split_images
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -107,7 +108,9 @@ def _compute_cache_key(data: DataSettings) -> str:
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
     return xxh3_128_hexdigest(
-        ascii((settings, data.class_depth, data.split_by_tile, versions)).encode()
+        ascii(
+            (settings, data.class_depth, data.split_by_tile, is_legacy_reading(), versions)
+        ).encode()
     )
 
 

@@ -12,6 +12,7 @@ from PIL import Image
 
 from orbital_rebalancer.base.arrays import BoolArray, ByteArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.layout import summarize_names
@@ -158,7 +159,7 @@ def require_common_scale(images: Sequence[LoadedImage]) -> None:
             "`gdal_translate -unscale -ot Float32`"
         )
     depths = {i.bit_depth: i.name for i in reversed(images) if i.bit_depth and not i.is_float}
-    if len(depths) > 1:
+    if len(depths) > 1 and not is_legacy_reading():
         first, second = (f"{name} has {depth} bits" for depth, name in [*depths.items()][:2])
         raise InputError(f"{first}, but {second}: the images differ in bit depth")
     groups = [[image for image in images if image.is_float == flag] for flag in (False, True)]

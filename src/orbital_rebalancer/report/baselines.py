@@ -14,6 +14,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
+from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.keys import get_values
 
@@ -34,7 +35,8 @@ class TimeToTarget(NamedTuple):
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Return the run's world. Raise InputError if its input files are absent or have changed."""
-    world = build_world(read_relocated_scenario(directory))
+    with select_stored_readers(directory):
+        world = build_world(read_relocated_scenario(directory))
     rows = world.contacts.rows  # a whole table, or no rows if contacts are computed on demand
     if not (
         world.node_names == read_genesis(directory).node_names

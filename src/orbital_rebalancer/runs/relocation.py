@@ -18,6 +18,7 @@ from orbital_rebalancer.runs.fingerprint import (
 )
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.outputs import IDENTITY_FILE
+from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_paths
 from orbital_rebalancer.scenario.schema import Scenario
@@ -54,7 +55,8 @@ def read_relocated_scenario(directory: RunDirectory) -> Scenario:
             return next(matches, candidates[0])
         return candidates[0] if candidates else path
 
-    relocated = map_paths(scenario, relocate_path)
+    with select_stored_readers(directory):
+        relocated = map_paths(scenario, relocate_path)
     # Some ancestor always exists at the relative position of the project, whether it moved or not.
     new, old = relocated.import_directories, scenario.import_directories
     scenarios = [

@@ -16,6 +16,7 @@ from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
 from orbital_rebalancer.runs.status import require_run_directory
+from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
@@ -55,7 +56,8 @@ def resume_run(
         raise InputError(f"{error} If it has moved, use `resume --set KEY=PATH`.") from error
     mode: LaunchMode = "finish" if finish else "reopen"
     options = read_identity(directory).options
-    inputs = load_inputs(scenario)
+    with select_stored_readers(directory):
+        inputs = load_inputs(scenario)
     return launch_host(inputs, run_directory, options, read_secret(secret_file), on_progress, mode)
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.scenario.table_headers import (
     get_empty_id_texts,
     is_note_column,
@@ -100,7 +101,8 @@ def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows
             is_row_start = number == header.line_number + row_end  # and not inside quotes
             if is_row_start and _is_comment(line, header):
                 first_cell, *others = map(str.strip, line.split(header.delimiter))
-                if is_workbook and any(others) and re.match(r"#\w", first_cell):
+                is_ambiguous = is_workbook and any(others) and re.match(r"#\w", first_cell)
+                if is_ambiguous and not is_legacy_reading():
                     raise InputError(
                         f"{path}, row {number}: ambiguous: {first_cell!r} may be a value or start "
                         "a comment. Remove the #, or put a space after it for a comment."
@@ -123,7 +125,10 @@ def split_rows(path: Path, text: str, header: Header, is_workbook: bool) -> Rows
             row_end = reader.line_num
             if row == header_row or all(cell.strip().lower() in empty_texts for cell in row):
                 continue
-            if _COMMENT_PATTERN.match(row[0]) and not "".join(row[1:]).strip():
+            is_marked = _COMMENT_PATTERN.match(row[0]) or (
+                is_legacy_reading() and row[0].lstrip().startswith("#")
+            )
+            if is_marked and not "".join(row[1:]).strip():
                 continue  # quoted by a spreadsheet
             if len(row) != column_count:
                 if "".join(row[column_count:]).strip():

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.number_formats import find_decimal_mark, parse_numbers
 from orbital_rebalancer.scenario.table_headers import (
@@ -211,6 +212,8 @@ class CsvTable:
         """Yield the cells of the columns that are read as numbers."""
         known = [column for column in self._known_columns if column not in ID_COLUMNS]
         matched = [name for column, name in self._matched_columns.items() if column != "satellite"]
+        if is_legacy_reading():
+            matched = [name for name in self._columns if not is_note_column(name)]
         columns = (
             cells
             for name, cells in self._columns.items()

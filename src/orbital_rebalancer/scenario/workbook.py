@@ -13,6 +13,7 @@ from typing import Any
 from xml.etree import ElementTree
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.scenario.table_headers import is_total_label
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
@@ -115,7 +116,8 @@ def _format_sheet(values: Any, formulas: Any, needs_calculation: bool) -> str:
         raise ValueError(f"sheet {values.title!r} spans {len(rows)} x {column_count} cells")
     text = io.StringIO()
     padded_rows = [row + [""] * (column_count - len(row)) for row in rows]
-    _mark_merged_cells(values, padded_rows)
+    if not is_legacy_reading():
+        _mark_merged_cells(values, padded_rows)
     csv.writer(text, lineterminator="\n").writerows(padded_rows)
     return text.getvalue()
 

@@ -12,6 +12,7 @@ import msgspec
 from sgp4.earth_gravity import wgs72
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
 from orbital_rebalancer.constellation.geometry import DAY_S
@@ -69,7 +70,7 @@ def read_omm_csv(path: Path, notices: list[str]) -> list[ElementSet]:
     known = set(map(normalize_name, _KEYWORDS))
     unknown = [name for name in table.list_unknown_columns() if normalize_name(name) not in known]
     for name in unknown:
-        if re.fullmatch(r"b(star)?(1er)?", normalize_name(name)):
+        if re.fullmatch(r"b(star)?(1er)?", normalize_name(name)) and not is_legacy_reading():
             raise InputError(f"{path}: the column {name!r} may be the drag term. Name it BSTAR.")
     unused = set(map(normalize_name, _UNUSED_KEYWORDS))
     unknown = [name for name in unknown if normalize_name(name) not in unused]
