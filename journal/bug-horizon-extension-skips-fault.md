@@ -13,7 +13,11 @@ progress.
 A finished run keeps `injector/`. The checkpoint is now synced too, since a power loss had the same effect.
 
 ## What failed or is left
-A run that an earlier release finished has no checkpoint, so its extension still skips a disk fault of its last epoch.
+At first, the extension of a run that an earlier release had finished still skipped the fault, since that run has no checkpoint.
+`runs/fault_checkpoint.py` now rebuilds one from the history: a disk fault is pending if it began, and no damage of its kind and
+target followed. The log cannot tell this, because it lacks the boundaries of a job that is led from orbit. In doubt, a fault
+counts as applied, so none is applied twice. The old copy of a pending `stale_disk` fault was deleted, so that fault restores the
+disk as it is at the extension.
 
 ## Cost
 Two syncs per attempt in a run with scheduled faults. The old copies of pending faults stay on the disk.
@@ -21,3 +25,4 @@ Two syncs per attempt in a run with scheduled faults. The old copies of pending 
 ## Test
 `test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension` in `tests/runs/test_lifecycle.py`. The extension in
 `tests/cluster/test_stop_points.py` has a `stale_disk` fault whose copy precedes the first horizon.
+`tests/runs/test_fault_checkpoint.py` covers the rebuilt checkpoint.

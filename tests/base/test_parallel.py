@@ -1,3 +1,5 @@
+import builtins
+import errno
 import os
 import signal
 import subprocess
@@ -10,6 +12,7 @@ import pytest
 
 from orbital_rebalancer.base import worker_monitor
 from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.base.files import remove_abandoned_files
 from orbital_rebalancer.base.parallel import (
     WorkerExitError,
     WorkerStallError,
@@ -18,6 +21,7 @@ from orbital_rebalancer.base.parallel import (
     start_call,
     start_map,
 )
+from orbital_rebalancer.base.worker_monitor import limit_call
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
 
@@ -88,6 +92,57 @@ def test_worker_whose_descendant_computes_does_not_stall(short_timeouts):
         return 7
 
     assert call_in_worker(lambda: call_in_worker(compute_result), 0.3) == 7
+
+
+@pytest.fixture
+def hidden_process_id(monkeypatch):
+    """The id of a process whose files in /proc cannot be opened, as with hidepid=1."""
+    process_id, open_file = os.getppid(), open
+
+    def open_unless_hidden(path, *arguments, **options):
+        if str(path).startswith(f"/proc/{process_id}/"):
+            raise PermissionError(errno.EPERM, os.strerror(errno.EPERM), path)
+        return open_file(path, *arguments, **options)
+
+    monkeypatch.setattr(builtins, "open", open_unless_hidden)
+    return process_id
+
+
+def test_worker_is_monitored_if_other_processes_are_hidden(short_timeouts, hidden_process_id):
+    assert call_in_worker(lambda: signal.raise_signal(signal.SIGSTOP) or 7) == 7
+
+
+def test_temporary_file_of_a_hidden_process_is_kept(hidden_process_id, tmp_path):
+    (path := tmp_path / f".name.{hidden_process_id}.tmp").touch()
+    remove_abandoned_files(tmp_path)
+    assert path.exists()
+
+
+def use_cpu_time(duration_s):
+    end_s = time.process_time() + duration_s
+    while time.process_time() < end_s:
+        pass
+
+
+@pytest.mark.parametrize("function", [use_cpu_time, time.sleep])
+def test_limited_call_that_does_not_return_raises(short_timeouts, function):
+    with pytest.raises(WorkerStallError, match=r"the policy did not return within .* = 0\.2"):
+        call_in_worker(limit_call("the policy", 0.2)(lambda: function(600)))
+
+
+def test_limit_applies_to_each_call_and_not_between_calls(short_timeouts):
+    def repeat_calls():
+        for _ in range(150):
+            with limit_call("the policy", 1.0):
+                use_cpu_time(0.01)
+        use_cpu_time(1.2)
+        return 7
+
+    assert call_in_worker(repeat_calls) == 7
+
+
+def test_limit_of_a_call_replaces_the_stall_timeout(short_timeouts):
+    assert call_in_worker(limit_call("the policy", 600)(lambda: time.sleep(1) or 7), 0.3) == 7
 
 
 def test_worker_that_waits_for_a_file_lock_does_not_stall(short_timeouts, tmp_path):

@@ -183,11 +183,14 @@ def test_horizon_that_the_batteries_cannot_reach_is_refused(tmp_path, aggregator
     assert summary["min_reserve_margin_wh"] >= -1e-6
 
 
-def test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension(tmp_path):
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+def test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension(tmp_path, has_checkpoint):
     first_horizon_s = run_to_horizon(tmp_path / "reference", {})["mission_time_s"]
     settings = write_faults(tmp_path / "faults.csv", [f"{first_horizon_s - 0.01},wipe_disk,sat3,1"])
     settings |= {"ground.archive": "false", "training.horizon_s": first_horizon_s + 0.01}
     assert run_to_horizon(tmp_path / "run", settings)["fault_count"] == 1
+    if not has_checkpoint:
+        shutil.rmtree(tmp_path / "run/injector")  # as 0.3.0 did when a run finished
     summary = run_json_command("resume", tmp_path / "run", *EXTENSION, exit_status=3)
     assert summary["missing_tile_counts"] == {"sat3": 100}
 

@@ -1,10 +1,15 @@
 """Only finished work is a leader's progress, and a wait for the CPU is no stall."""
 
 import asyncio
+import subprocess
+import sys
 from unittest import mock
 
+import psutil
 import pytest
+from cli_runner import wait_until
 
+from orbital_rebalancer.base import process_tree
 from orbital_rebalancer.runtime import leader_monitor
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.launcher import Launcher
@@ -12,6 +17,11 @@ from orbital_rebalancer.runtime.waits import Wait, WaitTracker
 from orbital_rebalancer.scenario.schema import ClusterSettings
 
 STALL_TIMEOUT_S = 10
+LEADER_PROGRAM = """
+import subprocess, sys, threading
+code = "import os; parent = os.getppid(); print(flush=True)\\nwhile os.getppid() == parent: pass"
+threading.Thread(target=subprocess.run, args=[[sys.executable, "-c", code]]).start()
+"""
 
 
 @pytest.fixture
@@ -28,9 +38,11 @@ def run_ticks(monkeypatch):
     cpu_times_s = [0.0] * 4
     process = mock.Mock(cpu_times=lambda: cpu_times_s)
     monkeypatch.setattr(leader_monitor.psutil, "Process", lambda _: process)
+    monkeypatch.setattr(leader_monitor, "list_process_tree", lambda process: [process])
 
     def run_ticks(ticks, is_runnable, cpu_share):
-        monkeypatch.setattr(leader_monitor, "_has_runnable_thread", lambda _: is_runnable)
+        for module in (leader_monitor, process_tree):
+            monkeypatch.setattr(module, "has_runnable_thread", lambda _: is_runnable)
         for _ in ticks:
             cpu_times_s[0] += cpu_share
             Launcher._run_tick(launcher, mock.Mock(measure_tick_s=lambda: 1.0))
@@ -58,6 +70,25 @@ def test_endless_loop_in_the_main_thread_times_out(run_ticks):
 def test_wait_for_the_cpu_is_not_counted(run_ticks):
     with run_ticks.waits.enter_wait(Wait.PLANNER):
         assert run_ticks(range(50 * STALL_TIMEOUT_S), True, 0.01) is None
+
+
+def test_wait_of_a_subprocess_for_the_cpu_is_not_counted():
+    counters, supervisor = SharedCounters(1, 1), mock.MagicMock()
+    counters.transitions[0] = 1
+    host = mock.Mock(coordinators=[0], counters=counters)
+    monitor, tick_s = leader_monitor.LeaderMonitor(host, supervisor), 1e6
+    command = [sys.executable, "-c", LEADER_PROGRAM]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as leader:
+        try:
+            leader.stdout.readline()
+            threads = [psutil.Process(item.id) for item in psutil.Process(leader.pid).threads()]
+            wait_until(lambda: {item.status() for item in threads} == {psutil.STATUS_SLEEPING})
+            supervisor.children[0].process_id = leader.pid
+            for _ in range(3):
+                monitor.inspect_leader(tick_s)  # The subprocess runs for a tiny share of tick_s.
+        finally:
+            leader.kill()
+    assert monitor.cpu_wait_s == pytest.approx(tick_s, rel=0.01)
 
 
 def test_each_replayed_entry_is_progress(run_ticks):

@@ -44,6 +44,8 @@ def _is_running(process_id: int) -> bool:
         return psutil.Process(process_id).status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+    except psutil.AccessDenied:  # /proc is mounted with hidepid, and the process is another user's
+        return True
 
 
 def publish_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:

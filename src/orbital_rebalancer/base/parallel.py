@@ -15,7 +15,11 @@ from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
-from orbital_rebalancer.base.worker_monitor import wait_for_output
+from orbital_rebalancer.base.worker_monitor import (
+    allocate_call_state,
+    register_call_state,
+    wait_for_output,
+)
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -33,7 +37,7 @@ class WorkerExitError(RuntimeError):
 
 
 class WorkerStallError(WorkerExitError):
-    """A worker was killed because it did not run for its stall timeout (exit status 3)."""
+    """A worker was killed because it did not run, or a call timed out (exit status 3)."""
 
 
 def get_core_count() -> int:
@@ -119,19 +123,18 @@ class _Worker:
     def __init__(self, function: Callable[[Item], object], items: Sequence[Item]) -> None:
         self._file, self._offset = _open_unnamed_file(), 0
         self._size_reader, size_writer = os.pipe()
-        parent_pid = os.getpid()
+        parent_pid, self._call = os.getpid(), allocate_call_state()
         self._pid: int | None = os.fork()
         if self._pid == 0:
             os.close(self._size_reader)
+            register_call_state(self._call)
             _run_worker(function, items, self._file, size_writer, parent_pid)
         os.close(size_writer)
 
     def read_result(self, stall_timeout_s: float) -> Any:
         assert self._pid is not None, "the worker is closed"
-        if status := wait_for_output(self._pid, self._size_reader, stall_timeout_s):
-            raise WorkerStallError(
-                f"a worker process did not run for {stall_timeout_s:g} s (its state was {status})"
-            )
+        if reason := wait_for_output(self._pid, self._size_reader, stall_timeout_s, self._call):
+            raise WorkerStallError(reason)
         if not (size := int.from_bytes(os.read(self._size_reader, SIZE_BYTES))):
             raise WorkerExitError(f"a worker process exited with code {self.close()}")
         first, self._offset = self._offset, self._offset + size

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.prediction.builtin import (
     BuiltinPredictor,
     build_builtin_predictor,
@@ -45,7 +46,7 @@ def build_predictor(scenario: Scenario, profile: JobProfile, recipe: Recipe) -> 
             f"planner.predictor: {name} must be a callable that takes (scenario, class_count) "
             "and returns an object with a predict_rounds(sample_counts) method"
         )
-    return _CheckedPredictor(predictor, name)
+    return _CheckedPredictor(predictor, name, scenario.cluster.stall_timeout_s)
 
 
 def bind_held_counts(
@@ -70,12 +71,14 @@ def _accepts_two_arguments(factory: Any) -> bool:
 class _CheckedPredictor:
     """Refuses the results of a custom predictor that the planner cannot use."""
 
-    def __init__(self, predictor: Predictor, name: str) -> None:
+    def __init__(self, predictor: Predictor, name: str, timeout_s: float) -> None:
         self._predictor = predictor
         self._name = name
+        self._timeout_s = timeout_s
 
     def predict_rounds(self, sample_counts: FloatArray) -> float:
-        rounds = self._predictor.predict_rounds(sample_counts)
+        with limit_call(f"planner.predictor = {self._name!r}", self._timeout_s):
+            rounds = self._predictor.predict_rounds(sample_counts)
         if not (isinstance(rounds, Real) and 0 < float(rounds) < math.inf):
             raise InputError(
                 f"planner.predictor: {self._name} returned {reprlib.repr(rounds)} from "

@@ -93,6 +93,10 @@ class RunDirectory:
         return self.root / "tensors"
 
     @property
+    def fault_checkpoint(self) -> Path:
+        return self.injector / "checkpoint"
+
+    @property
     def injector(self) -> Path:
         """The state of the scheduled faults. A finished run keeps it, as it may be reopened."""
         return self.root / "injector"

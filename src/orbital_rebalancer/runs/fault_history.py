@@ -61,6 +61,18 @@ def read_injected_faults(directory: RunDirectory, host_pattern: str = "0") -> li
     return sorted(faults.values(), key=lambda fault: fault.time_s)
 
 
+def read_disk_damage(
+    directory: RunDirectory, host_index: int
+) -> Iterator[tuple[DiskDamaged, list[FaultInjected]]]:
+    """Yield each damage of a host's disks, with the faults that had begun before it."""
+    begun: dict[str, FaultInjected] = {}
+    for event in _find_events(directory, f"host-{host_index}-*.jsonl", FaultInjected, DiskDamaged):
+        if isinstance(event, FaultInjected):
+            begun[event.fault_id] = event
+        else:
+            yield event, list(begun.values())
+
+
 def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
     """Return the LOAD rows of the debits of these types. A debit that was repeated counts once."""
     debits = {}

@@ -9,6 +9,7 @@ from orbital_rebalancer.base.files import publish_file, replace_file, sync_path
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_checkpoint import restore_fault_checkpoint
 from orbital_rebalancer.runs.identity import read_identity, write_identity
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
@@ -34,6 +35,7 @@ VERSION_1_STEPS = (_add_scenario_keys, _add_light_times)
 def migrate_run(directory: RunDirectory) -> None:
     """Migrate directory, whose lock the caller holds. run.json changes last."""
     identity = read_identity(directory)
+    restore_fault_checkpoint(directory, identity.options.host_index)
     if identity.format_version < FORMAT_VERSION:
         for migrate in VERSION_1_STEPS:
             migrate(directory)

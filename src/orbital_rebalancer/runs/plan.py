@@ -1,18 +1,21 @@
 """The planner's proposal for a scenario, as a JSON object."""
 
 import gc
+import sys
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.scratch import retain_heap
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.planning.explain import explain_plan
+from orbital_rebalancer.planning.explain import PlanExplanation, explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.policies.table import write_move_table
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.output_files import require_replaceable, write_output
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.validation import get_input_paths
 
 UNREACHABLE_FORECAST = {
@@ -36,7 +39,7 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     planner = Planner(
         inputs.scenario, inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
     )
-    explanation = explain_plan(planner)
+    explanation = _explain_with_timeouts(planner)
     obstacle = inputs.profile.unreachable_reason
     policy = inputs.scenario.planner.policy
     chosen = explanation.forecasts["none" if obstacle else policy]
@@ -73,6 +76,22 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
         "moves_file": moves_path,
         "moves": _describe_moves(inputs, chosen),
     }
+
+
+def _explain_with_timeouts(planner: Planner) -> PlanExplanation:
+    """Run a custom policy or predictor in a worker, which is ended if a call does not return."""
+    settings = planner.scenario.planner
+    if not any(map(is_import_path, (settings.policy, settings.predictor))):
+        return explain_plan(planner)
+
+    def explain_and_flush() -> PlanExplanation:
+        try:
+            return explain_plan(planner)
+        finally:
+            sys.stdout.flush()  # The user's code may print, and a worker exits without a flush.
+
+    sys.stdout.flush()
+    return call_in_worker(explain_and_flush)
 
 
 def _describe_curve(forecasts: dict[str, Forecast]) -> list[dict[str, Any]]:

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 import psutil
 
+from orbital_rebalancer.base.process_tree import list_children
 from orbital_rebalancer.etcd.config import (
     DEFAULT_QUOTA_BYTES,
     MEMBER_COUNT,
@@ -49,7 +50,7 @@ class EtcdCluster:
         if supervisor.poll() is None:
             process = psutil.Process(supervisor.pid)
             process.suspend()  # It must not start another etcd.
-            for child in process.children():
+            for child in list_children(process):
                 with suppress(psutil.NoSuchProcess):
                     child.kill()
                     while child.status() != psutil.STATUS_ZOMBIE or child.num_threads() > 1:

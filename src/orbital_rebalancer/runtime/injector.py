@@ -64,7 +64,7 @@ class Injector:
         self._host = host
         self._supervisor = supervisor
         self._history = history
-        self._checkpoint_path, checkpoint = host.fault_directory / "checkpoint", None
+        self._checkpoint_path, checkpoint = host.directory.fault_checkpoint, None
         with suppress(FileNotFoundError, msgspec.DecodeError):  # format 3 did not sync it
             data = self._checkpoint_path.read_bytes()
             checkpoint = msgspec.msgpack.decode(data, type=FaultCheckpoint)

@@ -1,21 +1,15 @@
 """A launcher's view of the leader on its host."""
 
-import contextlib
-
 import psutil
 
-from orbital_rebalancer.runtime.children import read_process_state
+from orbital_rebalancer.base.process_tree import (
+    CpuWaitMeter,
+    has_runnable_thread,
+    list_process_tree,
+)
 from orbital_rebalancer.runtime.host import Host
-from orbital_rebalancer.runtime.process_health import ProcessState
 from orbital_rebalancer.runtime.supervisor import Supervisor
 from orbital_rebalancer.runtime.waits import Deadline, Wait, WaitState, WaitTimer, read_wait_state
-
-
-def _has_runnable_thread(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):  # a thread that has just ended was runnable
-        states = (read_process_state(thread.id) for thread in process.threads())
-        return ProcessState.RUNNABLE in states
-    return True
 
 
 class LeaderMonitor:
@@ -25,13 +19,13 @@ class LeaderMonitor:
         self._host, self._supervisor = host, supervisor
         timeout_s = host.job.scenario.cluster.failure_timeout_s
         self._timers = {endpoint: WaitTimer(timeout_s) for endpoint in host.coordinators}
-        self._cpu_time_s = 0.0
+        self._cpu_wait_meter = CpuWaitMeter()
         self.state: WaitState | None = None
         """None if this host has no leader."""
         self.has_progressed = False
         """Whether the leader began or ended a wait in the last tick."""
         self.cpu_wait_s = 0.0
-        """The part of the last tick in which the leader was runnable, but did not run."""
+        """The part of the last tick in which the leader or a subprocess only waited for the CPU."""
 
     def inspect_leader(self, elapsed_s: float) -> None:
         """Update the attributes. A wait for the CPU or for the GIL is no part of a write's time."""
@@ -39,11 +33,11 @@ class LeaderMonitor:
         for endpoint in filter(self._is_leading, self._host.coordinators):
             process = psutil.Process(self._supervisor.children[endpoint].process_id)
             state, timer = read_wait_state(self._host.counters, endpoint), self._timers[endpoint]
-            previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, sum(process.cpu_times()[:4])
             self.state = state
-            is_runnable = state != timer.state or _has_runnable_thread(process)
-            if is_runnable and state == previous_state:
-                self.cpu_wait_s = max(elapsed_s - (self._cpu_time_s - previous_cpu_time_s), 0.0)
+            if state == previous_state:
+                tree = list_process_tree(process)  # a custom policy may start subprocesses
+                self.cpu_wait_s = self._cpu_wait_meter.measure_wait_s(tree, elapsed_s)
+            is_runnable = state != timer.state or has_runnable_thread(process)
             timer.advance_time(state, 0.0 if is_runnable else elapsed_s)
         self.has_progressed = self.state != previous_state
 

@@ -6,10 +6,10 @@ import select
 import socket
 import sys
 from collections.abc import Callable, Sequence
-from pathlib import Path
 
 import psutil
 
+from orbital_rebalancer.base.process_tree import PROCESS_ERRORS, list_process_tree
 from orbital_rebalancer.runtime.activity import TICK_S, ObserverClock
 from orbital_rebalancer.runtime.children import fork_children, read_process_state
 from orbital_rebalancer.runtime.control import CHILD_DECODER, CHILD_MESSAGE_BYTES, StopRun
@@ -29,12 +29,12 @@ _RESULT_PREFIX = b"\0"
 def _read_process_tree(process_id: int) -> dict[int, tuple[ProcessState, int]]:
     """Return the state and the context switch count of a process and of each descendant."""
     tree = {}
-    with contextlib.suppress(psutil.NoSuchProcess, OSError):  # a descendant has ended
-        process = psutil.Process(process_id)
-        if process.status() != psutil.STATUS_ZOMBIE:
-            tree[process_id] = read_process_state(process_id), sum(process.num_ctx_switches())
-        for child_id in Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split():
-            tree |= _read_process_tree(int(child_id))
+    with contextlib.suppress(*PROCESS_ERRORS):
+        for member in list_process_tree(psutil.Process(process_id)):
+            with contextlib.suppress(*PROCESS_ERRORS):
+                if member.status() != psutil.STATUS_ZOMBIE:
+                    switch_count = sum(member.num_ctx_switches())
+                    tree[member.pid] = read_process_state(member.pid), switch_count
     return tree
 
 

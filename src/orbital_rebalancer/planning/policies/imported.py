@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.planning.demand import Demand, Policy, PolicyContext
 from orbital_rebalancer.scenario.imports import import_object, translate_user_errors
 
@@ -25,7 +26,8 @@ def import_policy(import_path: str) -> Policy:
         ) from error
 
     def compute_demand(context: PolicyContext) -> Demand:
-        with translate_user_errors(prefix):
+        timeout_s = context.scenario.cluster.stall_timeout_s
+        with limit_call(prefix, timeout_s), translate_user_errors(prefix):
             demand = policy(context)
         if not isinstance(demand, Demand):
             raise InputError(f"{prefix}: returned {type(demand).__name__}, expected Demand.")

@@ -1,0 +1,14 @@
+# `plan` never ended a policy that loops
+
+- **Found by:** the independent review of the known issues.
+- **Symptom:** `plan` ran forever with a custom policy that loops. Conversely, a worker whose policy waited for
+  an external solver was limited to 300 s, whatever `cluster.stall_timeout_s` said.
+- **Cause:** a worker stalled only if it used no CPU time, and `plan` computed its main forecast in no worker.
+- **Fix:** a worker publishes each call of a custom policy or predictor in shared memory (`limit_call`). Its
+  parent ends it if one call runs or is blocked for `cluster.stall_timeout_s`, as the launcher does with a
+  leader. Waits for the CPU do not count. With such code, `plan` computes its forecasts in a worker.
+- **Rejected:** a timer signal interrupts neither a loop in C nor a deadlock. A limit for the whole worker
+  would end long forecasts and calibrations.
+- **Cost:** one fork in `plan`, and a few microseconds per call. A loop in a custom model or algorithm, or in a
+  module's import or constructor, is still not ended outside a running job.
+- **Test:** `tests/runs/test_plan_timeouts.py`, and the tests of `limit_call` in `tests/base/test_parallel.py`.
