@@ -10,7 +10,7 @@ although no input had changed.
 in the run's stores and log.
 
 **Fix.** `base/legacy_readers.py` has a switch, under which the corrected readers of images, zips, tables and ION plans
-behave as in 0.3.0. `resume`, `host` and `report` set it if the history shows that the run started before format 4. It is
+behave as in 0.3.0. `resume`, `launch` and `report` set it if the history shows that the run started before format 4. It is
 part of the cache key. The inputs' hashes are still compared. This replaces the renaming of
 [garbled classes](bug-stored-zip-run-is-not-resumable.md) after loading.
 

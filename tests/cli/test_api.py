@@ -73,6 +73,7 @@ def test_open_run_gives_time_series_that_agree_with_the_summary(tmp_path):
 def test_names_in_the_transfers_table_stay_text(tmp_path):
     rows = [("NA", "007", "null"), ("=1+1", "1e3", "None")]
     write_table(tmp_path / "transfers.csv", ("source", "target", "class_name"), rows)
+    (tmp_path / "summary.json").write_text("{}")  # A grid prunes only finished runs.
     transfers = orbital.RunResult(tmp_path, True, 1.0, {}).transfers
     assert list(transfers.itertuples(index=False, name=None)) == rows
 
