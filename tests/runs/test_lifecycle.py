@@ -195,6 +195,16 @@ def test_disk_fault_of_the_last_epoch_takes_effect_in_an_extension(tmp_path, has
     assert summary["missing_tile_counts"] == {"sat3": 100}
 
 
+@pytest.mark.parametrize("pattern", ["models", "tensors/*2-model-*"])
+def test_resume_restores_the_deleted_models_of_a_finished_run(runs, pattern):
+    directory = runs / "extended"
+    files = read_files(directory)
+    (path,) = directory.glob(pattern)
+    shutil.rmtree(path) if path.is_dir() else path.unlink()
+    run_command("resume", directory, exit_status=3)
+    assert read_files(directory) == files
+
+
 def test_repeated_extension_changes_nothing(runs):
     directory = runs / "extended"
     files = read_files(directory)

@@ -1,6 +1,7 @@
 """Writes the tables and models of a finished or stopped run."""
 
 import hashlib
+import os
 import shutil
 from pathlib import Path
 from typing import Any
@@ -83,10 +84,32 @@ def _link_model(job: Job, store: TensorStore, files: TensorFiles, path: Path) ->
             replacement = write_result(path)
     if source.exists():
         with replacement as temporary_path:
-            try:
-                temporary_path.hardlink_to(source)
-            except OSError:  # a file system without hard links
-                shutil.copyfile(source, temporary_path)
+            _link_file(source, temporary_path)
+
+
+def _link_file(source: Path, path: Path) -> None:
+    try:
+        path.hardlink_to(source)
+    except OSError:  # a file system without hard links
+        shutil.copyfile(source, path)
+
+
+def restore_deleted_models(directory: RunDirectory) -> None:
+    """In a finished run, restore each version that only one of models/ and tensors/ still has."""
+    if not (directory.commit_log.exists() and os.access(directory.root, os.W_OK)):
+        return
+    store = TensorStore(directory.tensors)
+    for record in LogReader(directory).read_records():
+        if isinstance(record, LoggedVersion) and record.is_in_results:
+            files, path = record.model.files, directory.get_model_path(record.model.version)
+            if files.inline_state is not None:
+                continue  # An earlier format has no file in tensors/.
+            if not (source := store.get_path(files.model)).exists():
+                _recover_model(store, files.model, path)
+            elif not path.exists() and store.read_file(files.model) is not None:
+                directory.models.mkdir(exist_ok=True)
+                with replace_file(path) as temporary_path:
+                    _link_file(source, temporary_path)
 
 
 def _complete_contacts(job: Job, directory: RunDirectory, summary: LogSummary) -> None:

@@ -14,6 +14,7 @@ from orbital_rebalancer.runs.log_guard import read_stored_payloads, verify_finis
 from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
+from orbital_rebalancer.runs.results import restore_deleted_models
 from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
 from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.runs.stored_readers import select_stored_readers
@@ -48,6 +49,8 @@ def resume_run(
         summary = read_json(directory.summary)
         if finish or not _has_remaining_work(directory, summary, scenario, values):
             verify_finished_run(directory, read_identity(directory).job_id)
+            if not summary.get("host_index"):
+                restore_deleted_models(directory)
             return summary
     scenario = apply_overrides(scenario, values)
     try:
