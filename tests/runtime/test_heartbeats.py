@@ -3,6 +3,8 @@ from unittest import mock
 import pytest
 
 from orbital_rebalancer.runtime import heartbeats
+from orbital_rebalancer.runtime.control import LAUNCHER_DECODER, Heartbeat
+from orbital_rebalancer.runtime.launcher import Launcher
 from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR, ProcessState
 
 TIMEOUT_S = 2**-10
@@ -25,6 +27,7 @@ def test_heartbeats_outlast_a_blocking_operation(monkeypatch, state, is_ticking,
     host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = ticks, TIMEOUT_S
 
     host.read_coordinators.return_value = {}
+    host.topology.get_satellites.return_value = range(1)
 
     def generate_intervals():
         for _ in range(INTERVAL_COUNT):
@@ -40,4 +43,30 @@ def test_heartbeats_outlast_a_blocking_operation(monkeypatch, state, is_ticking,
     monkeypatch.setattr(heartbeats, "read_process_state", lambda _: state)
     with pytest.raises(StopIteration):
         heartbeats.send_heartbeats_forever(host, 0)
-    assert connection.send_frame.call_count == expected_count
+    frames = [call.args[0] for call in connection.send_frame.call_args_list]
+    monitor = heartbeats.HeartbeatMonitor(2, 1, TIMEOUT_S)
+    heard_count = 0
+    for frame in frames:
+        monitor.advance_time(2 * TIMEOUT_S)
+        monitor.record_heartbeat(LAUNCHER_DECODER.decode(frame))
+        heard_count += not monitor.list_silent_hosts()
+    assert heard_count == expected_count
+
+
+@pytest.mark.parametrize("is_in_disk_wait", [True, False])
+def test_launcher_writes_to_its_disk_before_it_finds_a_peer_in_a_disk_wait_silent(
+    tmp_path, is_in_disk_wait
+):
+    """If both share a frozen disk, the write blocks the launcher, which then counts no time."""
+    monitor, path = heartbeats.HeartbeatMonitor(2, 0, 1.5), tmp_path / "run.lock"
+    launcher = mock.Mock(_heartbeats=monitor, _stalled_s=0.0, **{"_stop.done.return_value": False})
+    launcher._leader.cpu_wait_s, launcher._watchdog.is_busy = 0.0, True
+    launcher._host.counters.launcher_ticks, launcher._host.directory.lock = [0, 0], path
+    monitor.record_heartbeat(Heartbeat(1, 0, {}))
+    monitor.record_heartbeat(Heartbeat(1, 0, {}, is_in_disk_wait=is_in_disk_wait))
+    observations = []
+    for _ in range(2):
+        Launcher._run_tick(launcher, mock.Mock(measure_tick_s=lambda: 1.0))
+        observations.append((path.exists(), monitor.list_silent_hosts()))
+        path.unlink(missing_ok=True)
+    assert observations == [(is_in_disk_wait, []), (False, [1])]

@@ -34,6 +34,7 @@ def run_ticks(monkeypatch):
     launcher = mock.Mock(_host=host, _stalled_s=0.0, _log_failure=None)
     launcher._stop = mock.Mock(asyncio.Future, done=lambda: False)
     launcher._watchdog.is_busy = False
+    launcher._heartbeats.has_peer_in_disk_wait.return_value = False
     launcher._leader = leader_monitor.LeaderMonitor(host, mock.MagicMock())
     cpu_times_s = [0.0] * 4
     process = mock.Mock(cpu_times=lambda: cpu_times_s)

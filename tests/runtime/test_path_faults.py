@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -43,18 +44,26 @@ def test_probe_times_out_if_its_packets_are_dropped():
         probe.reset_connection()
 
 
-@pytest.mark.parametrize(("is_filtered", "expected"), [(False, [9000, 1448, 9000]), (True, [])])
-def test_heartbeats_fill_a_segment_and_need_the_satellite_ports(monkeypatch, is_filtered, expected):
+@pytest.mark.parametrize(
+    ("filtered_port", "expected"), [(None, [9000, 1448, 9000]), (3, []), (4, []), (5, [])]
+)
+def test_heartbeats_fill_a_segment_and_need_each_satellite_port(
+    monkeypatch, filtered_port, expected
+):
     host = mock.MagicMock(**{"topology.host_count": 2, "topology.host_index": 0})
     host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = [0, 0], 2**-10
     host.read_coordinators.return_value = {}
+    host.topology.get_satellites.return_value = range(3, 6)
+    host.topology.routes = [SimpleNamespace(address=port) for port in range(6)]
     clock = mock.Mock(measure_tick_s=iter([0.0] * 3).__next__)
     connection = mock.Mock(is_connecting=False, is_closed=False)
     connection.get_segment_bytes.side_effect = [0, 1448, 65483]  # handshake, Ethernet, loopback
     monkeypatch.setattr(heartbeats, "ObserverClock", lambda: clock)
     monkeypatch.setattr(heartbeats, "EpollPoller", mock.Mock)
     monkeypatch.setattr(heartbeats, "Connection", lambda *_: connection)
-    monkeypatch.setattr(heartbeats, "PortProbe", lambda *_: mock.Mock(is_filtered=is_filtered))
+    monkeypatch.setattr(
+        heartbeats, "PortProbe", lambda port, _: mock.Mock(is_filtered=port == filtered_port)
+    )
     monkeypatch.setattr(heartbeats, "read_process_state", lambda _: ProcessState.SLEEPING)
     with pytest.raises(StopIteration):
         heartbeats.send_heartbeats_forever(host, 0)

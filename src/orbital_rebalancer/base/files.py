@@ -55,6 +55,16 @@ def publish_file(path: Path, chunks: Iterable[bytes | memoryview]) -> None:
         os.fchmod(file.fileno(), 0o444)
 
 
+def probe_disk(path: Path) -> bool:
+    """Return whether a synced write to path succeeds. This blocks while the disk is frozen."""
+    try:
+        path.touch()
+        sync_path(path)
+    except OSError:
+        return False
+    return True
+
+
 def sync_path(path: Path) -> None:
     """Make a file's contents, or a directory's names, durable."""
     descriptor = os.open(path, os.O_RDONLY)

@@ -109,6 +109,8 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True):
     """The launcher's ticks. It has sent a HostStatus in each."""
     padding: bytes = b""
     """Fills a TCP segment, so that a path that drops large packets also drops heartbeats."""
+    is_in_disk_wait: bool = False
+    """If set, the heartbeat does not count: the launcher has waited too long for its disk."""
 
 
 class HostWarnings(msgspec.Struct, frozen=True, tag=True):

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from orbital_rebalancer.base.errors import InfeasibleError
-from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.files import probe_disk
 from orbital_rebalancer.records.log import Continuation, Finish, decode_log_record
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.host import Host
@@ -107,15 +107,6 @@ class Election:
         """Wait after a lost term, so that two coordinators cannot depose each other at once."""
         await asyncio.sleep(self._settings.failure_timeout_s)
 
-    def _test_disk(self) -> bool:
-        """Return whether a synced write succeeds. A slow disk delays the polls."""
-        try:
-            self._probe_path.touch()
-            sync_path(self._probe_path)
-        except OSError:
-            return False
-        return True
-
     async def acquire_term(self) -> int | None:
         """Stand by until this coordinator leads, and return its term. None if the job is over."""
         host_count, timeout_s = self._topology.host_count, self._settings.failure_timeout_s
@@ -134,7 +125,7 @@ class Election:
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
                         return term
                 is_impaired = rule.leader_state == LeaderState.IMPAIRED
-                if is_impaired and not await asyncio.to_thread(self._test_disk):
+                if is_impaired and not await asyncio.to_thread(probe_disk, self._probe_path):
                     rule.clear_suspicion()
             except LogUnwritableError:
                 raise

@@ -3,6 +3,7 @@
 A launcher blocks while it forks or waits for its disk, so a process that does neither sends them.
 """
 
+import resource
 import time
 
 from orbital_rebalancer.records.codec import encode
@@ -20,14 +21,33 @@ STOPPED_TIMEOUT_SHARE = 1 / 3
 """Of failure_timeout_s. A hung sender is replaced before the other hosts find this one silent."""
 DISK_WAIT_TIMEOUT_FACTOR = 2
 """Failure timeouts for which a launcher may wait for its disk in one tick, and still be heard."""
+PROBE_TIMEOUT_FACTOR = 3
+"""Failure timeouts for a probe's handshake, which must outlast a congested link's lost packets."""
+DESCRIPTOR_RESERVE = 16
+"""Per peer, the open files that its probes leave for other uses."""
 MAX_PADDING_BYTES = 9000
 """A jumbo frame. Only loopback has larger segments."""
+
+
+def _create_probes(host: Host, peers: set[int]) -> dict[int, list[PortProbe]]:
+    """Return per peer a probe of each satellite's port, as far as the open file limit allows."""
+    topology, timeout_s = host.topology, host.job.scenario.cluster.failure_timeout_s
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    max_count = max(hard_limit // len(peers) - DESCRIPTOR_RESERVE, 1)
+    return {
+        peer: [
+            PortProbe(topology.routes[satellite].address, PROBE_TIMEOUT_FACTOR * timeout_s)
+            for satellite in topology.get_satellites(peer)[-max_count:]
+        ]
+        for peer in peers
+    }
 
 
 def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
     """Send heartbeats unless the process launcher_id is stopped, or has been blocked for long.
 
-    A peer whose last satellite port is filtered gets none, so it reports that it is cut off.
+    A peer with a filtered satellite port gets none, so it reports that it is cut off.
     """
     topology, ticks = host.topology, host.counters.launcher_ticks
     timeout_s = host.job.scenario.cluster.failure_timeout_s
@@ -41,10 +61,7 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
 
     peers = set(range(topology.host_count)) - {topology.host_index}
     connections = {peer: connect_peer(peer) for peer in peers}
-    probes = {
-        peer: PortProbe(topology.routes[topology.get_satellites(peer)[-1]].address, timeout_s)
-        for peer in peers
-    }
+    probes = _create_probes(host, peers)
     while True:
         deadline_s = time.monotonic() + interval_s
         while (remaining_s := deadline_s - time.monotonic()) > 0:
@@ -54,12 +71,9 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
         elapsed_s, state = clock.measure_tick_s(), read_process_state(launcher_id)
         blocked_s += elapsed_s
         disk_wait_s = disk_wait_s + elapsed_s if state == ProcessState.IN_DISK_WAIT else 0.0
-        if (
-            state == ProcessState.STOPPED
-            or blocked_s > DISK_TIMEOUT_FACTOR * timeout_s
-            or disk_wait_s > DISK_WAIT_TIMEOUT_FACTOR * timeout_s
-        ):
+        if state == ProcessState.STOPPED or blocked_s > DISK_TIMEOUT_FACTOR * timeout_s:
             continue
+        is_in_disk_wait = disk_wait_s > DISK_WAIT_TIMEOUT_FACTOR * timeout_s
         fields = topology.host_index, ticks[1], host.read_coordinators(), tick_count
         for peer, (connection, opened_s) in connections.items():
             # TCP's retransmission back-off would delay a handshake long after a partition's end.
@@ -67,14 +81,16 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
             if connection.is_closed or is_overdue:
                 connection.abort()
                 connections[peer] = connect_peer(peer)
-            if connections[peer][0].is_connecting or connection.is_closed:
-                probes[peer].reset_connection()  # an absent host says nothing about its filter
-            else:
-                probes[peer].poll_connection(elapsed_s)
-            if not probes[peer].is_filtered:
+            for probe in probes[peer]:
+                if connections[peer][0].is_connecting or connection.is_closed:
+                    probe.reset_connection()  # an absent host says nothing about its filter
+                else:
+                    probe.poll_connection(elapsed_s)
+            if not any(probe.is_filtered for probe in probes[peer]):
                 segment_bytes = connection.get_segment_bytes() or MAX_PADDING_BYTES
                 padding = bytes(min(segment_bytes, MAX_PADDING_BYTES))
-                connections[peer][0].send_frame(encode(Heartbeat(*fields, padding)))
+                heartbeat = Heartbeat(*fields, padding, is_in_disk_wait)
+                connections[peer][0].send_frame(encode(heartbeat))
 
 
 class HeartbeatMonitor:
@@ -89,10 +105,15 @@ class HeartbeatMonitor:
         self._silences_s = dict.fromkeys(peers, float("inf"))
         self._work_counts = dict.fromkeys(peers, 0)
         self.tick_counts = dict.fromkeys(peers, 0)
+        self._peers_in_disk_wait: set[int] = set()
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> bool:
         """Return whether the sender's processes have worked since its previous heartbeat."""
         peer = heartbeat.host_index
+        if heartbeat.is_in_disk_wait:
+            self._peers_in_disk_wait.add(peer)
+            return False
+        self._peers_in_disk_wait.discard(peer)
         has_worked = heartbeat.work_count != self._work_counts[peer]
         self.has_peer_returned |= self._silences_s[peer] > self._timeout_s
         self._coordinators[peer] = heartbeat.coordinators
@@ -104,6 +125,10 @@ class HeartbeatMonitor:
         """Add elapsed_s, in which the launcher ran, to each host's silence."""
         for peer in self._silences_s:
             self._silences_s[peer] += elapsed_s
+
+    def has_peer_in_disk_wait(self) -> bool:
+        """Return whether a host that waits for its disk is about to count as silent."""
+        return any(self._silences_s[peer] <= self._timeout_s for peer in self._peers_in_disk_wait)
 
     def get_coordinators(self) -> dict[str, bool]:
         """Return Heartbeat.coordinators of all hosts that are not silent."""

@@ -11,7 +11,7 @@ from functools import partial
 
 import msgspec
 
-from orbital_rebalancer.base.files import sync_path
+from orbital_rebalancer.base.files import probe_disk, sync_path
 from orbital_rebalancer.protocol.messages import Tick, Timeout
 from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.codec import encode
@@ -282,6 +282,9 @@ class Launcher:
         self._stalled_s = 0.0 if has_worked else self._stalled_s + elapsed_s - cpu_wait_s
         if reason := self._leader.find_stall_reason(self._stalled_s, self._log_failure):
             self._request_stop(StopRun("stalled", reason))
+        if self._heartbeats.has_peer_in_disk_wait():
+            # If the hosts share the frozen disk, this launcher blocks too, and counts no silence.
+            probe_disk(self._host.directory.lock)
         self._loop.call_later(TICK_S, self._run_tick, clock)
 
     def _report_progress(self) -> None:
