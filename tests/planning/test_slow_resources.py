@@ -17,6 +17,7 @@ from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.planning.scheduling.links import get_links, search_arrivals
 from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
+from orbital_rebalancer.planning.snapshots import advance_snapshot
 
 AUTO = {"training.min_participation": "auto", "training.algorithm": "shampoo"}
 
@@ -128,3 +129,17 @@ def test_transfer_waits_for_a_late_contact_if_no_newer_plan_can_arrive():
     scenario, world = build_table_world(2, contacts, overrides)
     [schedule], _ = run_epochs(scenario, world, 1000 * np.eye(2, dtype=int), 1)
     assert schedule.plan_age_s >= 600
+
+
+def test_leader_trains_alone_if_the_search_has_decided_so_on_a_slow_mesh():
+    contacts = connect_station(12) + connect_pairs(list(combinations(range(12), 2)), rate_bps=3e7)
+    overrides = AUTO | {"training.aggregator": "orbit", "training.tiles_per_s": 500}
+    scenario, world = build_table_world(12, contacts, overrides | {"energy.initial_wh": 120})
+    planner = build_planner(scenario, world, np.full((12, 2), 5000))
+    snapshot = planner.build_initial_snapshot()
+    snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    snapshot.levels_wh[snapshot.leader] = (
+        60  # too little for STANDBY_ROUND_COUNT rounds as a standby
+    )
+    assert planner.restore_state(snapshot).decision.action.is_direct
+    assert planner.schedule_epoch(snapshot).training["satellite"].tolist() == [snapshot.leader]

@@ -365,7 +365,10 @@ class Planner:
         end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
         demand = option.demand._replace(is_overdue=is_overdue, end_s=end_s)
         # Further trainers only shorten the job, but the search has fitted its own to the budget.
-        is_limited = bool(training.energy_budget_wh) and training.min_participation == "auto"
+        # Under a lease, a direct budget would let them spend the relay reserve of a slow mesh.
+        budget = self._get_round_budget(state)
+        is_limited = training.energy_budget_wh or (action.is_in_orbit and budget is not self.budget)
+        is_limited = is_limited and training.min_participation == "auto"
         directness = (True, False) if action.is_direct and is_limited else (False,)
         for is_direct, share in product(directness, sorted({action.trainer_share, 1.0})):
             held_counts = (
@@ -381,7 +384,7 @@ class Planner:
                 replace(self.scenario, training=training),
                 self.world,
                 bind_held_counts(option.predictor, distinct_counts, state.overrun),
-                self._get_round_budget(state),
+                budget,
                 replace(snapshot, held_counts=held_counts),
                 demand._replace(is_direct=is_direct),
                 round_s if training.min_participation == "auto" else state.round_s,

@@ -135,7 +135,9 @@ def draft_round(
     if snapshot.leader is not None:
         step_s = compute_step_duration(scenario, cost)
         demand = demand._replace(ground_s=step_s)
-        snapshot, standbys = reserve_roles(scenario, world, budget, snapshot, cost, previous_s)
+        snapshot, standbys = reserve_roles(
+            scenario, world, budget, snapshot, cost, previous_s, demand.is_direct
+        )
     waits_s = _list_waits(training, world, snapshot, previous_s)
     best, best_time_s, best_share = None, math.inf, 0.0
     is_auto = training.min_participation == "auto"

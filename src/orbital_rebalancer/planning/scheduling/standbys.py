@@ -54,6 +54,7 @@ def reserve_roles(
     snapshot: PlannerInput,
     cost: RoundCost,
     round_s: float,
+    is_direct: bool = False,
 ) -> tuple[PlannerInput, tuple[int, ...]]:
     """Return snapshot without the energy and the trainers that leading takes, and the standbys."""
     leader, deadline_s = snapshot.leader, snapshot.time_s + round_s
@@ -61,7 +62,7 @@ def reserve_roles(
     can_afford = spare_wh >= STANDBY_ROUND_COUNT * compute_role_energy(
         scenario, world, budget, cost
     )
-    standbys = choose_standbys(world, snapshot, deadline_s, can_afford)
+    standbys = () if is_direct else choose_standbys(world, snapshot, deadline_s, can_afford)
     levels_wh = snapshot.levels_wh - np.minimum(PARCEL_HOP_COUNT * budget.leaf_wh, MAX_PARCEL_WH)
     step_s, held_counts = compute_step_duration(scenario, cost), snapshot.held_counts.copy()
     levels_wh[leader] -= step_s * world.energy.compute_w[leader] / HOUR_S
