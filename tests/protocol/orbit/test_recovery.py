@@ -15,6 +15,7 @@ from orbit_support import (
     list_version_times_s,
     run_job,
     wrap_function,
+    write_contacts,
 )
 
 from orbital_rebalancer.execution.fault_schedule import FaultSchedule
@@ -98,6 +99,23 @@ def test_mailbox_that_lacks_a_debited_hop_restarts_its_parcels(job):
     state = build_decoder(RoleState).decode(parts["role"])
     state.mailbox.outbox = [parcel for parcel in state.mailbox.outbox if not parcel.is_urgent]
     assert store.save_parts(parts | {"role": encode(state)})
+    cluster.restart_job()
+    run_until(cluster)
+    assert "link-overlap" not in get_violation_codes(cluster)
+
+
+def test_old_disk_during_a_failover_does_not_reuse_the_interval_of_an_uplink(tmp_path):
+    job = build_mesh_job(tmp_path, **write_contacts(tmp_path, ["gs0,sat2,0,9000,1e7"]))
+    cluster = build_cluster(job, planner=ScriptedPlanner(job.planner, successors={3: 4}))
+    run_until(cluster, lambda: has_sent_parcel(cluster, "Heartbeat"))
+    old_files = cluster.disks[0].copy_files()
+
+    def has_uplinked_model():
+        parcels = (event for event in cluster.events if isinstance(event, ParcelSent))
+        return any(parcel.kind == "Grant" and parcel.tensor_byte_count for parcel in parcels)
+
+    run_until(cluster, has_uplinked_model)
+    cluster.disks[0].replace_files(old_files)
     cluster.restart_job()
     run_until(cluster)
     assert "link-overlap" not in get_violation_codes(cluster)

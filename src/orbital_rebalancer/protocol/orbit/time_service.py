@@ -322,7 +322,8 @@ class TimeService:
             is_delivered = is_complete and target not in state.down_satellites
             link = hop.source, hop.target, hop.segments
             call = calls.Transmit(parcel.key, *link, is_complete, is_delivered)
-            if node == self._ground and self._failures.keys() - state.down_satellites:
+            has_unknown_status = self._failures.keys() - state.down_satellites
+            if node == self._ground and (has_unknown_status or not parcel.is_urgent):
                 yield from self._persist_clock()
             status = yield from self._call_node(node, call)
             self._journal.occupancy.add_transmission(parcel.route[0], hop.segments)
@@ -355,6 +356,7 @@ class TimeService:
 
         The ground's Transmit writes no durable state. A later term that can poll a satellite of
         _failures could otherwise run earlier events, and reuse the transmission's link interval.
+        So could one that finds an old disk, if an urgent parcel can interrupt this one.
         """
         if self._journal.time_s < self._time_s:
             delivery = Delivery(previous_hash=self._log.head_hash, time_s=self._time_s)
