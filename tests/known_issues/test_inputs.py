@@ -1,26 +1,12 @@
 """Open bugs in reading images, tables and scenario keys."""
 
 import numpy as np
-import rasterio
 import tifffile
 from known_issues.support import capture_error, mark_known_issue
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.scenario.loader import load_scenario
-
-NUMBERS = np.random.default_rng(0).integers(200, 3000, (32, 32, 1), np.uint16)
-
-
-def write_raster(path, pixels, driver="GTiff", edit_raster=lambda raster: None, **options):
-    height, width, count = pixels.shape
-    transform = rasterio.Affine(10, 0, 5e5, 0, -10, 4e6)
-    with rasterio.open(
-        path, "w", driver, width, height, count, None, transform, pixels.dtype, **options
-    ) as raster:
-        raster.write(np.moveaxis(pixels, 2, 0))
-        edit_raster(raster)
-    return path
 
 
 @mark_known_issue("only integer and floating-point images are compared with each other")

@@ -50,3 +50,14 @@ def test_memory_estimate_omits_the_tensors_that_ordered_training_frees(monkeypat
     assert estimates.estimate_memory_bytes(inputs, workload) >> 40 == inputs.world.satellite_count
     monkeypatch.setattr("orbital_rebalancer.runtime.host.MAX_UNTRIMMED_BYTES", 0)
     assert estimates.estimate_memory_bytes(inputs, workload, host_count=3) >> 40 == 6
+
+
+def test_estimates_count_the_states_of_a_leading_satellite_and_its_standbys(monkeypatch):
+    monkeypatch.setattr(estimates, "_count_state_bytes", lambda *_: 2**40)
+    workload = estimates.Workload(1, 0, ("shampoo",))
+    ground, auto = (
+        load_inputs(load_scenario(None, {"training.aggregator": name}))
+        for name in ("ground", "auto")
+    )
+    for estimate_bytes in (estimates.estimate_memory_bytes, estimates.estimate_disk_bytes):
+        assert estimate_bytes(auto, workload) - estimate_bytes(ground, workload) >= 2 * 2**40

@@ -47,6 +47,15 @@ def test_new_classes_may_raise_the_loss():
     assert run_rounds(losses, np.repeat(cohorts, 6, axis=0))[1] == []
 
 
+@pytest.mark.parametrize(
+    ("losses", "recoveries"),
+    [([0.5] + [60] * 25, [21]), ([0.5] + [0.7] * 25, [21]), ([0.7] * 60, [])],
+)
+def test_divergence_is_detected_while_every_round_has_new_classes(losses, recoveries):
+    cohorts = [np.roll([50, 50, 0, 0, 0, 0, 0, 0, 0, 0], 2 * index) for index in range(60)]
+    assert run_rounds(losses, cohorts)[1] == recoveries
+
+
 def test_slow_start_and_noisy_small_rounds_are_no_divergence():
     assert run_rounds(np.linspace(2.31, 2.29, 300))[1] == []
     losses = np.random.default_rng(0).exponential(1.2, 3000)

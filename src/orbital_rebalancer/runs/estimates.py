@@ -12,6 +12,7 @@ import psutil
 from orbital_rebalancer.base.errors import DivergenceError
 from orbital_rebalancer.base.parallel import call_in_worker
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.planning.scheduling.standbys import STANDBY_COUNT
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.runs.forecasts import load_forecast
 from orbital_rebalancer.runs.inputs import Inputs
@@ -34,6 +35,8 @@ MAX_BUFFERED_TENSOR_COUNT = 150
 """Broadcasts and updates that a host holds at once if its satellites train in order."""
 SERVER_BYTES_PER_PARAMETER = 40
 SERVER_STATE_COPY_COUNT = 3
+REPLICA_STATE_COPY_COUNT = 5
+"""On a leading satellite or a standby, which also transfers its state and never trims its heap."""
 TRIAL_SAMPLE_COUNT = 64
 
 BASE_DISK_BYTES = 10 * 2**20
@@ -102,12 +105,13 @@ def estimate_disk_bytes(inputs: Inputs, workload: Workload) -> int:
     model_byte_count = 4 * inputs.trainer.parameter_count
     round_byte_count = inputs.world.satellite_count * RECORD_BYTES_PER_SATELLITE_ROUND
     recipes = _list_used_recipes(inputs, workload)
+    state_count = STORED_STATE_COUNT + max(_count_replicas(inputs) - 1, 0)  # parcels to standbys
     byte_count = (
         BASE_DISK_BYTES
         + int(inputs.label_counts.sum()) * record_byte_count
         + workload.moved_tile_count * (record_byte_count + RECORD_BYTES_PER_MOVED_TILE)
         + (workload.round_count + 2) * (model_byte_count + round_byte_count)
-        + STORED_STATE_COUNT * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
+        + state_count * max(_count_state_bytes(inputs, recipe) for recipe in recipes)
     )
     return math.ceil(DISK_MARGIN * byte_count)
 
@@ -129,8 +133,10 @@ def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe, host_count: in
     satellite_count, parameter_count = inputs.world.satellite_count, inputs.trainer.parameter_count
     shared_bytes = BASE_MEMORY_BYTES + 2 * inputs.dataset.training_images.nbytes
     shared_bytes += TORCH_LIBRARY_BYTES * (not isinstance(inputs.trainer.model, Network))
-    shared_bytes += SERVER_BYTES_PER_PARAMETER * parameter_count
-    shared_bytes += SERVER_STATE_COPY_COUNT * _count_state_bytes(inputs, recipe)
+    replica_count = _count_replicas(inputs)
+    shared_bytes += (1 + replica_count) * SERVER_BYTES_PER_PARAMETER * parameter_count
+    state_count = SERVER_STATE_COPY_COUNT + replica_count * REPLICA_STATE_COPY_COUNT
+    shared_bytes += state_count * _count_state_bytes(inputs, recipe)
     tensor_bytes = _count_tensor_bytes(inputs, recipe)
     if worker_count := count_model_workers(inputs.trainer.model):
         shared_bytes += worker_count * call_in_worker(partial(_measure_worker, inputs, recipe))
@@ -143,6 +149,13 @@ def _estimate_recipe_memory_bytes(inputs: Inputs, recipe: Recipe, host_count: in
             TENSOR_COPY_COUNT * tensor_bytes + NETWORK_BYTES_PER_PARAMETER * parameter_count
         )
     return shared_bytes + satellite_count * (SATELLITE_MEMORY_BYTES + training_bytes)
+
+
+def _count_replicas(inputs: Inputs) -> int:
+    """Return how many satellites may hold the server's state at once."""
+    if inputs.scenario.training.aggregator == "ground":
+        return 0
+    return min(1 + STANDBY_COUNT, inputs.world.satellite_count)
 
 
 def _count_state_bytes(inputs: Inputs, recipe: Recipe) -> int:

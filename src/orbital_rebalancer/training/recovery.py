@@ -37,6 +37,8 @@ MIX_DECAY = 0.8
 MAX_SHARE_RATIO = 2.0
 MAX_NOVEL_SHARE = 0.02
 """A block is novel if more of it exceeds MAX_SHARE_RATIO times each class's recent share."""
+NOVEL_TIMEOUT_BLOCK_COUNT = 20
+"""So many novel blocks without a healthy one are divergence. Healthy trials had at most 12."""
 MIN_PRIOR_LOSS = 0.1
 """Below it a block has about one class, and its loss says nothing about the model."""
 
@@ -61,6 +63,8 @@ class _Monitor:
     min_loss: float = 0.0
     stalled_block_count: float = 0
     """Unhealthy blocks since min_loss, which is 0 unless the last block was unhealthy."""
+    novel_block_count: float = 0
+    """Novel blocks since the last healthy one, without those of a slow start or of one class."""
 
     def detect_divergence(
         self, loss: float, prior_loss: float, is_novel: bool, class_count: int
@@ -72,7 +76,12 @@ class _Monitor:
         if is_novel:  # A model is confidently wrong about classes that it has not seen lately.
             self.baseline_loss = max(self.baseline_loss, loss)
             self.min_loss = self.stalled_block_count = 0
-            return False
+            is_unstable = loss > UNSTABLE_LOSS_RATIO * math.log(class_count)
+            self.novel_block_count += prior_loss > MIN_PRIOR_LOSS and (
+                self.has_moved or is_unstable
+            )
+            has_timed_out = self.novel_block_count >= NOVEL_TIMEOUT_BLOCK_COUNT
+            return has_timed_out and self.backoff > MIN_FINITE_BACKOFF
         ratio = loss / max(self.baseline_loss, math.log(class_count))
         self.has_moved = self.has_moved or ratio > UNSTABLE_LOSS_RATIO
         if loss < (1 - MIN_LOSS_DECREASE) * self.min_loss:
@@ -87,10 +96,11 @@ class _Monitor:
         self.backoff = max(self.backoff * BACKOFF_FACTOR, MIN_BACKOFF)
         self.regrowth_block_count *= 2 if self.has_regrown else 1
         self.has_regrown = self.has_moved = False
+        self.novel_block_count = 0
         self.healthy_block_count = self.min_loss = self.stalled_block_count = 0
 
     def _add_healthy_block(self) -> None:
-        self.baseline_loss = self.min_loss = self.stalled_block_count = 0
+        self.baseline_loss = self.min_loss = self.stalled_block_count = self.novel_block_count = 0
         self.has_moved = True
         self.healthy_block_count += 1
         if self.backoff < 1 and self.healthy_block_count >= self.regrowth_block_count:
@@ -126,7 +136,10 @@ def supervise_round(
         monitor.reduce_steps()
         tensors.pop("block", None)
         state = {"parameters": tensors["best_parameters"], "round_count": state["round_count"]}
-    return state | add_prefix(tensors | build_scalars(**asdict(monitor)), "recovery"), has_diverged
+    tensors |= build_scalars(**asdict(monitor))
+    if not monitor.novel_block_count:  # A lost state of format version 3 is recomputed bit for bit.
+        del tensors["novel_block_count"]
+    return state | add_prefix(tensors, "recovery"), has_diverged
 
 
 def _update_recent_mix(tensors: ServerState, mix: FloatArray) -> bool:
