@@ -27,11 +27,11 @@ SETTINGS = {
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 
 
-def find_pending_release(epochs):
+def find_pending_release(epochs, first_owner=0):
     """Return the first commit with a release, an owner, and its tiles with no other copy."""
     for epoch in epochs:
         ownership, retained = epoch.committed.ownership, epoch.committed.retained
-        for owner in range(ownership.satellite_count):
+        for owner in range(first_owner, ownership.satellite_count):
             owned = list_intervals(ownership, ownership.owners == owner)
             # Of 9 satellites on 3 hosts, these holders are not on the owner's host.
             is_selected = (retained[:, 3] == RELEASED_EPOCH) & (retained[:, 2] // 3 != owner // 3)
@@ -97,22 +97,29 @@ def test_killed_job_changes_only_if_it_is_damaged(
         assert list_results(read_epochs(directory)) == list_results(uninterrupted)
 
 
-def test_loss_on_another_host_revokes_the_release(start_host, start_launcher, uninterrupted):
-    commit, owner, tiles = find_pending_release(uninterrupted)
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_loss_on_another_host_revokes_the_release(
+    start_host, start_launcher, uninterrupted, is_replaced
+):
+    commit, owner, tiles = find_pending_release(uninterrupted, first_owner=3)  # not on host 0
     settings = SETTINGS | {"training.horizon_s": commit.time_s + 1}
     launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
     directories = [launcher.directory for launcher in launchers]
     for index, launcher in enumerate(launchers):
         launcher.wait(exit_status=0 if index else 3)
     shutil.rmtree(directories[owner // 3] / f"satellites/{owner}")
+    if is_replaced:
+        shutil.rmtree(directories[owner // 3])
 
     def resume_host(directory):
+        if not directory.exists():
+            return start_host(owner // 3, SETTINGS)
         arguments = "resume", directory, "--set", "training.horizon_s=400"
         return start_launcher(directory, *arguments, environment=ENVIRONMENT)
 
     leader = resume_host(directories[0])
     wait_until(lambda: "Waiting for 3 hosts" in leader.read_stderr() or leader.process.poll())
-    for directory in directories[1:]:
-        resume_host(directory)
+    others = list(map(resume_host, directories[1:]))
     leader.wait(exit_status=3)
+    assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
     assert_tiles_have_returned(directories[0], tiles)

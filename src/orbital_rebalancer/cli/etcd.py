@@ -92,7 +92,7 @@ def free_etcd_space(
                 )
             for run_name in list(entry_counts):
                 # The files that a job leaves for an absent host 0 are of no use without its log.
-                owner = re.sub(r"/(tensors|history-\d+)$", "", run_name)
+                owner = re.sub(r"/(tensors(-\d+)?|history-\d+)$", "", run_name)
                 if {run_name, owner}.isdisjoint(delete or ()):
                     continue
                 with closing(EtcdLog(urls, run_name, credentials)) as log:

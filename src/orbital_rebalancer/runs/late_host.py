@@ -6,13 +6,13 @@ from collections.abc import Callable
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.runs.log_guard import build_violation
-from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.stopped_log import (
+    POLL_INTERVAL_S,
+    REOPENING_TIMEOUT_FACTOR,
+    StoppedLog,
+)
 from orbital_rebalancer.runtime.cluster import has_executed_plans, mark_provisioned
 from orbital_rebalancer.runtime.log_state import LogState
-
-POLL_INTERVAL_S = 0.25
-REOPENING_TIMEOUT_FACTOR = 20
-"""Failure timeouts for which `resume` waits for host 0, if nothing suggests remaining work."""
 
 
 def wait_for_open_job(

@@ -1,16 +1,18 @@
 """Decides whether a start reopens a finished job, and validates its new stopping limits."""
 
+import time
 from functools import partial
 from typing import Any
 
 import msgspec
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.log import StoppingLimits, get_stopping_limits
 from orbital_rebalancer.runs.fingerprint import describe_settings
 from orbital_rebalancer.runs.identity import STOPPING_KEYS
-from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.stopped_log import POLL_INTERVAL_S, StoppedLog
 from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 
@@ -26,6 +28,31 @@ def validate_limits(job: Job, log: StoppedLog, previous: dict[str, Any]) -> None
     """Raise InputError if the limits of job, in place of those in previous, would break P4."""
     host_index = log.deployment.host_index
     log.inspect_payloads(partial(require_feasible_limits, job, log.directory, host_index, previous))
+
+
+def wait_for_approval(job: Job, log: StoppedLog, previous: dict[str, Any]) -> None:
+    """On a host other than 0, wait until host 0 has validated the limits that only it can.
+
+    It alone has every host's debits. Without the wait, a majority would apply what it refuses.
+    """
+    training, previous_wh = job.scenario.training, previous["training.energy_budget_wh"]
+    has_lower_budget = training.energy_budget_wh is not None and (
+        previous_wh is None or training.energy_budget_wh < previous_wh
+    )
+    # Under a leader on the ground, the log has every debit, so all hosts decide alike.
+    needs_history = training.aggregator != "ground"
+    needs_history &= training.horizon_s > previous["training.horizon_s"]
+    if log.deployment.host_index == 0 or not (has_lower_budget or needs_history) or log.is_empty():
+        return
+    deadline_s = time.monotonic() + job.scenario.cluster.stall_timeout_s
+    with enter_stage("Waiting for host 0 to accept the new limits"):
+        while not log.has_approved_limits(get_stopping_limits(training)):
+            if time.monotonic() > deadline_s:
+                raise InfeasibleError(
+                    "host 0 did not accept the same training.horizon_s and "
+                    "training.energy_budget_wh within cluster.stall_timeout_s. Nothing was changed."
+                )
+            time.sleep(POLL_INTERVAL_S)
 
 
 def prepare_replacement(job: Job, log: StoppedLog) -> bool:

@@ -23,6 +23,7 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
+from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
 from orbital_rebalancer.runs.fingerprint import (
@@ -54,6 +55,7 @@ from orbital_rebalancer.runs.reopening import (
     has_changed_limits,
     prepare_replacement,
     validate_limits,
+    wait_for_approval,
 )
 from orbital_rebalancer.runs.results import write_results
 from orbital_rebalancer.runs.stale_releases import find_stale_releases
@@ -178,6 +180,8 @@ def launch_host(
                 _hand_over_after_restart(job, log)
                 return _publish_host_summary(directory, options.host_index)
         summary = read_json(directory.summary) if directory.summary.exists() else None
+        if options.host_index > 0 and mode == "finish":
+            log.require_entries()
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         provisioning_wall_s = 0.0
         identity = msgspec.structs.replace(
@@ -185,18 +189,25 @@ def launch_host(
         )
         with store_settings(log, identity) as (on_accept, on_refusal):
             # After a stop, the difference from run.json makes `resume` repeat the reopening.
-            if (mode != "finish" and prepare_replacement(job, log)) or must_reopen:
+            must_reopen |= mode != "finish" and prepare_replacement(job, log)
+            if mode != "finish" and options.host_index == 0 and len(options.hosts) > 1:
+                log.write_approved_limits(get_stopping_limits(job.scenario.training))
+                on_refusal.append(partial(_revoke_approval, log))
+            if must_reopen:
                 on_refusal.append(partial(_restore_finish, job, log, log.reopen_job(), summary))
             if len(options.hosts) <= 1:
                 on_accept()
             if mode != "finish":
-                if has_started and (stale_releases := find_stale_releases(job, log)):
+                if stale_releases := find_stale_releases(job, log):
                     job = dataclasses.replace(job, stale_releases=stale_releases)
                 provisioning_wall_s = _run_cluster(
                     inputs, job, log, topology, on_accept, on_progress
                 )
             elif options.host_index == 0:
                 log.finish_job("stopped", "finished early on request")
+            else:  # Host 0 may have missed the last versions, and runs no launcher to fetch them.
+                log.hand_over_tensors()
+                _hand_over_after_restart(job, log)
         if options.host_index > 0:
             return _publish_host_summary(directory, options.host_index)
         return _write_summary(job, log, provisioning_wall_s)
@@ -213,6 +224,11 @@ def _has_been_reopened(
         state = query_log_state(job.scenario, deployment, path, SNAPSHOT_TIMEOUT_S)
         return state.is_open or state.restored_entry_count > 0
     return False  # etcd may have been stopped after the job
+
+
+def _revoke_approval(log: StoppedLog) -> None:
+    with contextlib.suppress(InfeasibleError):  # The caller reports the refusal.
+        log.write_approved_limits(None)
 
 
 def _restore_finish(
@@ -242,7 +258,9 @@ def _prepare_continuation(
     """Validate new stopping settings, and return whether the log must be reopened."""
     directory, has_new_limits = log.directory, has_changed_limits(job, log)
     if has_new_limits:
-        validate_limits(job, log, read_accepted_settings(directory))
+        validate_limits(job, log, accepted := read_accepted_settings(directory))
+        if mode != "finish":
+            wait_for_approval(job, log, accepted)
     log.restore_snapshot()
     log.write_job_alias(computed_job_id, job.job_id)
     migrate_run(directory)
@@ -337,6 +355,7 @@ def _write_summary(
     if log.deployment.hosts:  # another job may have taken the log's name meanwhile
         log.verify_log(job.job_id)
     log.copy_from_etcd()
+    log.delete_handovers()
     _write_host_inventory(job, log)
     summary = write_results(job, directory)
     # summary.json marks the run as finished, so everything else must be durable before it.

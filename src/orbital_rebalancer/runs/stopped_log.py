@@ -3,6 +3,8 @@
 import contextlib
 import dataclasses
 import secrets
+import sys
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -10,7 +12,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.energy import sum_energy_wh
@@ -41,7 +43,7 @@ from orbital_rebalancer.runs.log_guard import (
     verify_log,
 )
 from orbital_rebalancer.runs.log_reader import LogReader
-from orbital_rebalancer.runs.log_summary import summarize_log
+from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
 from orbital_rebalancer.runtime.election import has_job_finished
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
@@ -52,7 +54,7 @@ from orbital_rebalancer.runtime.history_writer import (
     get_start_id,
 )
 from orbital_rebalancer.runtime.log_state import LogState
-from orbital_rebalancer.runtime.tensor_replication import collect_handover
+from orbital_rebalancer.runtime.tensor_replication import collect_handover, write_host_handover
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog, LogCorruptError
@@ -61,6 +63,9 @@ from orbital_rebalancer.storage.tensor_store import TensorStore
 
 SNAPSHOT_TIMEOUT_S = 3.0
 """A run may have stopped because etcd is unreachable, so its snapshot does not wait long."""
+POLL_INTERVAL_S = 0.25
+REOPENING_TIMEOUT_FACTOR = 20
+"""Failure timeouts for which `resume` waits for another host that may have nothing to do."""
 
 
 def _read_last_records(log: CommitLog, record_count: int) -> list[LogRecord]:
@@ -129,6 +134,13 @@ class StoppedLog:
         limits: StoppingLimits | None = msgspec.msgpack.decode(reply, type=StoppingLimits | None)
         return limits
 
+    def write_approved_limits(self, limits: StoppingLimits | None) -> None:
+        """Tell the other hosts which limits host 0 has validated, if the job has begun."""
+        self._use_log(lambda log: log.get_length() and log.write_approval(encode(limits)))
+
+    def has_approved_limits(self, limits: StoppingLimits) -> bool:
+        return self._use_log(lambda log: log.read_approval() == encode(limits))
+
     def fork_log(self, run_name: str) -> "StoppedLog":
         """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""
         if next(read_stored_payloads(self.directory), None) is None:
@@ -180,11 +192,24 @@ class StoppedLog:
             self._update_copy(log)
             collect_handover(self.deployment, self.scenario, TensorStore(self.directory.tensors))
             self._collect_histories(log)
-            if not self.is_shared:
-                delete_handovers(self.deployment, self.scenario)
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_run)
+
+    def delete_handovers(self) -> None:
+        if len(self.deployment.hosts) > 1 and not self.is_shared:
+            self._use_log(lambda _: delete_handovers(self.deployment, self.scenario))
+
+    @enter_stage("Leaving the models in etcd for host 0")
+    def hand_over_tensors(self) -> None:
+        """Leave this host's newest tensor files in etcd, or print how to copy them."""
+        store = TensorStore(self.directory.tensors)
+        try:
+            self._use_log(
+                lambda log: write_host_handover(self.deployment, self.scenario, log, store)
+            )
+        except InfeasibleError as error:
+            print(f"Copy the files in {store.directory} to host 0: {error}", file=sys.stderr)
 
     def copy_histories(self) -> None:
         """Copy the histories that the other hosts have left in etcd."""
@@ -218,17 +243,47 @@ class StoppedLog:
     def delete_from_etcd(self) -> None:
         if self.scenario.cluster.etcd_endpoints and not self.is_shared:
             self._use_log(lambda log: log.archive_log())
+            self.delete_handovers()  # of hosts that were slower than the results
 
-    def finish_job(self, status: FinishStatus, reason: str) -> None:
-        """End the job at its last commit."""
-        if not self.read_state().has_entries:
+    def require_entries(self) -> None:
+        """Raise InputError if the job has not begun. Another host may find it archived instead."""
+        state = self.read_state()
+        if not (state.has_entries or (state.has_finished and self.deployment.host_index > 0)):
             raise InputError(
                 f"{self.directory.root} cannot be finished, because its commit log is empty. "
                 "`resume` without --finish starts the job."
             )
+
+    @enter_stage("Waiting for the resulting model from another host")
+    def _wait_for_model(self, summary: LogSummary) -> None:
+        """Raise InputError unless this host has the model of summary, or a handover brings it."""
+        state, store = summary.select_model_state(), TensorStore(self.directory.tensors)
+        files, settings = state.files, self.scenario.cluster
+        if (
+            files.inline_state is not None
+            or self.directory.get_model_path(state.model_version).exists()
+        ):
+            return
+        timeout_s = REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s
+        deadline_s = time.monotonic() + min(timeout_s, settings.stall_timeout_s)
+        while not (store.read_file(files.model) or store.read_file(files.state)):
+            if time.monotonic() > deadline_s:
+                raise InputError(
+                    f"{store.get_path(files.model)}, the resulting model, is missing or damaged. "
+                    "Run `resume --finish` on the other hosts, and then repeat this command."
+                )
+            time.sleep(POLL_INTERVAL_S)
+            self._use_log(lambda _: collect_handover(self.deployment, self.scenario, store))
+
+    def finish_job(self, status: FinishStatus, reason: str) -> None:
+        """End the job at its last commit."""
+        self.require_entries()
         self.copy_from_etcd()
+        summary = summarize_log(LogReader(self.directory))
+        if len(self.deployment.hosts) > 1 and status == "stopped":
+            self._wait_for_model(summary)
         finish = Finish(previous_hash=b"", status=status, reason=reason)
-        if summarize_log(LogReader(self.directory)).build_summary()["reached_target"]:
+        if summary.build_summary()["reached_target"]:
             finish = Finish(previous_hash=b"", status="reached", reason="target reached")
         self._use_log(lambda log: self._append_entry(log, finish))
 

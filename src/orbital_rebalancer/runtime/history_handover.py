@@ -8,7 +8,11 @@ import msgspec
 from orbital_rebalancer.base.files import replace_file, sync_path
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runtime.history_sync import MAX_CHUNK_BYTES, get_file_sizes, is_host_file
-from orbital_rebalancer.runtime.tensor_replication import MAX_HANDOVER_BYTES, open_handover_log
+from orbital_rebalancer.runtime.tensor_replication import (
+    MAX_HANDOVER_BYTES,
+    list_tensor_handovers,
+    open_handover_log,
+)
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import (
@@ -28,7 +32,8 @@ class _HistoryChunk(msgspec.Struct, array_like=True):
 
 def delete_handovers(deployment: Deployment, scenario: Scenario) -> None:
     """Delete the tensor files and histories that a job has left in etcd for host 0."""
-    for name in ("tensors", *(f"history-{index}" for index in range(1, len(deployment.hosts)))):
+    history_names = (f"history-{index}" for index in range(1, len(deployment.hosts)))
+    for name in (*list_tensor_handovers(deployment), *history_names):
         with contextlib.closing(open_handover_log(deployment, scenario, name)) as log:
             if log.get_length():
                 log.delete_log()

@@ -21,7 +21,12 @@ from orbital_rebalancer.runtime.tensor_transfer import CONFIRMATION, LauncherCli
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.runtime.waits import Deadline, Wait, WaitTracker
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import MAX_PAYLOAD_BYTES
+from orbital_rebalancer.storage.commit_log import (
+    MAX_PAYLOAD_BYTES,
+    CommitLog,
+    FencedError,
+    LogUnwritableError,
+)
 from orbital_rebalancer.storage.tensor_store import TensorStore
 
 if TYPE_CHECKING:
@@ -122,18 +127,52 @@ class TensorReplicator:
 
     def _write_handover(self, names: list[str]) -> None:
         """The other hosts exit with the job, so host 0 finds the newest files in etcd."""
-        host, byte_count = self._host, 0
+        host = self._host
         with contextlib.closing(open_handover_log(host.deployment, host.job.scenario)) as log:
-            term = log.get_leadership().term + 1
-            log.acquire_term(term - 1, str(self._host_index))
-            newest_models = [name for name in names if "-model-" in name][:1]
-            for name in dict.fromkeys(newest_models + names):
-                if data := self._store.read_file(name):
-                    byte_count += len(payload := msgspec.msgpack.encode((name, data)))
-                    if byte_count <= MAX_HANDOVER_BYTES and len(payload) <= MAX_PAYLOAD_BYTES:
-                        log.append(term, log.get_length(), payload)
-                    else:
-                        byte_count -= len(payload)
+            _append_files(log, self._host_index, self._store, names, MAX_HANDOVER_BYTES)
+
+
+def _append_files(
+    log: CommitLog, host_index: int, store: TensorStore, names: list[str], max_byte_count: int
+) -> None:
+    """Append the files that fit in max_byte_count. names has the newest first."""
+    term, byte_count = log.get_leadership().term + 1, 0
+    log.acquire_term(term - 1, str(host_index))
+    newest_models = [name for name in names if "-model-" in name][:1]
+    for name in dict.fromkeys(newest_models + names):
+        if data := store.read_file(name):
+            byte_count += len(payload := msgspec.msgpack.encode((name, data)))
+            if byte_count <= max_byte_count and len(payload) <= MAX_PAYLOAD_BYTES:
+                log.append(term, log.get_length(), payload)
+            else:
+                byte_count -= len(payload)
+
+
+def write_host_handover(
+    deployment: Deployment, scenario: Scenario, commit_log: CommitLog, store: TensorStore
+) -> None:
+    """Leave this host's newest files for a host 0 that ends the job without a leader."""
+    if not commit_log.get_length():
+        return  # Host 0 has published the results.
+    names = list(filter(FILE_NAME_PATTERN.fullmatch, store.list_files()))
+    names.sort(key=lambda name: -int(name.partition("-")[0]))
+    index, max_byte_count = deployment.host_index, MAX_HANDOVER_BYTES // (len(deployment.hosts) - 1)
+    with contextlib.closing(open_handover_log(deployment, scenario, f"tensors-{index}")) as log:
+        if log.get_length():
+            log.delete_log()
+        try:
+            with contextlib.suppress(FencedError):  # Host 0 has deleted the handovers.
+                _append_files(log, index, store, names, max_byte_count)
+        except LogUnwritableError:
+            log.delete_log()  # also ends a quota alarm
+            raise
+        if not commit_log.get_length():
+            log.delete_log()
+
+
+def list_tensor_handovers(deployment: Deployment) -> list[str]:
+    """Return the names of the last leader's handover, and of those of write_host_handover."""
+    return ["tensors", *(f"tensors-{index}" for index in range(1, len(deployment.hosts)))]
 
 
 def open_handover_log(
@@ -145,9 +184,10 @@ def open_handover_log(
 
 
 def collect_handover(deployment: Deployment, scenario: Scenario, store: TensorStore) -> None:
-    """Copy the files that the last leader left in etcd into store."""
-    with contextlib.closing(open_handover_log(deployment, scenario)) as log:
-        for entry in log.read_entries():
-            name, data = msgspec.msgpack.decode(entry.payload, type=tuple[str, bytes])
-            if is_intact(name, data):
-                store.write_files({name: data})
+    """Copy the files that other hosts left in etcd into store."""
+    for log_name in list_tensor_handovers(deployment):
+        with contextlib.closing(open_handover_log(deployment, scenario, log_name)) as log:
+            for entry in log.read_entries():
+                name, data = msgspec.msgpack.decode(entry.payload, type=tuple[str, bytes])
+                if is_intact(name, data) and store.read_file(name) is None:
+                    store.write_files({name: data})

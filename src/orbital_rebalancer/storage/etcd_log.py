@@ -8,6 +8,7 @@ Keys under the prefix:
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
     provisioned/HOST                 the host has generated its tiles for a log without entries
     job-ids/ID                       the id in the first entry, for a release that computes ID
+    approval                         the stopping limits that host 0 has validated
 
 (index, term, digest) is an append's unique id. A chunk key therefore has only one possible
 value, and no writer can damage the chunks of another.
@@ -238,6 +239,14 @@ class EtcdLog:
             "Range", rpc.RangeRequest(key=self._build_alias_key(alias))
         ).kvs
         return str(key_values[0].value.decode()) if key_values else alias
+
+    def write_approval(self, value: bytes) -> None:
+        self._client.call("Put", rpc.PutRequest(key=self._root + b"approval", value=value))
+
+    def read_approval(self) -> bytes | None:
+        """Return the value of the last write_approval, if any."""
+        key_values = self._client.call("Range", rpc.RangeRequest(key=self._root + b"approval")).kvs
+        return bytes(key_values[0].value) if key_values else None
 
     def _build_alias_key(self, alias: str) -> bytes:
         return self._root + b"job-ids/" + alias.encode()

@@ -1,0 +1,85 @@
+"""The other hosts neither apply limits that host 0 refuses, nor let it finish without a model."""
+
+import shutil
+import signal
+
+import pytest
+from cli_runner import run_json_command, wait_until
+from cluster_support import HOST_COUNT, stop_launchers
+from etcd_support import SECRET
+
+ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
+SETTINGS = {
+    "cluster.failure_timeout_s": 30,  # a stall of the test machine is not a fault
+    "cluster.standby_count": 2,
+    "data.tiles_per_satellite": 100,
+    "training.target_accuracy": 0.99,
+    "training.horizon_s": 300,
+}
+SHORT_WAIT = "--set=cluster.stall_timeout_s=3", "--set=cluster.failure_timeout_s=0.2"
+
+
+@pytest.fixture
+def resume_hosts(start_launcher):
+    def resume_hosts(directories, options, exit_statuses):
+        launchers = [
+            start_launcher(path, "resume", path, *options, environment=ENVIRONMENT)
+            for path in directories
+        ]
+        for launcher, exit_status in zip(launchers, exit_statuses, strict=True):
+            launcher.wait(exit_status)
+        return [launcher.read_stderr() for launcher in launchers]
+
+    return resume_hosts
+
+
+def run_until_interrupt(start_host, settings):
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    return [launcher.directory for launcher in launchers]
+
+
+def test_budget_that_host_zero_refuses_is_applied_by_no_host(start_host, resume_hosts):
+    directories = run_until_interrupt(start_host, SETTINGS)
+    options = "--set=training.energy_budget_wh=0.01", *SHORT_WAIT
+    errors = resume_hosts(directories, options, (2, 3, 3))
+    assert "cannot be lowered" in errors[0]
+    assert all("host 0 did not accept" in error for error in errors[1:])
+    resume_hosts(directories, ["--set=training.energy_budget_wh=1e6"], (3, 0, 0))
+    assert run_json_command("status", directories[0])["outcome"] == "horizon"
+    assert run_json_command("check", directories[0])["verdict"] == "passed"
+
+
+def test_later_horizon_needs_host_zero_if_satellites_may_lead(start_host, resume_hosts):
+    directories = run_until_interrupt(start_host, SETTINGS | {"training.aggregator": "auto"})
+    option = "--set=training.horizon_s=350"
+    errors = resume_hosts(directories[1:], [option, *SHORT_WAIT], (3, 3))
+    assert all("host 0 did not accept" in error for error in errors)
+    resume_hosts(directories, [option], (3, 0, 0))
+    assert "training.horizon_s = 350" in run_json_command("status", directories[0])["reason"]
+
+
+def test_finish_waits_for_the_model_that_host_zero_lacks(start_host, resume_hosts):
+    directories = run_until_interrupt(start_host, SETTINGS)
+    for name in ("tensors", "models"):  # as if host 0 had missed every version
+        shutil.rmtree(directories[0] / name)
+    (error,) = resume_hosts(directories[:1], ["--finish", *SHORT_WAIT], [2])
+    assert "`resume --finish` on the other hosts" in error
+    resume_hosts(directories[1:], ["--finish"], (0, 0))
+    resume_hosts(directories[:1], ["--finish"], [3])
+    summary = run_json_command("status", directories[0])
+    assert len(list(directories[0].glob("models/*"))) == summary["model_version"] > 0
+    assert run_json_command("check", directories[0])["verdict"] == "passed"
+
+
+def test_refused_finish_leaves_every_host_able_to_start(start_host, resume_hosts):
+    launchers = [start_host(index, SETTINGS) for index in (0, 1)]
+    wait_until(lambda: all(len(launcher.list_children()) > 3 for launcher in launchers))
+    stop_launchers(launchers, signal.SIGINT)
+    directories = [launcher.directory for launcher in launchers]
+    resume_hosts(directories, ["--finish"], (2, 2))
+    last = start_host(2, SETTINGS)
+    resume_hosts(directories, [], (3, 0))
+    last.wait()
+    assert run_json_command("status", directories[0])["outcome"] == "horizon"
