@@ -33,3 +33,16 @@ def test_resume_refuses_other_weights_from_the_factory(tmp_path):
         assert "(training.model) loads have changed" in " ".join(process.stderr.split())
         np.save(tmp_path / name, tensor)
     run_command(*resume, exit_status=3, cwd=tmp_path)
+
+
+def test_resume_accepts_the_rounding_errors_of_another_processor(tmp_path):
+    (tmp_path / "user_model.py").write_text(USER_CODE)
+    weight = np.random.default_rng(0).random((4, 3, 1, 1), np.float32)
+    np.save(tmp_path / "weight", weight)
+    np.save(tmp_path / "offset", np.ones(1, np.float32))
+    settings = ["training.model=user_model:build_model", "planner.pilot=false"]
+    settings += ["training.target_accuracy=0.99", "training.horizon_s=1"]
+    options = [f"--set={setting}" for setting in settings]
+    run_command("run", "--output", "run", *QUICK_OPTIONS, *options, exit_status=3, cwd=tmp_path)
+    np.save(tmp_path / "weight", np.nextafter(weight, np.float32(1)))
+    run_command("resume", "run", "--set=training.horizon_s=2", exit_status=3, cwd=tmp_path)

@@ -22,6 +22,7 @@ from orbital_rebalancer.runs.user_code import find_user_code, list_root_modules,
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
+from orbital_rebalancer.training.weight_signatures import WeightSignatures, summarize_signatures
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 NUMERIC_LIBRARIES = ("numpy", "ortools", "scipy", "sgp4")
@@ -38,6 +39,8 @@ class JobDescription(msgspec.Struct, frozen=True):
     module_hashes: dict[str, str] = {}
     library_versions: dict[str, str] = {}
     """Of the distributions that the modules import."""
+    weight_signatures: WeightSignatures | None = None
+    """Of a user's model in a launched run. Before format version 4, runs had none."""
 
 
 def hash_value(value: Any) -> str:
@@ -97,6 +100,15 @@ class Fingerprinter:
             self._code_descriptions[roots] = describe_user_code(scenario)
         code_description = self._code_descriptions[roots]
         return JobDescription(describe_settings(scenario), input_hashes, *code_description)
+
+
+def add_weight_signatures(
+    description: JobDescription, signatures: WeightSignatures
+) -> JobDescription:
+    input_hashes = description.input_hashes | {"training.model": summarize_signatures(signatures)}
+    return msgspec.structs.replace(
+        description, input_hashes=input_hashes, weight_signatures=signatures
+    )
 
 
 def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:

@@ -28,6 +28,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
 from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
+    add_weight_signatures,
     hash_product_code,
     hash_value,
 )
@@ -133,7 +134,7 @@ def launch_host(
         inputs = restore_recorded_inputs(inputs, directory)
     description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
     if is_import_path(inputs.scenario.training.model):
-        description.input_hashes["training.model"] = inputs.trainer.model.loaded_weights_hash
+        description = add_weight_signatures(description, inputs.trainer.model.weight_signatures)
     profile = read_profile(directory) if directory.profile.exists() else inputs.profile
     job = build_job(inputs, compute_job_id(description), profile)
     location = encode_path(os.path.abspath(run_directory))

@@ -18,6 +18,7 @@ from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
 from orbital_rebalancer.runs.user_code import find_user_code
 from orbital_rebalancer.scenario.validation import get_input_paths
+from orbital_rebalancer.training.weight_signatures import find_changed_tensor
 
 
 def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: Job) -> None:
@@ -53,10 +54,13 @@ def _list_changes(
             continue
         if key in REQUIRED_COLUMNS and has_input_hash(key, Path(paths[key]), expected):
             continue
-        if key == "training.model":
-            yield f"the weights that {job.scenario.training.model} ({key}) loads have changed"
-        else:
+        if key != "training.model":
             yield f"the content of {paths.get(key, 'synthetic')} ({key}) has changed"
+    if stored.weight_signatures is not None and (
+        name := find_changed_tensor(stored.weight_signatures, current.weight_signatures or {})
+    ):
+        model = job.scenario.training.model
+        yield f"the weights that {model} (training.model) loads have changed, such as {name!r}"
     for name in sorted(stored.module_hashes.keys() - current.module_hashes.keys()):
         yield f"the module {name} has been removed"
     # Format version 1 recorded no module.

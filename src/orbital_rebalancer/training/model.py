@@ -9,6 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
+from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
 Tensors: TypeAlias = dict[str, Float32Array]
 TensorShapes: TypeAlias = Mapping[str, tuple[int, ...]]
@@ -39,7 +40,7 @@ class Model(Protocol):
     layout: ParameterLayout
     frozen_weights: tuple[Float32Array, ...]
     """The job's values of layout.frozen. The satellites of a host share this one copy."""
-    loaded_weights_hash: str
+    weight_signatures: WeightSignatures
     """Of the tensors that the factory does not draw from the seed."""
     loss: float
     """The loss of the last compute_gradient."""

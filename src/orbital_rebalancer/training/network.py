@@ -22,6 +22,7 @@ from orbital_rebalancer.training.model import (
     count_parameters,
     split_tensors,
 )
+from orbital_rebalancer.training.weight_signatures import WeightSignatures
 
 FEATURE_COUNT = 64
 HIDDEN_COUNT = 64
@@ -61,8 +62,6 @@ class Encoder(Protocol):
 class Network:
     """A built-in Model. The head's activations have one column per tile and a last row of ones."""
 
-    loaded_weights_hash = ""
-
     def __init__(self, encoder_type: type[Encoder], spec: TileSpec, batch_size: int) -> None:
         self._encoder_type, self.spec, self._batch_size = encoder_type, spec, batch_size
         self.layout = _build_layout(
@@ -75,6 +74,7 @@ class Network:
         self._matrices = {matrix.name: matrix for matrix in self.layout.matrices}
         self._shapes: TensorShapes = {name: matrix.shape for name, matrix in self._matrices.items()}
         self._one_hot = np.eye(spec.class_count, dtype=np.float32)
+        self.weight_signatures: WeightSignatures = {}
         self.loss = 0.0
         self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)

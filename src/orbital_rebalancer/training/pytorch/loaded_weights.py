@@ -2,10 +2,11 @@
 
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
-from xxhash import xxh3_128
 
 from orbital_rebalancer.training.pytorch.probing import get_state
+from orbital_rebalancer.training.weight_signatures import WeightSignatures, compute_signature
 
 MAX_PATTERN_VALUE_COUNT = 8
 """A matrix with at most this many distinct values is a pattern such as an identity, not trained."""
@@ -17,8 +18,8 @@ class LoadedWeights(NamedTuple):
     """The parameters with two or more axes that are not zero, and equal for every seed."""
     is_pretrained: bool
     """Whether those are most of the weights, or most of the matrices."""
-    content_hash: str
-    """Of all parameters and buffers that are equal for every seed."""
+    signatures: WeightSignatures
+    """Of the parameters, buffers and array attributes that are equal for every seed, and not 0."""
 
 
 class AdvancingGenerators(torch.overrides.TorchFunctionMode):
@@ -33,14 +34,11 @@ class AdvancingGenerators(torch.overrides.TorchFunctionMode):
 
 def find_loaded_weights(module: torch.nn.Module, other: torch.nn.Module) -> LoadedWeights:
     """Compare two untrained results of one factory, from different seeds."""
-    other_state, digest = get_state(other), xxh3_128()
+    other_state = get_state(other)
     names, weight_balance, matrix_balance = [], 0, 0
     for name, tensor in get_state(module).items():
         is_loaded = name in other_state and torch.equal(tensor, other_state[name])
         values = tensor.detach().reshape(-1)
-        if is_loaded:
-            digest.update(name.encode())
-            digest.update(values.clone().view(torch.uint8).numpy().data)
         if not (isinstance(tensor, torch.nn.Parameter) and tensor.ndim > 1 and values.any()):
             continue
         weight_balance += int(values.count_nonzero()) * (1 if is_loaded else -1)
@@ -51,4 +49,29 @@ def find_loaded_weights(module: torch.nn.Module, other: torch.nn.Module) -> Load
             )
         else:
             matrix_balance -= 1
-    return LoadedWeights(tuple(names), weight_balance > 0 or matrix_balance > 0, digest.hexdigest())
+    other_arrays = _list_arrays(other)
+    signatures = {
+        name: compute_signature(name, values)
+        for name, values in _list_arrays(module).items()
+        if name in other_arrays
+        and values.any()
+        and np.array_equal(values, other_arrays[name], equal_nan=True)
+    }
+    return LoadedWeights(tuple(names), weight_balance > 0 or matrix_balance > 0, signatures)
+
+
+def _list_arrays(module: torch.nn.Module) -> dict[str, np.typing.NDArray[Any]]:
+    """Return the parameters, the buffers, and the attributes that are numeric arrays."""
+    attributes = {
+        f"{layer_name}.{name}": value
+        for layer_name, layer in module.named_modules()
+        for name, value in vars(layer).items()
+    }
+    arrays = {}
+    for name, value in (attributes | get_state(module)).items():
+        if isinstance(value, torch.Tensor) and value.is_cpu and not value.is_quantized:
+            dense = value.to_dense()
+            value = (dense.float() if dense.is_floating_point() else dense).numpy(force=True)
+        if isinstance(value, np.ndarray) and value.dtype.kind in "biufc":
+            arrays[name] = value
+    return arrays

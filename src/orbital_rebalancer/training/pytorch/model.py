@@ -85,7 +85,7 @@ class TorchModel:
                 other_module = self._build_module(1)
             self._loaded = find_loaded_weights(self._module, other_module)
             del other_module
-            self.loaded_weights_hash = self._loaded.content_hash
+            self.weight_signatures = self._loaded.signatures
             names, late_names = self._find_mutable_buffers(images)
             self._buffer_names = names if is_legacy else names + late_names
             self._constant_buffer_names = late_names if is_legacy else []

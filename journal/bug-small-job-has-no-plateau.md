@@ -1,0 +1,19 @@
+# A job of 8 satellites with 50 tiles each had no plateau: not resolved
+
+## Symptom
+An earlier job with `shards`, `mlp`, `fedavg` and `none` had no plateau after 43,370 rounds. Its curve was not kept.
+
+## Finding
+A job with these settings in one connected plane, led from orbit, was run for about 9,900 rounds and 3,200 s, after
+[the windows were corrected](bug-plateau-postponed-in-orbit.md). It had no plateau either, and each refusal followed the
+documented rule:
+
+- Until about round 2,500 the accuracy rose, from 0.27 to 0.55, and the best version still improved.
+- From round 2,216 the only holder of one class was near its reserve and did not train. The accuracy fell to 0.50.
+  From round 4,467 the test was postponed because that class had no sample in the second half.
+
+A round takes a fraction of a second here, so one wait for sunlight spans thousands of rounds. Stopping during it would
+report a plateau that the missing class may end.
+
+## Not shown
+The run was stopped before that satellite had recharged, so it is not shown that the job ends. Nothing was changed.
