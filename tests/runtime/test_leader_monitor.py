@@ -10,9 +10,10 @@ import pytest
 from cli_runner import wait_until
 
 from orbital_rebalancer.base import process_tree
-from orbital_rebalancer.runtime import leader_monitor
+from orbital_rebalancer.runtime import leader_monitor, tensor_transfer
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.launcher import Launcher
+from orbital_rebalancer.runtime.tensor_replication import TensorReplicator
 from orbital_rebalancer.runtime.waits import Wait, WaitTracker
 from orbital_rebalancer.scenario.schema import ClusterSettings
 
@@ -90,6 +91,27 @@ def test_wait_of_a_subprocess_for_the_cpu_is_not_counted():
         finally:
             leader.kill()
     assert monitor.cpu_wait_s == pytest.approx(tick_s, rel=0.01)
+
+
+@pytest.mark.parametrize(("chunk_count", "pass_count"), [(4 * STALL_TIMEOUT_S, 1), (9, 4)])
+def test_each_new_chunk_of_a_tensor_copy_is_progress(
+    run_ticks, monkeypatch, tmp_path, chunk_count, pass_count
+):
+    host = mock.MagicMock(**{"topology.host_index": 0, "topology.host_count": 3})
+    host.directory.tensors, reasons = tmp_path, []
+
+    async def send_request(request, timeout_s):
+        reasons.append(run_ticks(range(1), False, 0.01))
+        return bytes(request.offset + 1 < chunk_count)
+
+    client = mock.Mock(send_request=send_request)
+    is_intact = mock.Mock(side_effect=[False] * (pass_count - 1) + [True])
+    monkeypatch.setattr(tensor_transfer, "CHUNK_BYTES", 1)
+    monkeypatch.setattr(tensor_transfer, "LauncherClient", lambda _: client)
+    monkeypatch.setattr(tensor_transfer, "is_intact", is_intact)
+    replicator = TensorReplicator(host, lambda: [0, 1], run_ticks.waits)
+    assert asyncio.run(replicator.load_file(f"00001-model-{'0' * 64}.safetensors"))
+    assert any(reasons) == (pass_count > 1)
 
 
 def test_each_replayed_entry_is_progress(run_ticks):

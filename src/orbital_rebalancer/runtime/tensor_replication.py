@@ -61,10 +61,17 @@ class TensorReplicator:
         """Return an intact copy of name, or None once all hosts have answered or timed out."""
         if (data := self._store.read_file(name)) is not None:
             return data
+        received: set[tuple[int, int]] = set()
+
+        def record_chunk(source: int, offset: int) -> None:
+            if (source, offset) not in received:  # Fetching a damaged copy again is no progress.
+                received.add((source, offset))
+                self._waits.publish_progress()
+
         with self._waits.enter_wait(Wait.TENSOR_COPY) as deadline:
             while True:
                 sources = sorted(set(self._list_reachable_hosts()) - {self._host_index})
-                data = await fetch_file(self._host, name, sources)
+                data = await fetch_file(self._host, name, sources, record_chunk)
                 has_asked_all = len(sources) + 1 == self._host_count
                 if data is not None or has_asked_all or deadline.has_expired():
                     return data

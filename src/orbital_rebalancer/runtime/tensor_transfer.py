@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -47,7 +47,12 @@ class LauncherClient:
         return reply
 
 
-async def fetch_file(host: Host, name: str, sources: list[int]) -> bytes | None:
+async def fetch_file(
+    host: Host,
+    name: str,
+    sources: list[int],
+    on_chunk: Callable[[int, int], None] = lambda source, offset: None,
+) -> bytes | None:
     """Return an intact copy of name from the first of the hosts in sources that has one.
 
     A host that does not answer is removed from sources.
@@ -59,6 +64,7 @@ async def fetch_file(host: Host, name: str, sources: list[int]) -> bytes | None:
                 while not chunks or len(chunks[-1]) == CHUNK_BYTES:
                     request = ReadTensorChunk(name, len(chunks) * CHUNK_BYTES)
                     chunks.append(await client.send_request(request, route.security.link_timeout_s))
+                    on_chunk(source, request.offset)
         except (ConnectionError, TimeoutError):
             sources.remove(source)
         else:

@@ -90,8 +90,12 @@ class WaitTracker:
     def track_items(self, items: Iterable[Item]) -> Iterator[Item]:
         """Yield items, and publish each one as progress."""
         for item in items:
-            self._counters.wait_counts[self._endpoint] += 1
+            self.publish_progress()
             yield item
+
+    def publish_progress(self) -> None:
+        """Tell the launcher that the leader has completed a step of a long operation."""
+        self._counters.wait_counts[self._endpoint] += 1
 
     def publish_health(self, can_lead: bool) -> None:
         """Tell the launcher the result of HostHealth.can_lead."""
