@@ -14,4 +14,4 @@ in etcd. Host 0 waits up to 20 failure timeouts for a missing model, and otherwi
 **Cost.** The other hosts verify their tiles and upload up to 512 MiB together. Host 0 does not wait for their histories, so
 `check` passes only if they were finished first.
 
-**Tests.** The last two in `tests/cluster/test_host_consent.py`.
+**Tests.** `test_finish_waits_for_the_model_that_host_zero_lacks` and the test after it in `tests/cluster/test_host_consent.py`.

@@ -8,6 +8,8 @@ from cli_runner import run_json_command, wait_until
 from cluster_support import HOST_COUNT, stop_launchers
 from etcd_support import SECRET
 
+import orbital_rebalancer as orbital
+
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 SETTINGS = {
     "cluster.failure_timeout_s": 30,  # a stall of the test machine is not a fault
@@ -17,6 +19,18 @@ SETTINGS = {
     "training.horizon_s": 300,
 }
 SHORT_WAIT = "--set=cluster.stall_timeout_s=3", "--set=cluster.failure_timeout_s=0.2"
+TAKEOVER_MODULE = """
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+
+append_entry = StoppedLog._append_entry
+
+def append_entry_after_takeover(self, log, *arguments):
+    append = log.append
+    log.append = lambda term, *entry: (log.acquire_term(term, "a standby"), append(term, *entry))
+    append_entry(self, log, *arguments)
+
+StoppedLog._append_entry = append_entry_after_takeover
+"""
 
 
 @pytest.fixture
@@ -83,3 +97,15 @@ def test_refused_finish_leaves_every_host_able_to_start(start_host, resume_hosts
     resume_hosts(directories, [], (3, 0))
     last.wait()
     assert run_json_command("status", directories[0])["outcome"] == "horizon"
+
+
+def test_finish_that_loses_its_term_is_refused(start_host, start_launcher, resume_hosts, tmp_path):
+    directory = run_until_interrupt(start_host, SETTINGS)[0]
+    (tmp_path / "takeover").mkdir()
+    (tmp_path / "takeover" / "sitecustomize.py").write_text(TAKEOVER_MODULE)
+    environment = ENVIRONMENT | {"PYTHONPATH": str(tmp_path / "takeover")}
+    launcher = start_launcher(directory, "resume", directory, "--finish", environment=environment)
+    launcher.wait(exit_status=2)
+    assert "another host still leads" in launcher.read_stderr()
+    assert orbital.check(directory).violations == []
+    resume_hosts([directory], ["--finish"], [3])

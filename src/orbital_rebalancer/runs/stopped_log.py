@@ -57,7 +57,7 @@ from orbital_rebalancer.runtime.log_state import LogState
 from orbital_rebalancer.runtime.tensor_replication import collect_handover, write_host_handover
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.storage.commit_log import CommitLog, LogCorruptError
+from orbital_rebalancer.storage.commit_log import CommitLog, FencedError, LogCorruptError
 from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
 from orbital_rebalancer.storage.tensor_store import TensorStore
 
@@ -285,7 +285,24 @@ class StoppedLog:
         finish = Finish(previous_hash=b"", status=status, reason=reason)
         if summary.build_summary()["reached_target"]:
             finish = Finish(previous_hash=b"", status="reached", reason="target reached")
-        self._use_log(lambda log: self._append_entry(log, finish))
+        entry_count = sum(1 for _ in read_stored_payloads(self.directory))
+
+        def append_finish(log: CommitLog) -> None:
+            if log.get_length() == entry_count:
+                self._append_entry(log, finish, entry_count)
+            if not has_job_finished(log):
+                raise self._build_leader_error()
+
+        try:
+            self._use_log(append_finish)
+        except InputError:
+            self.save_snapshot(None)  # The history may name a term that the copy lacks.
+            raise
+
+    def _build_leader_error(self) -> InputError:
+        return InputError(
+            f"{self.directory.root}: another host still leads this run. Stop its launcher first."
+        )
 
     def remove_summary(self) -> None:
         """Turn a finished run into a stopped one. Until reopen_job, it finishes again unchanged."""
@@ -367,14 +384,18 @@ class StoppedLog:
             return
         term = log.acquire_term(log.get_leadership().term, f"0-{secrets.token_hex(8)}")
         if term is None:
-            raise InputError(f"{self.directory.root}: another host still leads this run.")
+            raise self._build_leader_error()
         resolver, index = ChainResolver(), log.get_length()
         for entry in log.read_entries():
             resolver.add_entry(decode_entry(entry.payload))
         with self._open_history() as history:
             history.write(Elected(term, index))
             if expected_index in (None, index):
-                log.append(term, index, encode(replace(record, previous_hash=resolver.head_hash)))
+                payload = encode(replace(record, previous_hash=resolver.head_hash))
+                try:
+                    log.append(term, index, payload)
+                except FencedError as error:
+                    raise self._build_leader_error() from error
                 history.write(Appended(term, index))
 
     @contextlib.contextmanager
