@@ -1,3 +1,43 @@
 # What the fixes of 0.4.0 cost
 
 Each file `bug-NAME.md` has the cost of its own fix. This entry has their sum.
+
+## Mission and wall-clock time
+
+Commits 64ebc22 (0.3.0) and 1b1f3b4 took turns on an otherwise idle machine with 32 cores. Each turn ran two of the seeds 200 to 209
+of three scenarios with 600 satellites, several runs at once. All 60 runs reached their target and passed `check`.
+
+```text
+python benchmarks/mission_time run DATA_DIRECTORY OUTPUT_DIRECTORY --stage planned \
+  --scenario ocean --scenario water_only --scenario pairwise --seeds 200-201
+```
+
+Times are geometric means, and each ratio has its 95% interval over the ten pairs.
+
+| Scenario | Mission time, old and new | Ratio | Wall-clock time, old and new | Ratio |
+|---|---|---|---|---|
+| `ocean` | 1,170 s, 1,150 s | 0.98 (0.94-1.03) | 85 s, 94 s | 1.10 (0.95-1.27) |
+| `water_only` | 1,199 s, 1,251 s | 1.04 (0.97-1.12) | 92 s, 112 s | 1.21 (1.11-1.32) |
+| `pairwise` | 6,260 s, 6,573 s | 1.05 (0.94-1.17) | 73 s, 87 s | 1.19 (1.08-1.31) |
+
+The five turns took 333, 285, 238, 241 and 249 s before, and 359, 333, 302, 281 and 270 s after. CPU time rose by 9%.
+
+Mission time is unchanged within the intervals. Single seeds of `ocean` and `water_only` differ by up to 20%. In `pairwise`, eight seeds
+give the same model, one takes 2% longer, and seed 201 takes 10,143 s instead of 6,331 s. The published run of that seed, on another
+processor, took 10,101 s. Which fix changes a seed's course was not traced.
+
+**Wall-clock time is about a fifth longer when runs share a machine.** A first measurement had missed that: it ran one job at a time, on
+one seed, and gave 103.0 s against 102.7 s for `ocean` and `water_only` together (commit 4d1beff, medians of three turns). The new code needed 15% and 6%
+fewer rounds on that seed, which hid the cost. The cost was not broken down. Two known parts are the sync of each debit, about 50 ms in an epoch of
+600 satellites, and reading received tiles back, about 5 µs each.
+
+## Availability
+
+| Fix | Cost |
+|---|---|
+| A lease has a part of the energy budget | A leader may wait for the ground, and a job survives only a few lost leases. |
+| A stricter budget or a later horizon needs host 0 | Without it, the other hosts exit 3 after `cluster.stall_timeout_s`. |
+| A reopened job waits for all hosts | 60 s if one is absent. |
+| An etcd member verifies its peers before it discards data | With 500 MB, it rejoins in 6.5 to 8.5 s instead of 3.3 to 8.2 s. |
+| Heartbeats are padded, and every satellite's port is probed | About 8 kB/s between two hosts, and one idle connection for each remote satellite. |
+| A PyTorch module passes more probes | Building it takes about twice as long. |
