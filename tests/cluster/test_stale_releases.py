@@ -1,5 +1,6 @@
 """Without an archive, `resume` deletes no copy of a tile that its owner lost during the stop."""
 
+import json
 import shutil
 import signal
 
@@ -24,6 +25,32 @@ SETTINGS = {
     "training.target_accuracy": 0.99,
     "training.horizon_s": 400,
 }
+FORK_SCENARIO = """
+constellation.contacts = "contacts.csv"
+data = { tiles_per_satellite = 200, tile_size = 8, skew = "iid" }
+ground.archive = false
+planner = { policy = "table:moves.csv", pilot = false }
+faults.schedule = "faults.csv"
+
+[training]
+aggregator = "orbit"
+algorithm = "fedavgm"
+model = "mlp"
+samples_per_round = 32
+tiles_per_s = 5
+target_accuracy = 0.99
+horizon_s = 45.5
+"""
+FORK_CONTACTS = """source,target,start_s,end_s,rate_bps
+sat0,sat1,0,9000,2e9
+sat0,sat3,0,9000,2e9
+sat1,sat3,0,9000,2e9
+sat1,sat2,0,45.5,2e9
+sat1,sat2,150,9000,2e9
+gs0,sat0,0,48.5,1e10
+gs0,sat0,150,9000,1e10
+gs1,sat3,150,9000,1e10
+"""
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 
 
@@ -34,7 +61,7 @@ def find_pending_release(epochs, first_owner=0):
         for owner in range(first_owner, ownership.satellite_count):
             owned = list_intervals(ownership, ownership.owners == owner)
             # Of 9 satellites on 3 hosts, these holders are not on the owner's host.
-            is_selected = (retained[:, 3] == RELEASED_EPOCH) & (retained[:, 2] // 3 != owner // 3)
+            is_selected = (retained[:, 3] <= RELEASED_EPOCH) & (retained[:, 2] // 3 != owner // 3)
             selected, others = (
                 merge_ranges(map(tuple, retained[mask, :2].tolist()))
                 for mask in (is_selected, ~is_selected)
@@ -74,6 +101,29 @@ def test_extension_returns_released_tiles(start_run, start_launcher, uninterrupt
     assert read_epochs(directory)[-1].commit.epoch == commit.epoch
     shutil.rmtree(directory / f"satellites/{owner}")
     start_launcher(directory, "resume", directory, "--set", "training.horizon_s=400").wait(3)
+    assert_tiles_have_returned(directory, tiles)
+
+
+def test_new_lease_does_not_execute_a_release_that_an_abandoned_lease_revoked(
+    start_launcher, tmp_path
+):
+    """The leader crashes after the resume, before sat2 or a station is in contact again."""
+    for name, text in {
+        "scenario.toml": FORK_SCENARIO,
+        "contacts.csv": FORK_CONTACTS,
+        "moves.csv": "source,target,class,tile_count\nsat1,sat2,Forest,15\n",
+        "faults.csv": "time_s,kind,target,duration_s\n85.5,crash,leader,200\n",
+    }.items():
+        (tmp_path / name).write_text(text)
+    directory = tmp_path / "run"
+    options = build_options({"cluster.failure_timeout_s": 30})
+    scenario_path = tmp_path / "scenario.toml"
+    start_launcher(directory, "run", scenario_path, "--output", directory, *options).wait(3)
+    retained = read_epochs(directory)[-1].committed.retained
+    tiles = merge_ranges(map(tuple, retained[retained[:, 3] <= RELEASED_EPOCH, :2].tolist()))
+    shutil.rmtree(directory / "satellites/2")
+    start_launcher(directory, "resume", directory, "--set", "training.horizon_s=400").wait(3)
+    assert json.loads((directory / "summary.json").read_text())["abandoned_round_count"] > 0
     assert_tiles_have_returned(directory, tiles)
 
 

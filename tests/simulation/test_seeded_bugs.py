@@ -283,8 +283,8 @@ def forget_copies_at_their_release(patch):
 
 def release_copies_without_a_report(patch):
     @wrap_function(patch, committed_state, "release_copies")
-    def release_copies(original, retained, ownership, is_verified, epoch):
-        return original(retained, ownership, np.ones_like(is_verified), epoch)
+    def release_copies(original, retained, ownership, is_verified, *args):
+        return original(retained, ownership, np.ones_like(is_verified), *args)
 
 
 CUSTODY_CODES = {

@@ -98,7 +98,10 @@ class CommittedState:
         moved_tile_count = int(sizes[transfers["source"] < ownership.satellite_count].sum())
         is_verified = commit.find_complete_reports()
         retained = update_releases(self.retained, ownership, commit)
-        retained = release_copies(retained, ownership, is_verified, plan.get_delivered_epoch())
+        report_epoch = 0 if self.has_archive else commit.epoch  # only RELEASED rows carry it
+        retained = release_copies(
+            retained, ownership, is_verified, plan.get_delivered_epoch(), report_epoch
+        )
         if commit.leader is not None or not self.has_archive:
             columns = commit.handoffs["first"], commit.handoffs["stop"], transfers["source"]
             added = np.column_stack((*columns, np.full(len(sizes), commit.epoch)))

@@ -11,21 +11,28 @@ from collections.abc import Iterable
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, Ranges
-from orbital_rebalancer.base.ranges import clip_ranges, merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import (
+    clip_ranges,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from orbital_rebalancer.base.segments import expand_ranges
 from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.records.log import Commit
 
-OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED = range(5)
-"""The third column of PlanParts.owned.
+STATUS_COUNT = 5
+OWNED, RETAINED, RECLAIMABLE, RELEASED, UNVERIFIED = range(STATUS_COUNT)
+"""The third column of PlanParts.owned, modulo STATUS_COUNT.
 
 RECLAIMABLE: the tile is missing, so the satellite offers any copy that it holds.
 RELEASED: the satellite deletes its copy. With an archive, a plan omits the copy instead.
+    The quotient is the report epoch: the epoch of the owner's report on which the release rests.
 UNVERIFIED: the owner reads the tile, because a release of another copy rests on its report.
 """
 
 RELEASED_EPOCH = -1
-"""The epoch of a retained row that is released."""
+"""The epoch of a retained row that is released is RELEASED_EPOCH minus its report epoch."""
 
 
 def build_retained(rows: list[tuple[int, int, int, int]]) -> IntArray:
@@ -35,7 +42,7 @@ def build_retained(rows: list[tuple[int, int, int, int]]) -> IntArray:
 
 def select_unreleased(retained: IntArray) -> IntArray:
     """Return the rows of the copies that their holders keep during the next epoch."""
-    return np.asarray(retained[retained[:, 3] != RELEASED_EPOCH])
+    return np.asarray(retained[retained[:, 3] > RELEASED_EPOCH])
 
 
 def _select_intervals(ownership: Ownership, is_selected: BoolArray) -> IntArray:
@@ -79,7 +86,7 @@ def find_new_owners(ownership: Ownership, retained: IntArray) -> BoolArray:
 
 def update_releases(retained: IntArray, ownership: Ownership, commit: Commit) -> IntArray:
     """Drop the executed releases. Revoke those of tiles that are, or may be, lost after commit."""
-    is_released = retained[:, 3] == RELEASED_EPOCH
+    is_released = retained[:, 3] <= RELEASED_EPOCH
     if not is_released.any():
         return retained
     is_unverified = commit.silent | (commit.reported & ~commit.find_complete_reports())
@@ -91,17 +98,21 @@ def update_releases(retained: IntArray, ownership: Ownership, commit: Commit) ->
 
 
 def release_copies(
-    retained: IntArray, ownership: Ownership, is_verified: BoolArray, delivered_epoch: int
+    retained: IntArray,
+    ownership: Ownership,
+    is_verified: BoolArray,
+    delivered_epoch: int,
+    report_epoch: int = 0,
 ) -> IntArray:
     """Return retained after the satellites in is_verified have reported all their losses."""
     is_undelivered = retained[:, 3] > delivered_epoch
-    is_releasable = ~is_undelivered & (retained[:, 3] != RELEASED_EPOCH)
+    is_releasable = ~is_undelivered & (retained[:, 3] > RELEASED_EPOCH)
     if not is_releasable.any():
         return retained
     unverified = _select_intervals(ownership, ownership.is_missing | ~is_verified[ownership.owners])
     needed = np.concatenate((unverified, retained[is_undelivered, :2]))
     kept, released = _partition_rows(retained[is_releasable], needed)
-    released[:, 3] = RELEASED_EPOCH
+    released[:, 3] = RELEASED_EPOCH - report_epoch
     return np.concatenate((kept, released, retained[~is_releasable]))
 
 
@@ -153,11 +164,13 @@ def list_kept_ranges(
         RECLAIMABLE: np.concatenate((missing, copies)),
     }
     if not has_archive:
-        tables[RELEASED] = retained[retained[:, 3] == RELEASED_EPOCH]
+        tables[RELEASED] = retained[retained[:, 3] <= RELEASED_EPOCH]
         tables[UNVERIFIED] = _split_by_owner(ownership, retained[retained[:, 3] <= delivered_epoch])
     rows = np.concatenate(
         [np.insert(table[:, :3], 2, key, axis=1) for key, table in tables.items()]
     )
+    if not has_archive:
+        rows[rows[:, 2] == RELEASED, 2] += STATUS_COUNT * (RELEASED_EPOCH - tables[RELEASED][:, 3])
     row_counts = np.bincount(rows[:, 3], minlength=len(range_counts))
     return rows[rows[:, 3].argsort(kind="stable"), :3], row_counts
 
@@ -165,7 +178,27 @@ def list_kept_ranges(
 def select_ranges(rows: IntArray, status: int) -> Ranges:
     """Return the ranges that have status in one satellite's rows of PlanParts.owned."""
     return merge_ranges(
-        (first, stop) for first, stop, *rest in rows.tolist() if (rest or [OWNED])[0] == status
+        (first, stop)
+        for first, stop, *rest in rows.tolist()
+        if (rest or [OWNED])[0] % STATUS_COUNT == status
+    )
+
+
+def select_stale_releases(rows: IntArray, stale_tiles: dict[int, Ranges]) -> Ranges:
+    """Return the released tiles in rows whose report epoch is not after their key in stale_tiles.
+
+    rows are one satellite's rows of PlanParts.owned. The result does not depend on earlier plans,
+    which may belong to another fork.
+    """
+    if rows.shape[1] == 2:
+        return []
+    report_epochs = rows[:, 2] // STATUS_COUNT
+    return merge_ranges(
+        bounds
+        for epoch, tiles in stale_tiles.items()
+        for bounds in intersect_ranges(
+            tiles, select_ranges(rows[report_epochs.astype(np.int64) <= epoch], RELEASED)
+        )
     )
 
 

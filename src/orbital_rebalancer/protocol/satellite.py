@@ -66,6 +66,7 @@ from orbital_rebalancer.protocol.retention import (
     RETAINED,
     UNVERIFIED,
     select_ranges,
+    select_stale_releases,
 )
 from orbital_rebalancer.protocol.sum_relay import SumRelay
 from orbital_rebalancer.protocol.tile_inbox import drop_settled, list_receipts
@@ -99,8 +100,11 @@ class SatelliteConfig:
     compute_update: Callable[..., ClientResult] = compute_update
     """Any function with the results of training.round.compute_update."""
     has_archive: bool = True
-    read_stale_releases: Callable[[], Ranges] = list
-    """Returns the tiles that their owners may have lost during a stop or with a failed host."""
+    read_stale_releases: Callable[[], dict[int, Ranges]] = dict
+    """Returns, by epoch, the tiles that their owners may have lost after reporting in or before it.
+
+    The causes are a stop and a failed host.
+    """
     share_array: Callable[[str, list[ByteArray]], ByteArray] = lambda _, parts: np.hstack(parts)
     """Concatenates parts. Equal results of the same name may share their memory on a host."""
 
@@ -162,8 +166,6 @@ class SatelliteMachine:
         self._unplanned_relay: TileRelay | None = None
         """Executes the reservations in an epoch that has no plan for this satellite."""
         self._result = EpochResult(0)
-        self._retained_stale_tiles: Ranges = []
-        """The stale releases that a plan has revoked. A later release rests on a new report."""
         self._early_events: list[StreamMessage | Timeout | Tick] = []
         """Events of the one newest tag whose plan has not arrived."""
 
@@ -438,7 +440,7 @@ class SatelliteMachine:
         retained = select_ranges(part.owned, RETAINED)
         reclaimable = select_ranges(part.owned, RECLAIMABLE)
         if base_epoch >= account.delivered_epoch:
-            unreleased = self._list_unreleased(part.owned, owned + retained)
+            unreleased = self._list_unreleased(part.owned)
             kept = chain(owned, unsettled, retained, unreleased, *account.pins.values())
             expected = merge_ranges(owned + retained + reclaimable)
             yield ReconcileStore(merge_ranges(kept), base_epoch, expected)
@@ -469,17 +471,14 @@ class SatelliteMachine:
             retained=retained,
         )
 
-    def _list_unreleased(self, rows: RecordArray, listed: Ranges) -> Ranges:
+    def _list_unreleased(self, rows: RecordArray) -> Ranges:
         """Without an archive, any copy may be the last one, so only a RELEASED row deletes it.
 
         A copy whose release is stale stays, and the report returns it as an unlisted copy.
         """
         if self._config.has_archive:
             return []
-        stale = subtract_ranges(self._config.read_stale_releases(), self._retained_stale_tiles)
-        if stale:
-            revoked = intersect_ranges(stale, merge_ranges(listed))
-            self._retained_stale_tiles = merge_ranges(self._retained_stale_tiles + revoked)
+        stale = select_stale_releases(rows, self._config.read_stale_releases())
         released = subtract_ranges(select_ranges(rows, RELEASED), stale)
         return subtract_ranges([(0, self._config.class_offsets[-1])], released)
 

@@ -224,8 +224,8 @@ def _prepare_stores(host: Host, is_fresh: bool) -> None:
         checksum_sums = result.checksum_sums.sum(axis=0).tolist()
         gauges = {satellite: host.job.build_initial_gauge(satellite) for satellite in satellites}
         initialize_gauges(host.directory.root, gauges)
+        host.stale_releases_path.unlink(missing_ok=True)
     remove_inventory(host.directory, host.topology.host_index)
-    host.stale_releases_path.unlink(missing_ok=True)
     history = HistoryWriter(host.history_path)
     index, start_id = host.topology.host_index, get_start_id(host.history_path)
     history.record(

@@ -57,8 +57,8 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     is_led_by_ground: bool = True
     charged_until_s: float = -1.0
     """As in BeginAttempt."""
-    stale_releases: Ranges = []
-    """Those of every HostStatus. All tiles if a host is left out, since its stores may be lost."""
+    stale_releases: dict[str, Ranges] = {}
+    """By cause: those of each start of a host, and all tiles for each host that is left out."""
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):
@@ -95,6 +95,8 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """Per other host, the last Heartbeat.tick_count."""
     stale_releases: Ranges = []
     """See Job."""
+    start_id: int = 0
+    """As in HostStarted."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):

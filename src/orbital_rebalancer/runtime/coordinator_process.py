@@ -273,8 +273,11 @@ class CoordinatorProcess:
         )
         excluded = [index for index in range(topology.host_count) if index not in hosts.members]
         interval, limits_s = effect.interval_s, hosts.get_self_test_limits_s()
-        statuses = hosts.get_statuses().values()
-        stale_releases = [bounds for status in statuses for bounds in status.stale_releases]
+        stale_releases = {
+            f"start-{index}-{status.start_id}": status.stale_releases
+            for index, status in hosts.get_statuses().items()
+            if status.stale_releases
+        } | {f"exclusion-{index}": [(0, job.class_offsets[-1])] for index in excluded}
         for link in (link for link in hosts.links if link.status is not None):
             first = min(link.contact_count, len(contacts))
             message = BeginEpoch(
@@ -288,7 +291,7 @@ class CoordinatorProcess:
                 limits_s,
                 effect.is_led_by_ground,
                 effect.charged_until_s,
-                [(0, job.class_offsets[-1])] if excluded else stale_releases,
+                stale_releases,
             )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)

@@ -6,9 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.base.arrays import Ranges
-from orbital_rebalancer.base.files import replace_file
-from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.execution.volatile_state import VolatileState
 from orbital_rebalancer.records.codec import build_decoder
@@ -102,20 +99,8 @@ class Host:
 
     @property
     def stale_releases_path(self) -> Path:
-        """Passes BeginEpoch.stale_releases to the satellites. It is removed at each start."""
+        """The path of this host's StaleReleaseFile."""
         return self.directory.root / "stale-releases.json"
-
-    def read_stale_releases(self) -> Ranges:
-        with contextlib.suppress(FileNotFoundError):
-            return msgspec.json.decode(self.stale_releases_path.read_bytes(), type=Ranges)
-        return []
-
-    def add_stale_releases(self, ranges: Ranges) -> None:
-        if ranges and not self.job.scenario.ground.archive:
-            known = self.read_stale_releases()
-            if (merged := merge_ranges(known + ranges)) != known:
-                with replace_file(self.stale_releases_path) as temporary_path:
-                    temporary_path.write_bytes(msgspec.json.encode(merged))
 
     def get_volatile_state_path(self, satellite: int) -> Path:
         return self.fault_directory / f"volatile-{satellite}"

@@ -44,12 +44,17 @@ from orbital_rebalancer.runtime.heartbeats import (
     send_heartbeats_forever,
 )
 from orbital_rebalancer.runtime.history_sync import HistoryFetcher, read_chunks
-from orbital_rebalancer.runtime.history_writer import HistoryWriter, sync_history_forever
+from orbital_rebalancer.runtime.history_writer import (
+    HistoryWriter,
+    get_start_id,
+    sync_history_forever,
+)
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.injector import Injector
 from orbital_rebalancer.runtime.leader_monitor import LeaderMonitor
 from orbital_rebalancer.runtime.log_state import wait_for_job_end
 from orbital_rebalancer.runtime.process_health import DISK_TIMEOUT_FACTOR
+from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.supervisor import ChildEvent, Supervisor
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.tensor_transfer import TensorService
@@ -97,6 +102,7 @@ class Launcher:
         self._tensors = TensorService(host, self._supervisor)
         self._term = 0
         self._begun_plans: set[tuple[int, int]] = set()
+        self._stale_releases = StaleReleaseFile(host.stale_releases_path)
         self._stalled_s = 0.0
         self._progress = Progress(0, 0.0, 0, None, 0, 0)
         self._is_progress_known = False
@@ -263,6 +269,7 @@ class Launcher:
             tick_count=self._host.counters.launcher_ticks[0],
             peer_tick_counts=self._heartbeats.tick_counts,
             stale_releases=self._host.job.stale_releases,
+            start_id=get_start_id(self._host.history_path),
         )
         self._notify_subscribers(status)
 
@@ -371,7 +378,8 @@ class Launcher:
             self._contact_count = max(
                 self._contact_count, begin.first_contact + len(begin.contacts)
             )
-        self._host.add_stale_releases(begin.stale_releases)
+        if not self._host.job.scenario.ground.archive:
+            self._stale_releases.add_causes(begin.tag.epoch, begin.stale_releases)
         self._history.write(EpochStarted(begin.tag.term, begin.tag.epoch))
         injector, is_running = self._injector, self._supervisor.is_running
         boundary = injector.begin_attempt(begin) if injector else None

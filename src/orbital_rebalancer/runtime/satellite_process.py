@@ -39,6 +39,7 @@ from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.satellite_progress import SatelliteProgress
 from orbital_rebalancer.runtime.shared_arrays import share_array
+from orbital_rebalancer.runtime.stale_release_file import StaleReleaseFile
 from orbital_rebalancer.runtime.training_queue import TrainingQueue
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.tile_store import TileStore
@@ -74,7 +75,8 @@ class SatelliteProcess:
         config = job.build_satellite_config(
             satellite, lambda index: os.pread(contacts, CONTACT.itemsize, index * CONTACT.itemsize)
         )
-        config = replace(config, read_stale_releases=host.read_stale_releases)
+        stale_releases = StaleReleaseFile(host.stale_releases_path)
+        config = replace(config, read_stale_releases=stale_releases.read_tiles)
         gauge = GaugeFile(host.directory.root, satellite)
         self.read_gauge, self.write_gauge = gauge.read_gauge, gauge.write_gauge
         self.build_leader_config = partial(job.build_leader_config, 0)

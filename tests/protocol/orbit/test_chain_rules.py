@@ -149,8 +149,8 @@ def test_former_owner_waits_for_the_ground_to_commit(job, monkeypatch):
     assert get_violation_codes(run_job(job, ISOLATED_LEADER)) == set()
 
     @wrap_function(monkeypatch, committed_state, "release_copies")
-    def release_provisional_handoffs(original, retained, ownership, is_verified, epoch):
-        return original(retained, ownership, is_verified, math.inf)
+    def release_provisional_handoffs(original, retained, ownership, is_verified, epoch, *args):
+        return original(retained, ownership, is_verified, math.inf, *args)
 
     assert "deleted-owned-tile" in get_violation_codes(run_job(job, ISOLATED_LEADER))
 
@@ -162,8 +162,8 @@ def test_former_owner_waits_for_the_owner_to_verify(job, monkeypatch):
     assert get_violation_codes(cluster) == set()
 
     @wrap_function(monkeypatch, committed_state, "release_copies")
-    def release_without_a_report(original, retained, ownership, is_verified, epoch):
-        return original(retained, ownership, np.ones_like(is_verified), epoch)
+    def release_without_a_report(original, retained, ownership, is_verified, *args):
+        return original(retained, ownership, np.ones_like(is_verified), *args)
 
     assert "delete-before-release" in get_violation_codes(run_job(job, faults))
 
