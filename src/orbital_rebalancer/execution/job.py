@@ -122,8 +122,10 @@ class Job:
 
     def export_model(self, parameters: Float32Array) -> bytes:
         """Return the model file of parameters."""
-        tensors = self.trainer.export_tensors(parameters)
-        return encode_model(tensors, self.scenario.training.model, self.dataset.spec)
+        tensors, data = self.trainer.export_tensors(parameters), self.scenario.data
+        model_name, spec = self.scenario.training.model, self.dataset.spec
+        has_default_split = data.has_custom_tiles and not data.split_by_tile
+        return encode_model(tensors, model_name, spec, has_default_split)
 
     def build_leader_config(self, slot: int) -> LeaderConfig:
         """Return the configuration of the coordinator in slot."""

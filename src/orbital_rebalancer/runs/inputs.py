@@ -24,6 +24,10 @@ from orbital_rebalancer.runs.unused_keys import list_unused_key_notices
 from orbital_rebalancer.scenario.faults import Fault, list_unknown_fault_columns, read_faults
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
+from orbital_rebalancer.training.initial_split import (
+    adopt_initial_split,
+    list_initial_split_notices,
+)
 from orbital_rebalancer.training.rehearsal import build_validated_trainer
 from orbital_rebalancer.training.trainer import Trainer
 
@@ -91,6 +95,7 @@ class Inputs:
             *format_column_notice(schedule, unknown_columns),
             *self.dataset.notices,
             *self.trainer.notices,
+            *list_initial_split_notices(self.scenario),
             *absent_class_notices,
             *list_prediction_notices(
                 self.scenario, self.dataset, self.label_counts, self.profile.calibration
@@ -114,6 +119,7 @@ def require_plannable_size(satellite_count: int, class_count: int) -> None:
 def load_inputs(scenario: Scenario) -> Inputs:
     """Read every input file of scenario. Raise InputError for the first bad one."""
     validate_files(scenario)
+    scenario = adopt_initial_split(scenario)
     world = build_world(scenario)
     schedule_path = scenario.faults.schedule
     faults = (

@@ -222,6 +222,12 @@ class DataSettings(Section, frozen=True):
         bool, describe_key("Give each orbital plane its own source images.")
     ] = False
 
+    @property
+    def has_custom_tiles(self) -> bool:
+        """Whether tile_size or bands are such that split_by_tile can change the split."""
+        is_resized = self.source != "synthetic" and self.tile_size != SPLIT_TILE_SIZE
+        return is_resized or self.bands is not None
+
 
 class TrainingSettings(Section, frozen=True):
     """The model, the optimizer and the target."""

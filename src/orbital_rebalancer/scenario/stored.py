@@ -9,7 +9,7 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.scenario.keys import flatten_tables, nest_values
 from orbital_rebalancer.scenario.paths import decode_path, map_paths
-from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, Scenario
+from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 
 VERSION_1_VALUES: dict[str, Any] = {
     "training.algorithm": "fedavgm",
@@ -32,11 +32,8 @@ def read_stored_scenario(path: Path) -> Scenario:
         tables = tomllib.loads(path.read_text(encoding="utf-8"))
         variants = tables.pop("variants", {})
         values = VERSION_1_VALUES | flatten_tables(tables)
-        is_resized = (
-            values.get("data.source") != "synthetic"
-            and values.get("data.tile_size") != SPLIT_TILE_SIZE
-        )
-        values.setdefault("data.split_by_tile", is_resized or "data.bands" in values)
+        data = msgspec.convert(nest_values(values).get("data", {}), DataSettings)
+        values.setdefault("data.split_by_tile", data.has_custom_tiles)
         scenario = msgspec.convert(nest_values(values) | {"variants": variants}, Scenario)
         return map_paths(scenario, decode_path)
     except (OSError, ValueError) as error:

@@ -21,13 +21,15 @@ METADATA_KEY = "orbital_rebalancer"
 PREDICTION_BATCH_SIZE = 32
 
 
-class ModelMetadata(msgspec.Struct, frozen=True):
+class ModelMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
     """Everything besides the tensors that prediction needs."""
 
     format_version: int
     model: str
     """The value of training.model."""
     spec: TileSpec
+    has_default_split: bool = False
+    """Whether a run with custom tiles used the split of the default tiles, as 0.3.0 never did."""
 
 
 class Prediction(NamedTuple):
@@ -38,9 +40,13 @@ class Prediction(NamedTuple):
     probability: float
 
 
-def encode_model(tensors: Tensors, model_name: str, spec: TileSpec) -> bytes:
+def encode_model(
+    tensors: Tensors, model_name: str, spec: TileSpec, has_default_split: bool = False
+) -> bytes:
     """Return the safetensors file of Trainer.export_tensors. Equal inputs give equal bytes."""
-    metadata = msgspec.json.encode(ModelMetadata(FORMAT_VERSION, model_name, spec))
+    metadata = msgspec.json.encode(
+        ModelMetadata(FORMAT_VERSION, model_name, spec, has_default_split)
+    )
     return safetensors.numpy.save(tensors, {METADATA_KEY: metadata.decode()})
 
 
