@@ -11,6 +11,7 @@ import tifffile
 from PIL import Image
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.decoding import decode_image, read_image
 from orbital_rebalancer.datasets.layout import find_classes
@@ -57,6 +58,10 @@ def list_classes(directories):
         "train/A train/B unlabeled/scene1 unlabeled/scene2",
         "train/A train/B unlabeled/east unlabeled/west",
         "A A/masks B B/masks",
+        "images/A images/B docs/figures docs/logos",
+        "EuroSAT/A EuroSAT/B docs/figures docs/logos",
+        "data/train/A data/train/B data/test/A data/test/B runs/train/exp1 runs/train/exp2",
+        "vehicles/car vehicles/train docs",
     ],
 )
 def test_ambiguous_class_level_is_refused(directories):
@@ -67,15 +72,29 @@ def test_ambiguous_class_level_is_refused(directories):
 @pytest.mark.parametrize(
     "directories",
     [
-        "A/east A/west B/north B/south",
+        "A/east B/north",
+        "A/2019/east A/2020/east A/2021 B/scene_1 B/scene_2",
         "A/2019 A/2020 B",
         "A/extra A B",
         "train/A train/B val/A",
-        "A/train/east A/test/west B/train/north B/test/south",
+        "A/train/east A/test/east B/train/north B/test/north",
     ],
 )
 def test_subdirectories_below_the_classes_are_read(directories):
     assert list_classes(directories) == ["A", "B"]
+
+
+@pytest.mark.parametrize(
+    "directories",
+    ["A/east A/west B/north B/south", "A/train/east A/test/west B/train/north B/test/south"],
+)
+def test_named_subdirectories_need_class_depth_unless_the_run_was_stored(directories):
+    with pytest.raises(InputError, match="A may be a class, or hold the classes"):
+        list_classes(directories)
+    names = [f"{directory}/0.png" for directory in directories.split()]
+    assert set(find_classes(Path("source"), names, [], class_depth=1).values()) == {"A", "B"}
+    with select_readers(is_legacy=True):
+        assert list_classes(directories) == ["A", "B"]
 
 
 def test_transparent_image_has_no_data():
@@ -207,3 +226,14 @@ def test_only_a_tagged_tiff_is_inverted_and_then_on_every_page():
     assert (decode_image(file.getvalue()).pixels == 215).all()
     untagged = file.getvalue().replace(b"\x06\x01\x03\x00", b"\x07\x01\x03\x00")  # 262 to 263
     assert (decode_image(untagged).pixels == 40).all()
+
+
+@pytest.mark.parametrize("bands", [[0, 1, 2], [0, 1, 2, 3]])
+def test_images_with_an_empty_infrared_band_are_distinct(build_scenario, tmp_path, bands):
+    for index in range(20):
+        pixels = np.random.default_rng(index).integers(1, 255, (20, 20, 4), np.uint8)
+        pixels[..., 3] = 0
+        write_raster(tmp_path / "images" / "AB"[index % 2] / f"{index}.tif", pixels)
+    dataset = load_dataset(build_scenario(source=tmp_path / "images", bands=bands))
+    splits = dataset.training_labels, dataset.validation.labels, dataset.test.labels
+    assert list(map(len, splits)) == [14, 2, 4]

@@ -9,6 +9,7 @@ from pathlib import Path, PurePosixPath
 from typing import TypeAlias
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 
 _SPLIT_WORD = re.compile(
     r"(train(ing|val)?|val(id(ation|ate)?)?|test(ing)?|dev|eval(uation)?|holdout|pred(ict(ion)?s?)?"
@@ -158,8 +159,8 @@ def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
         cause = f"{copies[0]} has subdirectories that are named like the classes beside it"
     elif splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
         cause = f"{splits[0]} may be a split or a class"
-    elif parent := _find_parent_of_classes(subtrees):
-        cause = f"{parent} may be a class, or hold the classes"
+    elif parents := [name for name in names if _may_hold_classes(subtrees[name])]:
+        cause = f"{parents[0]} may be a class, or hold the classes"
     elif masked := [name for name in names if _MASK_NAMES & descendant_keys[name]]:
         cause = f"{masked[0]} has a subdirectory of masks or labels, which may not be images"
     else:
@@ -167,31 +168,14 @@ def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
     raise ValueError(f"ambiguous: {cause}. Lay the images out as CLASS/IMAGE, or {_DEPTH_ADVICE}")
 
 
-def _find_parent_of_classes(subtrees: dict[str, _Tree]) -> str | None:
-    """Return a directory with several named subdirectories, if its siblings are unlike it.
-
-    That holds if a sibling lacks several or shares one, or if only some siblings have splits.
-    """
-    keys: dict[str, set[str]] = {}
-    for name, subtree in subtrees.items():
-        named_paths = {
-            tuple(_fold_class_name(part) for part in path if _may_be_class(part))
-            for path in set(subtree.values())
-        } - {()}
-        if len(named_paths) > 1:
-            keys[name] = {path[-1] for path in named_paths}
-    key_counts = Counter(key for names in keys.values() for key in names)
-    with_splits = {
-        name
-        for name, subtree in subtrees.items()
-        if any(_is_split_name(part) for path in set(subtree.values()) for part in path[:-1])
-    }
-    for name in sorted(keys):
-        has_own_splits = name in with_splits and len(with_splits) < len(subtrees)
-        is_shared = max(map(key_counts.__getitem__, keys[name])) > 1
-        if len(keys) < len(subtrees) or has_own_splits or is_shared:
-            return name
-    return None
+def _may_hold_classes(tree: _Tree) -> bool:
+    """Whether tree has several named directories, or one beside a name such as train or label."""
+    paths = {
+        tuple(part for part in path if not _ACQUISITION_NAME.fullmatch(part.lower()))
+        for path in set(tree.values())
+    } - {()}
+    named_paths = {tuple(map(_fold_class_name, filter(_may_be_class, path))) for path in paths}
+    return len(named_paths) > 1 and not is_legacy_reading()
 
 
 def _may_be_class(name: str) -> bool:

@@ -1,7 +1,6 @@
 """The stratified 70/10/20 split of source images."""
 
 from collections.abc import Sequence
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +10,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
-from orbital_rebalancer.datasets.source_image import Pixels, SourceImage
+from orbital_rebalancer.datasets.source_image import Pixels
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE
 
 VALIDATION_SHARE = 0.1
@@ -32,20 +31,26 @@ def hash_images(images: Pixels, seed: int) -> list[int]:
     return [xxh3_64_intdigest(image.tobytes(), seed) for image in images]
 
 
-def _read_opaque_image(reader: ImageReader) -> SourceImage:
-    return reader.read_image()._replace(has_alpha=False)
+def _make_opaque(reader: ImageReader) -> ImageReader:
+    return reader._replace(read_image=lambda: reader.read_image()._replace(has_alpha=False))
 
 
 def hash_sources(
     readers: Sequence[ImageReader], bands: Sequence[int] | None, seed: int
 ) -> list[int]:
-    """Return the hashes that the images have with the default tile size and bands."""
+    """Return the hashes that the images have with the default tile size and bands.
+
+    An image that those bands would skip as transparent is hashed with its alpha band as data.
+    """
     if bands is not None:  # All bands hold data, but some images may lack the last.
-        readers = [r._replace(read_image=partial(_read_opaque_image, r)) for r in readers]
-    rows = []
+        readers = list(map(_make_opaque, readers))
+    rows, size = [], get_image_size(SPLIT_TILE_SIZE)
     for first in range(0, len(readers), _BATCH_IMAGE_COUNT):
         batch = readers[first : first + _BATCH_IMAGE_COUNT]
-        for _, pixels, *_ in load_images(batch, get_image_size(SPLIT_TILE_SIZE), None):
+        for reader, image in zip(batch, load_images(batch, size, None), strict=True):
+            pixels = image.pixels
+            if image.missing_share == 1:
+                pixels = load_images([_make_opaque(reader)], size, None)[0].pixels
             band_count = pixels.shape[2]
             forms = pixels, pixels.repeat(3 if band_count == 1 else 1, axis=2)
             rows.append((band_count, [xxh3_64_intdigest(form.tobytes(), seed) for form in forms]))
