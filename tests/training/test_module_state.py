@@ -397,3 +397,13 @@ def test_a_legacy_layout_keeps_a_buffer_behind_zeros_constant(register_factory):
     model.start_training(np.random.default_rng(0))
     model.compute_gradient(TILES, np.arange(12) % 3, np.zeros(3, np.float32))
     assert not model.export_tensors()["4.mean"].any()
+
+
+def test_train_override_need_not_return_the_module(register_factory):
+    class Module(nn.Sequential):
+        def train(self, mode=True):
+            super().train(mode)
+
+    register_factory(lambda class_count: Module(nn.Flatten(), nn.Linear(128, class_count)))
+    trainer = build_trainer(load_scenario(None, {"training.model": MODEL_NAME}), SPEC)
+    assert trainer.predict_logits(trainer.initialize(0), TILES).shape == (12, 3)

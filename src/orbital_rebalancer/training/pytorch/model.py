@@ -322,7 +322,8 @@ class TorchModel:
                     module.eval()
                     for batch in (images, images[:1]):
                         checks.check_logits(module, batch, class_count)
-                checks.check_batch_independence(module.eval(), images)
+                module.eval()  # It returns the result of train(), which an override may omit.
+                checks.check_batch_independence(module, images)
         return has_batch_statistics
 
     def _probe_evaluation(self, images: torch.Tensor) -> None:
