@@ -172,3 +172,27 @@ def test_a_weight_beyond_the_broadcast_grid_is_divergence():
     )
     assert result.is_recovery
     assert np.array_equal(result.parameters, start)
+
+
+@pytest.mark.parametrize(
+    ("bits", "value", "excessive_value"), [(8, 1.8e5, 1.9e5), (16, 4e7, 5e7), (4, 9e11, 1e13)]
+)
+def test_a_broadcast_vector_may_use_the_range_of_its_width(
+    register_algorithm, bits, value, excessive_value
+):
+    class VectorServer(Server):
+        broadcast_names = ("vector",)
+
+        def compute_step(self, task):
+            task.state["vector"] = np.full_like(task.change, value)
+            return task.change
+
+    register_algorithm(server=VectorServer)
+    recipe, fleet = build_recipe(NAME, TrainingSettings(broadcast_bits=bits)), Fleet()
+    for _ in range(2):
+        fleet.run_round(recipe)
+    received = decode_broadcast(fleet.model, recipe, fleet.broadcast)
+    assert np.allclose(received.server_vectors["vector"], value, rtol=0.4 if bits < 6 else 0.01)
+    value = excessive_value
+    with pytest.raises(DivergenceError, match="'vector' a value beyond"):
+        Fleet().run_round(recipe)

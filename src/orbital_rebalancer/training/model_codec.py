@@ -4,14 +4,14 @@ Weights are rounded to a grid with one step size for each output. Biases, normal
 buffers are few and sensitive, so they stay float32. Frozen elements are not encoded.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Protocol, TypeAlias
 
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.records.recipe import FLOAT_BITS
-from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.packing import (
     count_packed_bytes,
     get_unsigned_type,
@@ -24,8 +24,6 @@ STEP_SIZES = np.exp2(np.arange(256, dtype=np.float32) / 6 - 32)
 
 MIN_GRID_BITS = 6
 """Narrower broadcasts use ShapedCodec."""
-MAX_WEIGHT = float(STEP_SIZES[-1]) * (2**MIN_GRID_BITS - 1) / 2
-"""The largest magnitude that the grid of every broadcast and checkpoint covers."""
 
 FIRST_LAYER_EXTRA_BITS = 5
 """Pixels are strongly correlated, so the first layer's rounding changes the logits 10x more."""
@@ -36,14 +34,26 @@ MatrixFactors: TypeAlias = Mapping[str, tuple[list[Float32Array], list[Float32Ar
 """The diagonal blocks of the input and output factors, by the matrix's name."""
 
 
-def fits_grid(layout: ParameterLayout, vector: Float32Array) -> bool:
-    """Return whether GridCodec can encode the flat vector without clipping a weight."""
-    weights = (vector[matrix.ranges[0]] for matrix in layout.matrices)
-    return all(max(values.max(), -values.min()) <= MAX_WEIGHT for values in weights)
+def compute_grid_range(bits: int) -> float:
+    """Return the largest magnitude that a grid of this width covers."""
+    return float(STEP_SIZES[-1]) * ((1 << bits) - 1) / 2
+
+
+MAX_WEIGHT = compute_grid_range(MIN_GRID_BITS)
+"""The largest magnitude that the grid of every broadcast and checkpoint covers."""
+
+
+def fits_range(matrices: Iterable[Matrix], vector: Float32Array, limit: float) -> bool:
+    """Return whether no weight of matrices in the flat vector has a magnitude above limit."""
+    weights = (vector[matrix.ranges[0]] for matrix in matrices)
+    return all(max(values.max(), -values.min()) <= limit for values in weights)
 
 
 class ModelCodec(Protocol):
     byte_count: int
+
+    def can_encode(self, vector: Float32Array) -> bool:
+        """Return whether every weight of the finite vector is within the codec's range."""
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
         """Return byte_count bytes. factors may be empty."""
@@ -74,6 +84,12 @@ class GridCodec:
             sizes += [matrix.output_count, count_packed_bytes(weight_count, width)]
         self._boundaries = np.cumsum(sizes, dtype=np.int64)[:-1]
         self.byte_count = sum(sizes)
+
+    def can_encode(self, vector: Float32Array) -> bool:
+        widths = self._widths.items()
+        return all(
+            fits_range([matrix], vector, compute_grid_range(bits)) for matrix, bits in widths
+        )
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
         parts = [vector[span].view(np.uint8) for span in self.float_ranges]

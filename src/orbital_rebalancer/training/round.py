@@ -13,7 +13,7 @@ from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
-from orbital_rebalancer.records.recipe import FLOAT_BITS, Recipe
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.training.algorithms.factor_reporter import collect_factors, ensure_factors
 from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
@@ -34,7 +34,7 @@ from orbital_rebalancer.training.model_codec import (
     MIN_GRID_BITS,
     GridCodec,
     ModelCodec,
-    fits_grid,
+    fits_range,
 )
 from orbital_rebalancer.training.packing import compute_checksum
 from orbital_rebalancer.training.recovery import get_backoff, supervise_round
@@ -321,7 +321,7 @@ def apply_update(
         )
     for name in get_factor_shapes(layout, components.client.recipe) if components.is_shaped else ():
         next_state[f"factors/{name}"] = mean.statistics[name]
-    failure = _describe_failed_step(components.server, recipe, next_state)
+    failure = _describe_failed_step(components, recipe, next_state)
     is_recovery = False
     if recipe.has_recovery:
         loss = mean.loss if not failure and mean.loss < MAX_MAGNITUDE / 2 else math.inf
@@ -335,19 +335,21 @@ def apply_update(
     return RoundResult(next_state, get_published_parameters(next_state), mean.loss, is_recovery)
 
 
-def _describe_failed_step(server: ServerOptimizer, recipe: Recipe, state: ServerState) -> str:
+def _describe_failed_step(components: RoundComponents, recipe: Recipe, state: ServerState) -> str:
     """Return why state cannot be broadcast and checkpointed, or an empty string."""
     if not all(np.isfinite(tensor).all() for tensor in state.values()):
         return "is not finite"
-    vectors = [("the model", state["parameters"])]
+    server, models = components.server, [state["parameters"]]
     if recipe.lookahead:
-        vectors.append(("the model", _compute_start_parameters(state, recipe)))
-    if recipe.broadcast_bits != FLOAT_BITS:
-        for name, vector in _get_server_vectors(server, state).items():
-            vectors.append((f"the broadcast vector {name!r}", vector))
-    for subject, vector in vectors:
-        if not fits_grid(server.layout, vector):
-            return f"gives {subject} a weight beyond {MAX_WEIGHT:.0f}"
+        models.append(_compute_start_parameters(state, recipe))
+    if not all(fits_range(server.layout.matrices, model, MAX_WEIGHT) for model in models):
+        return f"gives the model a weight beyond {MAX_WEIGHT:.0f}"
+    for name, vector in _get_server_vectors(server, state).items():
+        if not components.broadcast_codec.model_codec.can_encode(vector):
+            return (
+                f"gives the broadcast vector {name!r} a value beyond the range of "
+                f"training.broadcast_bits = {recipe.broadcast_bits:g}"
+            )
     return ""
 
 

@@ -17,12 +17,14 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
-from orbital_rebalancer.training.model_codec import GridCodec, MatrixFactors
+from orbital_rebalancer.training.model_codec import GridCodec, MatrixFactors, fits_range
 
 DAMPINGS = (0.01, 0.05)
 """Of the input and output factors, relative to their mean eigenvalues."""
 SCALE_CODES_PER_OCTAVE = 2
 MAX_LEVEL = 127
+MAX_SHAPED_WEIGHT = 1e12
+"""A matrix's sum of squares must be finite in float32."""
 SIZE_TOLERANCE_BITS = 0.03
 MAX_SEARCH_STEPS = 6
 UNFACTORED_BITS = 8
@@ -162,6 +164,10 @@ class ShapedCodec:
             + sum(sum(matrix.shape) // 4 + 48 for matrix in self.matrices),
         )
         self.byte_count = self.grid_codec.byte_count + 4 * len(self._sizes) + self._stream_bytes
+
+    def can_encode(self, vector: Float32Array) -> bool:
+        is_in_range = fits_range(self.matrices, vector, MAX_SHAPED_WEIGHT)
+        return is_in_range and self.grid_codec.can_encode(vector)
 
     def encode(self, vector: Float32Array, factors: MatrixFactors) -> ByteArray:
         stream = self._search_resolution(vector, factors) or self._search_resolution(vector, {})
