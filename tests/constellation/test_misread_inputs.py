@@ -16,6 +16,7 @@ from orbital_rebalancer.constellation.export import export_contacts
 from orbital_rebalancer.constellation.formats.contact_list import read_contacts_csv
 from orbital_rebalancer.constellation.formats.ion import read_ion
 from orbital_rebalancer.constellation.geometry import LIGHT_SPEED_KM_S
+from orbital_rebalancer.constellation.world import build_world
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.faults import FAULT_COLUMNS, read_faults
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -239,3 +240,26 @@ def test_merge_over_an_empty_row_is_skipped():
     merged_ranges = [f"{column}1:{column}2" for column in "ABCDEF"] + ["A3:E4", "F5:F7"]
     path = write_workbook([*rows, ["gs0", "B", 0, 9, 5]], merged_ranges)
     assert read_contacts_csv(path).targets == ["A", "B"]
+
+
+def test_station_in_ground_nodes_may_be_named_na():
+    path = write_text(f"{HEADER}\nEU,sat1,0,400,1e9\nNA,sat0,0,400,1e9\nTotal,NA,NA,NA,2e9")
+    overrides = {"constellation.contacts": path, "ground.nodes": ["NA", "EU"]}
+    world = build_world(load_scenario(None, overrides | {"training.horizon_s": 600}))
+    assert list(world.node_names) == ["sat0", "sat1", "EU", "NA"]
+
+
+@pytest.mark.parametrize(("title", "address"), [(["Counts"], "A1:C1"), ([None, "Class"], "B1:C1")])
+def test_merged_title_over_a_pivot_table_of_two_classes_is_skipped(title, address):
+    path = write_workbook([title, [None, "a", "b"], ["sat0", 1, 2]], [address])
+    table = read_table(path, ["satellite"])
+    assert (table.column_names, table.get_text("satellite")) == (("satellite", "a", "b"), ["sat0"])
+
+
+def test_start_time_may_be_a_pandas_timestamp():
+    pandas = pytest.importorskip("pandas")
+    key = "constellation.start_time"
+    scenario = load_scenario(None, {key: pandas.Timestamp("2027-03-20T13:00+01:00")})
+    assert scenario == load_scenario(None, {key: "2027-03-20T12:00:00Z"})
+    with pytest.raises(InputError, match="start_time = NaT"):
+        load_scenario(None, {key: pandas.NaT})

@@ -50,12 +50,14 @@ def detect_contact_format(path: Path) -> str:
     return "hdtn" if text.lstrip().startswith("{") else "csv"
 
 
-def read_contact_list(path: Path, origin: datetime | None) -> ContactList:
+def read_contact_list(
+    path: Path, origin: datetime | None, ground_nodes: Sequence[str] = ()
+) -> ContactList:
     """Read a contact plan. origin is mission time 0, if known."""
     file_format = detect_contact_format(path)
     if file_format == "ion":
         return read_ion(path, origin)
-    return read_hdtn(path) if file_format == "hdtn" else read_contacts_csv(path)
+    return read_hdtn(path) if file_format == "hdtn" else read_contacts_csv(path, ground_nodes)
 
 
 @dataclass(frozen=True)

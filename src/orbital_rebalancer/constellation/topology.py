@@ -84,7 +84,7 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
             raise InputError("ground.nodes is set, but constellation.contacts is not.")
         return Topology(orbits.names, _name_stations(scenario), orbits, None)
 
-    contacts = read_contact_list(Path(settings.contacts), start_time)
+    contacts = read_contact_list(Path(settings.contacts), start_time, scenario.ground.nodes)
     nodes = classify_nodes(contacts, scenario.ground.nodes, orbits.names, notices)
     indices = _match_orbits(contacts, nodes.satellites, orbits)
     if settings.elements is None and (settings.sunlight is not None or np.any(indices < 0)):

@@ -17,6 +17,7 @@ from orbital_rebalancer.scenario.table_headers import (
     names_column,
     normalize_name,
 )
+from orbital_rebalancer.scenario.workbook import MERGED_PREFIX
 
 MAX_TITLE_LINE_COUNT = 50
 DELIMITERS = ",;\t|"
@@ -62,7 +63,8 @@ def find_header(path: Path, text: str, required_columns: Sequence[str]) -> Heade
         is_comment = names[0].startswith("#")  # numpy.savetxt writes its header as one.
         missing = [c for c in required_columns if not any(names_column(n, c) for n in names)]
         fewest_missing = min(fewest_missing, missing, key=len)
-        name_count = len(set(map(normalize_name, names)) - {""})
+        own_names = {name for name in names if not name.startswith(MERGED_PREFIX)}
+        name_count = len(set(map(normalize_name, own_names)) - {""})
         if header is not None:  # It is a title if the next line is a wider header.
             if number == header.line_number or delimiter != header.delimiter or not any(names):
                 continue

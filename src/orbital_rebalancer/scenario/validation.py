@@ -58,6 +58,8 @@ def convert_value(name: str, value: Any, base_directory: Path) -> Any:
 def _normalize_value(key: Key, value: Any) -> Any:
     if isinstance(value, os.PathLike):
         return os.fspath(value)
+    if hasattr(value, "to_pydatetime"):  # a pandas Timestamp: msgspec refuses datetime's subclasses
+        return value.to_pydatetime()
     if hasattr(value, "tolist"):  # a NumPy scalar or array
         return value.tolist()
     if isinstance(value, str) and f'"{value.lower()}"' in describe_type(key):

@@ -1,5 +1,6 @@
 """Contacts as a file lists them, and the CSV format."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
@@ -64,8 +65,8 @@ def _read_node_ids(table: CsvTable) -> tuple[list[str], list[str]]:
     return [node_ids[cell] for cell in sources], [node_ids[cell] for cell in targets]
 
 
-def read_contacts_csv(path: Path) -> ContactList:
-    """Read a table of full-duplex contacts."""
+def read_contacts_csv(path: Path, ground_nodes: Sequence[str] = ()) -> ContactList:
+    """Read a table of full-duplex contacts. NA or NULL is an id only if ground_nodes lists it."""
     table = read_table(path, CSV_COLUMNS, OPTIONAL_CSV_COLUMNS)
     for name in table.list_unknown_columns():
         for column in OPTIONAL_CSV_COLUMNS:
@@ -74,13 +75,17 @@ def read_contacts_csv(path: Path) -> ContactList:
     sources, targets = _read_node_ids(table)
     starts_s, ends_s = table.get_numbers("start_s"), table.get_numbers("end_s")
     folded = {name: fold_name(name) for name in {*sources, *targets}}
-    empty_keys = get_empty_id_texts()
+    empty_keys = get_empty_id_texts() - set(filter(None, map(fold_name, ground_nodes)))
     valid_names = {
         name for name, key in folded.items() if key not in empty_keys and key.isprintable()
     }
+    cause = (
+        "expected a node id of visible characters. NA, NaN, NULL or None is an empty cell, "
+        "unless ground.nodes lists it as a station."
+    )
     for column, names in (("source", sources), ("target", targets)):
         is_valid = np.fromiter(map(valid_names.__contains__, names), bool)
-        table.require_valid(is_valid, column, "expected a node id of visible characters.")
+        table.require_valid(is_valid, column, cause)
     is_distinct = [folded[a] != folded[b] for a, b in zip(sources, targets, strict=True)]
     table.require_valid(np.array(is_distinct, bool), "target", "the same node as source.")
     table.require_valid(ends_s >= starts_s, "end_s", "before start_s.")
