@@ -4,13 +4,11 @@ import math
 
 import numpy as np
 from msgspec.structs import replace
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.leader_path import Isolation
-from orbital_rebalancer.planning.scheduling.links import get_links
+from orbital_rebalancer.planning.scheduling.links import label_components
 from orbital_rebalancer.planning.timeline import Timeline, build_timeline
 from orbital_rebalancer.records.schedule import PlannerInput
 
@@ -44,15 +42,8 @@ def _find_cut_off(
 
     With follows_outage, the best component counts too, if it is better than that of leader.
     """
-    count, end_s = world.satellite_count, snapshot.time_s + float(world.energy.period_s.max())
-    links = get_links(world, snapshot.time_s, min(end_s, world.contacts.end_s))
-    links = links.select(np.maximum(links.source, links.target) < count)
-    working = links.select(~snapshot.silent[links.source] & ~snapshot.silent[links.target])
-    graphs = (
-        csr_array((item.rate_bps, (item.source, item.target)), shape=(count, count))
-        for item in (links, working)
-    )
-    nominal, actual = (connected_components(graph, directed=False)[1] for graph in graphs)
+    nominal = label_components(world, snapshot.time_s)
+    actual = label_components(world, snapshot.time_s, snapshot.silent)
     is_cut_off = np.isin(nominal, nominal[snapshot.silent])
     if follows_outage:
         labels = actual[leader], *np.unique(actual)
