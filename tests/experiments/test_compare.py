@@ -73,6 +73,19 @@ def test_other_accuracies_use_the_curve_or_their_own_runs(tmp_path):
     assert times_s == pytest.approx([30, 90])
 
 
+def test_time_from_the_curve_needs_the_target_class_recall(tmp_path):
+    rows = [f"{10 * number},0.8,{0.5 if number > 2 else 0.4}\n" for number in range(1, 6)]
+    header = "mission_time_s,validation_accuracy,min_class_recall\n"
+    (tmp_path / "rounds.csv").write_text("".join([header, *rows]))
+    results = []
+    for name, target in (("a", 0.8), ("b", 0.6)):
+        overrides = {"training.target_accuracy": target, "training.target_class_recall": 0.5}
+        cell = Cell({"policy": name, "target_accuracy": target}, load_scenario(None, overrides))
+        results.append(CellResult(cell, tmp_path, "reached", {"mission_time_s": 50}))
+    assert compute_ratios(results, ["a", "b"], None)[1]["ratio"] == pytest.approx(1)
+    assert compute_ratios(results, ["a", "b"], 0.5)[1]["mission_time_s"] == pytest.approx(50)
+
+
 def test_time_to_accuracy_needs_three_consecutive_versions():
     accuracies = [0.8, 0.8, 0.7, 0.8, 0.9, 0.8, 0.9]
     assert find_time_to_accuracy(range(7), accuracies, 0.8) == 5

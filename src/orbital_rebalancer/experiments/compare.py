@@ -4,6 +4,8 @@ from collections.abc import Iterable, Sequence
 from statistics import fmean
 from typing import Any
 
+import numpy as np
+
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.experiments.archive import archive_results, lock_grid
 from orbital_rebalancer.experiments.grid import (
@@ -209,10 +211,12 @@ def _measure_time(result: CellResult, accuracy: float) -> Measurement:
         end_s = training.horizon_s
     if accuracy == training.target_accuracy or result.status == "infeasible":
         return Measurement(end_s, result.status != "reached")
-    rounds = read_table(result.directory / "rounds.csv", ["mission_time_s", "validation_accuracy"])
-    time_s = find_time_to_accuracy(
-        rounds.get_numbers("mission_time_s").tolist(),
-        rounds.get_numbers("validation_accuracy", allow_empty=True).tolist(),
-        accuracy,
-    )
+    columns = ["mission_time_s", "validation_accuracy"]
+    rounds = read_table(result.directory / "rounds.csv", columns, ["min_class_recall"])
+    accuracies = rounds.get_numbers("validation_accuracy", allow_empty=True)
+    if training.target_class_recall:  # As in the stopping rule, a version must meet both targets.
+        recalls = rounds.get_numbers("min_class_recall", allow_empty=True)
+        accuracies = np.where(recalls >= training.target_class_recall, accuracies, np.nan)
+    times_s = rounds.get_numbers("mission_time_s")
+    time_s = find_time_to_accuracy(times_s.tolist(), accuracies.tolist(), accuracy)
     return Measurement(time_s or end_s, time_s is None)
