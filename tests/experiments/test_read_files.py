@@ -130,3 +130,34 @@ def test_parent_path_behind_a_link_names_the_file_that_was_read(tmp_path):
     assert is_unchanged()
     Path("../shared.txt").write_text("20")
     assert not is_unchanged()
+
+
+@pytest.mark.parametrize("name", ["../../disk", "link"])
+@pytest.mark.parametrize("is_cache", [False, True])
+def test_own_files_do_not_count_under_any_path(name, is_cache, tmp_path, monkeypatch):
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "disk/log").write_text("1")
+    Path("link").symlink_to(tmp_path / "disk")
+    if is_cache:
+        monkeypatch.setenv("ORBITAL_REBALANCER_CACHE", name)
+    run_directory = Path("run" if is_cache else name).absolute()
+    with read_files.record_read_files(load_project(), run_directory) as hashes:
+        for directory in (Path(name), tmp_path / "disk"):
+            (directory / "log").read_text()
+    assert hashes == {}
+
+
+@pytest.mark.parametrize("module_name", ["installed_study", "installed_study.policy"])
+def test_data_file_of_an_installed_package_counts_unless_it_is_a_library(module_name, tmp_path):
+    site_directory = tmp_path / "site-packages"
+    paths = [site_directory / name / "floor.txt" for name in ("installed_study", "library")]
+    for path in paths:
+        path.parent.mkdir(parents=True)
+        for name in (path.name, "__init__.py", "policy.py"):
+            path.with_name(name).write_text("import library")
+    sys.path.append(str(site_directory))
+    scenario = load_scenario(None, {"planner.policy": f"{module_name}:compute_demand"})
+    with read_files.record_read_files(scenario, Path("run").absolute()) as hashes:
+        for path in paths:
+            path.read_text()
+    assert list(hashes) == [str(paths[0])]

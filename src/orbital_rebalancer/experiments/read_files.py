@@ -55,13 +55,28 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
         yield hashes
         return
     covered = (*get_input_paths(scenario).values(), *module_paths.values(), PACKAGE_DIRECTORY)
-    excluded = (*covered, *SYSTEM_DIRECTORIES, run_directory, get_cache_directory())
+    own_directories = [
+        normalize_path(directory)
+        for directory in (run_directory, get_cache_directory())
+        for normalize_path in (make_path_absolute, lambda path: Path(os.path.realpath(path)))
+    ]
+    system_prefixes = tuple(f"{path}/" for path in SYSTEM_DIRECTORIES)
+    # The fingerprint has the version of a library, but only the modules of the user's package.
+    package_prefixes = tuple(
+        f"{path.parents[name.count('.') - (path.stem != '__init__')]}/"
+        for name, path in module_paths.items()
+        if ("." in name or path.stem == "__init__") and is_installed(path)
+    )
     seen_versions, state = set(), threading.local()
     with tempfile.NamedTemporaryFile() as log:
-        prefixes = tuple(f"{path}/" for path in (*excluded, log.name))
+        prefixes = tuple(f"{path}/" for path in (*covered, *own_directories, log.name))
 
         def record_path(path: str, flags: int) -> None:
-            if f"{path}/".startswith(prefixes) or os.path.isdir(path) or is_installed(Path(path)):
+            if f"{path}/".startswith(prefixes) or os.path.isdir(path):
+                return
+            if not path.startswith(package_prefixes) and (
+                path.startswith(system_prefixes) or is_installed(Path(path))
+            ):
                 return
             version = _get_file_version(path)
             is_written = bool(flags & os.O_TRUNC or (flags & os.O_CREAT and not version))
