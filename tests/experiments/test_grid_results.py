@@ -221,6 +221,16 @@ def test_each_scenario_uses_the_module_beside_it(is_in_first_project, tmp_path, 
     assert (orbital.sweep(second, axes).runs["moved_tile_count"] > 0).tolist() == [False, True]
 
 
+def test_directory_that_the_script_adds_after_a_scenario_reaches_the_worker(tmp_path):
+    Path("first").mkdir()
+    Path("first/shared_floor.py").write_text(POLICY.format(floor=20))
+    overrides = [*QUICK_OVERRIDES, "planner.policy=shared_floor:compute_demand"]
+    orbital.load_scenario(shutil.copy(TEST_SCENARIO_PATH, "first/scenario.toml"), overrides)
+    if (directory := str(tmp_path / "first")) not in sys.path:
+        sys.path.append(directory)
+    assert orbital.plan(orbital.load_scenario(None, overrides)).moved_tile_count > 0
+
+
 def test_seed_axis_gives_the_runs_of_the_seed_list():
     scenario = orbital.load_scenario(None, QUICK_OVERRIDES)
     listed = orbital.sweep(scenario, {}, [1], output="grid").runs

@@ -26,8 +26,13 @@ class _AddedDirectory(str):
 
 
 def extend_import_path(directories: Iterable[str]) -> None:
-    """Append directories to sys.path, where they cannot shadow an installed package."""
-    sys.path.extend(_AddedDirectory(path) for path in directories if path not in sys.path)
+    """Append directories to sys.path, where they cannot shadow an installed package.
+
+    Each entry ends with a separator, so a caller that tests `directory not in sys.path` still adds
+    its own entry, which applies to every scenario.
+    """
+    entries = (os.path.join(path, "") for path in directories if path not in sys.path)
+    sys.path.extend(_AddedDirectory(entry) for entry in entries if entry not in sys.path)
 
 
 def is_implicit_directory(path: str) -> bool:
