@@ -15,7 +15,7 @@ replace a run's results either.
 
 ## Cost
 A table or figure that release 0.3.0 wrote must be deleted before `plan`, `predict` or `report --figures` writes that
-path again.
+path again. [A later fix](bug-upgrade-refuses-own-outputs.md) removed this cost.
 
 ## Test
 `test_report_follows_no_link_in_the_run` and the two tests after it in `tests/report/test_received_run.py`.

@@ -10,9 +10,11 @@ from pathlib import Path
 
 import pytest
 from cli_runner import QUICK_OPTIONS, run_command
+from PIL import Image
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.report.writer import write_report
+from orbital_rebalancer.runs.output_files import write_output
 
 READER = """
 import sys
@@ -85,11 +87,42 @@ def test_label_of_a_grid_cannot_name_a_file_outside_it(comparison, tmp_path):
     assert list(tmp_path.iterdir()) == [directory]
 
 
-@pytest.mark.parametrize("name", ["model.safetensors", "rounds.csv"])
+@pytest.mark.parametrize("name", ["model.safetensors", "rounds.csv", "transfers.csv"])
 def test_plan_does_not_overwrite_the_result_of_a_run(received_run, name):
     content = (received_run / name).read_bytes()
     run_command("plan", *QUICK_OPTIONS, "--output", received_run / name, exit_status=2)
     assert (received_run / name).read_bytes() == content
+
+
+def test_report_does_not_overwrite_a_run_in_its_export_directory(received_run):
+    directory = received_run.rename(received_run.with_name("page-files"))
+    content = (directory / "rounds.csv").read_bytes()
+    with pytest.raises(InputError, match="is a run or a grid"):
+        write_report(directory, directory.with_name("page.html"), "svg")
+    assert (directory / "rounds.csv").read_bytes() == content
+
+
+@pytest.mark.parametrize(
+    ("arguments", "name", "header"),
+    [
+        (["report", ".", "--figures=svg"], "report-files/battery.csv", "satellite"),
+        (["plan", *QUICK_OPTIONS, "--output=a.csv"], "a.csv", "source,target,class,tile_count"),
+        (["predict", ".", "a.png", "--output=a.csv"], "a.csv", "path,class_name,probability"),
+    ],
+)
+def test_output_of_the_previous_release_is_replaced_unless_edited(
+    received_run, arguments, name, header
+):
+    Image.new("RGB", (32, 32)).save(received_run / "a.png")
+    path, text = received_run / name, f"{header}\nearlier\n"
+    with write_output(path) as temporary_path:  # The marker of 0.3.0 names no command.
+        temporary_path.write_text(text)
+    path.write_text(f"{text}edited\n")
+    run_command(*arguments, cwd=received_run, exit_status=2)
+    assert path.read_text() == f"{text}edited\n"
+    path.write_text(text)
+    run_command(*arguments, cwd=received_run)
+    assert "earlier" not in path.read_text().splitlines()
 
 
 def test_run_with_a_malformed_log_gets_a_page_with_the_violation(received_run):

@@ -25,12 +25,12 @@ def predict_classes(
     as_json: JsonOption = False,
 ) -> None:
     """Classify a directory of images with a trained model."""
-    from orbital_rebalancer.runs.output_files import require_replaceable, write_output
+    from orbital_rebalancer.runs.output_files import has_columns, require_replaceable, write_output
     from orbital_rebalancer.scenario.tables import write_table
     from orbital_rebalancer.training.export import Prediction, predict_images
 
     if output is not None:
-        require_replaceable(output, "predict")
+        require_replaceable(output, "predict", is_own_kind=has_columns(output, Prediction._fields))
     with redirect_stdout(sys.stderr), enter_stage("Classifying"):  # A user's model may print.
         predictions = predict_images(
             model / MODEL_FILE if model.is_dir() else model, images, factory

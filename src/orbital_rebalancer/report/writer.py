@@ -52,14 +52,25 @@ def write_report(
                 exports[f"{name}.{figure_format}"] = figure[figure_format]
             exports |= {f"{table.name}.csv": table.csv for table in section.tables}
         export_directory = _require_contained(output.parent, f"{output.stem}-files")
+        _require_no_results(export_directory)
         files = {_require_contained(export_directory, name): exports[name] for name in exports}
     for path in files:
-        require_replaceable(path, "report")
+        require_replaceable(path, "report", is_own_kind=True)
     files[output] = _append_checksum(render_page(report).encode(errors="replace"))
     for path, content in files.items():
         with write_output(path, "report") as temporary_path:
             temporary_path.write_bytes(content)
     return output
+
+
+def _require_no_results(directory: Path) -> None:
+    """The tables of a run or a grid can equal a report's tables in name and content."""
+    run = RunDirectory(directory)
+    if any(path.exists() for path in (run.commit_log, run.summary, directory / MANIFEST_FILE)):
+        raise InputError(
+            f"{directory} is a run or a grid, so `report` writes no figures and tables into it. "
+            "Choose another --output."
+        )
 
 
 def _require_contained(directory: Path, name: str) -> Path:

@@ -4,6 +4,7 @@ The cache holds a hash of each output, with the command that wrote it. A command
 file with such content of its own. A file that the user wrote or edited is therefore safe, whatever
 its name and columns, and so is a run's result. command is "" for the results of runs and grids.
 An extended attribute of the output repeats the hash, so that it outlives the cache.
+Release 0.3.0 recorded "" for every command, so its outputs are also identified by their kind.
 """
 
 import contextlib
@@ -11,7 +12,7 @@ import itertools
 import os
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -45,14 +46,30 @@ def _is_stream(path: Path) -> bool:
     return path.is_fifo() or path.is_char_device()
 
 
-def require_replaceable(path: Path, command: str, input_paths: Iterable[Path | str] = ()) -> None:
-    """Raise InputError unless writing path is possible, and loses nothing of the user's."""
+def has_columns(path: Path, column_names: Sequence[str]) -> bool:
+    """Whether path is a regular file whose first line is the CSV header of column_names."""
+    if not path.is_file():
+        return False
+    header = f"{','.join(column_names)}\n".encode()
+    with path.open("rb") as file:
+        return file.read(len(header)) == header
+
+
+def require_replaceable(
+    path: Path, command: str, input_paths: Iterable[Path | str] = (), is_own_kind: bool = False
+) -> None:
+    """Raise InputError unless writing path is possible, and loses nothing of the user's.
+
+    is_own_kind states that no other command writes such a file. An unmodified output is then
+    replaceable even if its marker names no command.
+    """
     require_text_suffix(path)
     if path.exists() and any(
         os.path.exists(input_path) and path.samefile(input_path) for input_path in input_paths
     ):
         raise InputError(f"{path} is an input of this command. Choose another output file.")
-    if path.is_dir() or os.path.islink(os.path.realpath(path)) or has_user_content(path, command):
+    is_foreign = has_user_content(path, command) and (not is_own_kind or has_user_content(path))
+    if path.is_dir() or os.path.islink(os.path.realpath(path)) or is_foreign:
         raise InputError(
             f"{path} exists and is not an unmodified output of `{command}`, so it is not "
             "overwritten. Delete it, or choose another output."

@@ -11,10 +11,10 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.planning.explain import PlanExplanation, explain_plan
 from orbital_rebalancer.planning.forecast import Forecast
 from orbital_rebalancer.planning.planner import Planner
-from orbital_rebalancer.planning.policies.table import write_move_table
+from orbital_rebalancer.planning.policies.table import COLUMN_NAMES, write_move_table
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runs.output_files import require_replaceable, write_output
+from orbital_rebalancer.runs.output_files import has_columns, require_replaceable, write_output
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.validation import get_input_paths
 
@@ -33,7 +33,8 @@ def build_plan_report(inputs: Inputs, moves_path: Path | None = None) -> dict[st
     """Forecast the scenario's policy, moving nothing and moving everything. Starts no cluster."""
     if moves_path is not None:
         moves_path = moves_path / "moves.csv" if moves_path.is_dir() else moves_path
-        require_replaceable(moves_path, "plan", get_input_paths(inputs.scenario).values())
+        input_paths = get_input_paths(inputs.scenario).values()
+        require_replaceable(moves_path, "plan", input_paths, has_columns(moves_path, COLUMN_NAMES))
     retain_heap()
     gc.freeze()  # Collections would scan all imported modules, for up to 15% of the time.
     planner = Planner(
