@@ -1,6 +1,7 @@
 """The tables of a finished, stopped or running run as DataFrames."""
 
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -11,6 +12,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
 from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LogReader
@@ -65,7 +67,9 @@ def _read_table(directory: RunDirectory, table_name: str) -> pandas.DataFrame:
         )
     reader = LogReader(directory)
     if table_name == "satellites":
-        return _read_series(reader, table_name, compute_satellite_columns)
+        batteries = BatterySeries(reader, read_world(directory))
+        compute_columns = partial(compute_satellite_columns, batteries=batteries)
+        return _read_series(reader, table_name, compute_columns)
     if table_name == "links":
         return _read_series(reader, table_name, LinkSeries(directory).compute_columns)
     if table_name == "epochs":

@@ -14,7 +14,7 @@ EMPTY_RUN = RunData(**dict.fromkeys(RunData.__dataclass_fields__))
 SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
 
 
-def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_tile_count=0):
+def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_counts=(0, 0)):
     return EpochData(**dict.fromkeys(EpochData._fields))._replace(
         end_s=end_s,
         missed_update_count=2 - contributor_count,
@@ -23,7 +23,7 @@ def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_ti
         is_unavailable=np.array(silent, bool),
         trainer_count=2,
         contributor_count=contributor_count,
-        lost_tile_count=lost_tile_count,
+        lost_tile_counts=np.array(lost_counts),
     )
 
 
@@ -31,7 +31,7 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
     epochs = [
         build_epoch(10),
         build_epoch(20, contributor_count=1, recovery_s=4, silent=(1, 0)),
-        build_epoch(30, contributor_count=0, lost_tile_count=7),
+        build_epoch(30, contributor_count=0, lost_counts=(0, 7)),
         build_epoch(40),
         build_epoch(50, recovery_s=3),
     ]
@@ -49,6 +49,7 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
         epochs=epochs,
         faults=faults,
         node_names="ab",
+        later_lost_tile_counts=np.zeros(2),
         initial_counts=np.ones((2, 1)),
     )
     assert [effect[4:] for effect in list_fault_effects(run)] == [
@@ -57,6 +58,25 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
         (4, 4, 3, 0, 0, False, 0, 0),
         (None, None, 0, 0, 0, False, 0, 0),
     ]
+
+
+@pytest.mark.parametrize(
+    ("time_s", "later_counts", "expected"),
+    [(9, (0, 0), (1, 2, 7)), (29, (0, 5), (3, 3, 5)), (29, (5, 0), (3, 3, 0))],
+)
+def test_disk_fault_after_the_report_has_the_losses_of_the_next_one(time_s, later_counts, expected):
+    summary = dict.fromkeys(("restoration_energy_wh", "transfer_energy_wh", "move_energy_wh"), 0)
+    run = replace(
+        EMPTY_RUN,
+        summary=summary | {"restored_tile_count": 7, "restoration_s": 30},
+        epochs=[build_epoch(10), build_epoch(20, lost_counts=(0, 7)), build_epoch(30)],
+        faults=[FaultInjected("0", "wipe_disk", (1,), False, time_s, 0)],
+        node_names="ab",
+        later_lost_tile_counts=np.array(later_counts),
+        initial_counts=np.ones((2, 1)),
+    )
+    (effect,) = list_fault_effects(run)
+    assert (effect.first_round, effect.last_round, effect.lost_tile_count) == expected
 
 
 def test_a_run_outside_its_predicted_interval_has_a_caveat_with_the_cause():

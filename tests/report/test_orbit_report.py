@@ -1,5 +1,6 @@
 from types import SimpleNamespace
 
+import pandas
 import pytest
 from cli_runner import QUICK_OPTIONS, run_command
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_findings import list_caveats
 from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
+from orbital_rebalancer.runs.batteries import compute_min_levels
 from orbital_rebalancer.runs.forks import list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LogReader
 
@@ -77,6 +79,23 @@ def test_a_checkpoint_that_outlasts_its_epoch_occupies_the_downlink_in_each_epoc
     ]
     assert utilization[is_spanned].min() > 1e-3
     assert utilization.max() <= 1
+
+
+def test_battery_levels_include_the_loads_that_the_log_omits(tmp_path):
+    """Without income, every debit lowers the minimum."""
+    settings = "training.aggregator=orbit ground.rate_bps=2e6"
+    settings += " energy.allowance_wh_per_orbit=0 energy.idle_w=0"
+    options = [f"--set={setting}" for setting in settings.split()]
+    run_command("run", *QUICK_OPTIONS, *options, "--output", tmp_path)
+    run_command("report", tmp_path, "--figures=svg")
+    result, directory = orbital.open_run(tmp_path), RunDirectory(tmp_path)
+    margin_wh = pandas.read_csv(tmp_path / "report-files/battery.csv")["margin_wh"].min()
+    assert margin_wh == pytest.approx(result.summary["min_reserve_margin_wh"], abs=1e-6)
+    assert margin_wh < result.summary["logged_reserve_margin_wh"] - 1e-3
+    for end_s, rows in result.satellites.groupby("mission_time_s"):
+        expected_wh = compute_min_levels(directory, read_world(directory), end_s)
+        for column in ("battery_wh", "min_battery_wh"):
+            assert rows[column].to_numpy() == pytest.approx(expected_wh, abs=1e-6)
 
 
 def test_the_page_names_the_leader(open_report, orbit_run):

@@ -79,6 +79,20 @@ def test_the_costs_of_a_wiped_disk_agree_with_the_tables(tmp_path):
     assert summary["link_s"] > summary["arithmetic_s"] > 0
 
 
+@pytest.mark.parametrize("round_index", [0, -1])
+def test_wipe_at_the_end_of_an_epoch_has_its_lost_tiles(round_index, tmp_path):
+    options = [*QUICK_OPTIONS, "--policy=none", "--set=training.aggregator=ground"]
+    run_command("run", *options, "--output=clean", cwd=tmp_path)
+    time_s = read_run(RunDirectory(tmp_path / "clean")).rounds[round_index].mission_time_s - 0.1
+    schedule = f"time_s,kind,target,duration_s\n{time_s},wipe_disk,sat3,0\n"
+    (tmp_path / "faults.csv").write_text(schedule)
+    run_command("run", *options, "--set=faults.schedule=faults.csv", "--output=run", cwd=tmp_path)
+    run = read_run(RunDirectory(tmp_path / "run"))
+    (effect,) = list_fault_effects(run)
+    assert effect.lost_tile_count == run.summary["restored_tile_count"] > 0
+    assert effect.restoration_s == run.summary["restoration_s"]
+
+
 def test_baselines_are_labelled_as_predicted(fault_run):
     times = read_export(fault_run, "time-to-target")
     assert times[["policy", "source"]].values.tolist() == [

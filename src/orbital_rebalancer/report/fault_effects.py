@@ -39,10 +39,11 @@ def list_fault_effects(run: RunData) -> list[FaultEffect]:
     spans = [_find_epochs(run, times_s, fault) for fault in run.faults]
     # Only a disk fault has a share of the lost tiles.
     weights = [np.array([1, 1, fault.kind.endswith("_disk")]) for fault in run.faults]
-    weight_sums = np.zeros((len(run.epochs), 3))
+    # The last row is for the time after the last epoch.
+    weight_sums = np.zeros((len(run.epochs) + 1, 3))
     for span, weight in zip(spans, weights, strict=True):
         weight_sums[span] += weight
-    costs = np.array([_get_costs(epoch) for epoch in run.epochs]).reshape(-1, 3)
+    costs = np.array([*map(_get_costs, run.epochs), (0, 0, run.later_lost_tile_counts.sum())])
     shares = costs / np.maximum(weight_sums, 1)
     round_numbers = np.cumsum([1, *(epoch.contributor_count > 0 for epoch in run.epochs)])[:-1]
     summary, effects = run.summary, []
@@ -76,6 +77,8 @@ def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> sli
     bounds_s = fault.time_s, fault.time_s + get_active_duration(fault)
     first, last = (np.searchsorted(times_s, bounds_s, "right") - 1).tolist()
     satellites = [target for target in fault.targets if target < run.satellite_count]
+    if fault.kind.endswith("_disk"):
+        last = max([last, *(_find_loss_epoch(run, first, index) for index in satellites)])
     for epoch in run.epochs[last:]:
         # The log has a disk fault's lost tiles only after the satellite's next report.
         is_affected = epoch.is_unavailable | (~epoch.reported & fault.kind.endswith("_disk"))
@@ -85,10 +88,21 @@ def _find_epochs(run: RunData, times_s: FloatArray, fault: FaultInjected) -> sli
     return slice(first, last + 1)
 
 
+def _find_loss_epoch(run: RunData, first: int, satellite: int) -> int:
+    """Return the index of the satellite's next report after epoch first, if it has new losses.
+
+    Otherwise return first. The report in that epoch can precede the fault.
+    """
+    for index in range(first + 1, len(run.epochs)):
+        if run.epochs[index].reported[satellite]:
+            return index if run.epochs[index].lost_tile_counts[satellite] else first
+    return len(run.epochs) if run.later_lost_tile_counts[satellite] else first
+
+
 def _get_costs(epoch: EpochData) -> tuple[float, int, int]:
     has_failed = not epoch.contributor_count and epoch.trainer_count > 0
     added_s = epoch.phases_s[PHASE_NAMES.index("uncommitted" if has_failed else "recovery")]
-    return added_s, epoch.missed_update_count, epoch.lost_tile_count
+    return added_s, epoch.missed_update_count, int(epoch.lost_tile_counts.sum())
 
 
 def _format_target(run: RunData, fault: FaultInjected) -> str:

@@ -10,6 +10,7 @@ from orbital_rebalancer.checker.run_files import read_contacts, read_world
 from orbital_rebalancer.records.history import FaultInjected
 from orbital_rebalancer.records.move_reason import MoveReason
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
+from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.epoch_costs import count_missed_updates, find_emptied_satellites
 from orbital_rebalancer.runs.fault_history import read_injected_faults
 from orbital_rebalancer.runs.forks import UncommittedEpoch, list_uncommitted_epochs
@@ -20,6 +21,7 @@ from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.time_series import (
     LinkColumns,
     LinkSeries,
+    SatelliteColumns,
     compute_satellite_columns,
     sum_link_columns,
 )
@@ -50,7 +52,8 @@ class EpochData(NamedTuple):
     contributor_count: int
     """0 if the epoch completed no round."""
     missed_update_count: int
-    lost_tile_count: int
+    lost_tile_counts: IntArray
+    """The losses that each satellite reported for the first time."""
     moved_tile_count: int
     """Since the start of the run."""
     flows: LinkColumns
@@ -81,6 +84,10 @@ class RunData:
     received_counts: IntArray
     receiver_count: int
     """Satellites that received tiles from another satellite."""
+    later_lost_tile_counts: IntArray
+    """The losses that each satellite first reported after the last of epochs."""
+    lowest_levels_wh: FloatArray
+    """By satellite, up to end_s. With a leader in orbit, that is after the last epoch."""
     forecast: dict[str, Any]
     """forecast.json, or {} if the run has none."""
     epochs: list[EpochData]
@@ -109,17 +116,22 @@ def read_run(directory: RunDirectory) -> RunData:
     stored_summary = read_json(directory.summary) if directory.summary.exists() else {}
     genesis, tables, link_series = reader.genesis, LogSummary(reader), LinkSeries(directory)
     epochs, move_reasons, link_totals = [], [], NO_LINKS
-    sent_counts, received_counts = np.zeros((2, len(genesis.initial_counts)), np.int64)
+    batteries = BatterySeries(reader, world)
+    sent_counts, received_counts, lost_counts = np.zeros((3, len(genesis.initial_counts)), np.int64)
     for record in reader.read_records():
         tables.add_record(record)
-        if not (isinstance(record, LoggedEpoch) and record.is_in_results):
+        if not isinstance(record, LoggedEpoch):
             continue
-        satellites, links = compute_satellite_columns(record), link_series.compute_columns(record)
+        if not record.is_in_results:
+            lost_counts += _count_new_losses(record)
+            continue
+        satellites = compute_satellite_columns(record, batteries)
+        links = link_series.compute_columns(record)
         sent_counts += satellites.sent_tile_count
         received_counts += satellites.received_tile_count
         link_totals = sum_link_columns([link_totals, links])
         move_reasons.append(record.plans[0].schedule.move_reason)
-        epochs.append(_summarize_epoch(record, links))
+        epochs.append(_summarize_epoch(record, satellites, links))
     # The summary of an earlier format lacks some keys.
     summary = tables.build_summary() | stored_summary
     contacts, stations = read_contacts(directory), genesis.node_names[len(sent_counts) :]
@@ -138,6 +150,8 @@ def read_run(directory: RunDirectory) -> RunData:
         sent_counts=sent_counts,
         received_counts=received_counts,
         receiver_count=len({row.target for row in moves if row.tile_count}),
+        later_lost_tile_counts=lost_counts,
+        lowest_levels_wh=tables.compute_lowest_levels(),
         forecast=read_json(directory.forecast) if directory.forecast.exists() else {},
         epochs=epochs,
         uncommitted_epochs=list_uncommitted_epochs(reader, world),
@@ -157,7 +171,9 @@ def _get_end_time(summary: dict[str, Any]) -> float:
     return float(summary["mission_time_s"]) or 1.0
 
 
-def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
+def _summarize_epoch(
+    epoch: LoggedEpoch, satellites: SatelliteColumns, links: LinkColumns
+) -> EpochData:
     commit, outcome = epoch.commit, epoch.commit.get_round()
     is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
     times_s = np.stack([links.tiles_s, links.models_s])
@@ -166,26 +182,26 @@ def _summarize_epoch(epoch: LoggedEpoch, links: LinkColumns) -> EpochData:
         end_s=commit.time_s,
         leader=epoch.plans[0].schedule.leader,
         phases_s=_split_duration(epoch),
-        levels_wh=commit.levels_wh.copy(),  # a view would keep the whole log entry in memory
-        min_levels_wh=commit.min_levels_wh.copy(),
+        levels_wh=satellites.battery_wh.copy(),  # a view would keep the whole log entry in memory
+        min_levels_wh=satellites.min_battery_wh.copy(),
         reported=commit.reported.copy(),
         silent=commit.silent.copy(),
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
         trainer_count=len(epoch.plans[0].schedule.training),
         contributor_count=len(outcome.contributions) if outcome else 0,
         missed_update_count=count_missed_updates(epoch),
-        lost_tile_count=_count_new_losses(epoch),
+        lost_tile_counts=_count_new_losses(epoch),
         moved_tile_count=epoch.committed.moved_tile_count,
         flows=LinkColumns._make(column[links.tile_count > 0] for column in links),
         busy_s=np.append(times_s @ ~is_ground, times_s[:, is_ground].sum()),
     )
 
 
-def _count_new_losses(epoch: LoggedEpoch) -> int:
+def _count_new_losses(epoch: LoggedEpoch) -> IntArray:
     """A satellite repeats a loss in every report until the tile is restored."""
     before, lost = epoch.previous.ownership, epoch.commit.lost
     after = before.assign_ranges(lost, lost["satellite"], True)
-    return int(after.counts[1].sum() - before.counts[1].sum())
+    return np.asarray((after.counts[1] - before.counts[1]).sum(axis=1))
 
 
 def _split_duration(epoch: LoggedEpoch) -> FloatArray:

@@ -67,13 +67,6 @@ def compute_round_phases(run: RunData) -> FloatArray:
     return np.add.reduceat(phases_s, np.flatnonzero(starts_round))
 
 
-def compute_lowest_levels(run: RunData) -> FloatArray:
-    """Return each satellite's lowest battery level in the run, in watt-hours."""
-    levels_wh = [run.world.initial_wh, *(epoch.min_levels_wh for epoch in run.epochs)]
-    lowest_wh: FloatArray = np.min(levels_wh, axis=0)
-    return lowest_wh
-
-
 def _sum_remaining_time(hops: RecordArray, times_s: FloatArray) -> FloatArray:
     """Return, at each of times_s, the seconds that remain of the hops that have started."""
     started_s = np.append(0.0, np.cumsum(hops["end_s"] - hops["start_s"]))

@@ -9,7 +9,6 @@ from orbital_rebalancer.report.content import ReportTable, build_table
 from orbital_rebalancer.report.run_data import PHASE_NAMES, RunData
 from orbital_rebalancer.report.run_statistics import (
     LinkUsage,
-    compute_lowest_levels,
     compute_round_phases,
 )
 
@@ -57,7 +56,7 @@ def build_link_table(run: RunData, usage: LinkUsage) -> ReportTable:
 
 def build_battery_table(run: RunData) -> ReportTable:
     """Return one row per satellite, the smallest margin first."""
-    world, lowest_wh = run.world, compute_lowest_levels(run)
+    world, lowest_wh = run.world, run.lowest_levels_wh
     final_wh = run.epochs[-1].levels_wh if run.epochs else world.initial_wh
     margins_wh = lowest_wh - world.reserve_wh
     values = np.stack([world.initial_wh, final_wh, lowest_wh, world.reserve_wh, margins_wh], axis=1)

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -223,11 +224,17 @@ class LogSummary:
             "recoverable_tile_count": recoverable_count,
         }
 
-    def _summarize_margins(self) -> dict[str, float]:
-        """After the first lease, the levels in the log are only estimates."""
-        world, levels_wh = self._world, self.min_levels_wh
+    def compute_lowest_levels(self) -> FloatArray:
+        """Return each satellite's lowest level up to mission_time_s, in watt-hours.
+
+        After the first lease, the levels in the log are only estimates.
+        """
         if self._reader.orbit_head_hash:
-            levels_wh = compute_min_levels(self._reader.directory, world, self.mission_time_s)
+            return compute_min_levels(self._reader.directory, self._world, self.mission_time_s)
+        return self.min_levels_wh
+
+    def _summarize_margins(self) -> dict[str, float]:
+        world, levels_wh = self._world, self.compute_lowest_levels()
         return {
             "min_reserve_margin_wh": float((levels_wh - world.reserve_wh).min()),
             "logged_reserve_margin_wh": float((self.min_levels_wh - world.reserve_wh).min()),

@@ -7,6 +7,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
 from orbital_rebalancer.records.arrays import CONTRIBUTION, LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.batteries import BatterySeries
 from orbital_rebalancer.runs.fault_history import read_parcel_hops
 from orbital_rebalancer.runs.log_reader import LoggedEpoch
 
@@ -40,7 +41,7 @@ class LinkColumns(NamedTuple):
     model_bits: FloatArray
 
 
-def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
+def compute_satellite_columns(epoch: LoggedEpoch, batteries: BatterySeries) -> SatelliteColumns:
     commit, satellite_count = epoch.commit, len(epoch.commit.levels_wh)
     transfers = epoch.previous.ledger.add_plan(epoch.plans[0]).find_transfers(
         commit.get_handoff_ids()
@@ -50,8 +51,7 @@ def compute_satellite_columns(epoch: LoggedEpoch) -> SatelliteColumns:
     contributions = outcome.contributions if outcome else np.empty(0, CONTRIBUTION)
     return SatelliteColumns(
         np.arange(satellite_count),
-        commit.levels_wh,
-        commit.min_levels_wh,
+        *batteries.compute_levels(commit),
         epoch.committed.ownership.counts[0].sum(axis=1),
         _sum_counts(transfers["source"], delivered_counts, satellite_count),
         _sum_counts(transfers["target"], delivered_counts, satellite_count),
