@@ -40,6 +40,14 @@ def test_only_the_starting_user_can_write(tmp_path, monkeypatch):
         assert_plaintext_is_refused(cluster, monkeypatch, tmp_path / "state")
 
 
+def test_loopback_secret_is_readable_only_by_its_owner(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    secret, path = load_local_secret(), get_local_directory() / "secret"
+    assert stat.S_IMODE(path.stat().st_mode) == 0o400
+    path.chmod(0o444)
+    assert (load_local_secret(), stat.S_IMODE(path.stat().st_mode)) == (secret, 0o400)
+
+
 def test_plaintext_cluster_is_reachable_and_is_upgraded_with_its_data(tmp_path, monkeypatch):
     require_etcd()
     load_local_secret()

@@ -5,6 +5,7 @@ import re
 import shutil
 from contextlib import closing
 
+import grpc
 import pytest
 from cli_runner import run_command
 from etcd_support import SECRET, get_member_id, read_payloads, require_etcd, wait_until
@@ -12,7 +13,7 @@ from etcd_support import SECRET, get_member_id, read_payloads, require_etcd, wai
 from orbital_rebalancer.etcd.content import compute_digests, is_database_crash
 from orbital_rebalancer.etcd.restart import MemberStatus, is_own_copy_corrupt
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
-from orbital_rebalancer.storage.commit_log import LogCorruptError
+from orbital_rebalancer.storage.commit_log import FencedError, LogCorruptError
 from orbital_rebalancer.storage.etcd_client import open_channel, rpc, stubs
 from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, free_space
 
@@ -130,6 +131,10 @@ def test_client_reads_a_malformed_head_from_another_member(cluster):
         log.get_length()
     with open_log(cluster) as log:
         assert (log.get_length(), log.get_leadership()) == (len(PAYLOADS), (1, LEADER_ID))
+    with open_log(cluster) as log:  # Each new client begins with member 0.
+        assert log.acquire_term(0, "a-late-candidate") is None
+    with open_log(cluster) as log, pytest.raises(FencedError):
+        log.append(1, 0, b"another-payload")
 
 
 def test_new_cluster_keeps_a_database_without_a_write_ahead_log(cluster):
@@ -220,6 +225,32 @@ def test_member_without_a_database_is_replaced(cluster, is_deleted):
     get_database_path(cluster, 2).write_bytes(b"")
     if is_deleted:
         get_database_path(cluster, 2).unlink()
+    start_all_members(cluster)
+    assert_all_members_become_intact(cluster)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["empty", "deleted"])
+def test_member_without_its_snapshots_is_replaced(cluster, is_deleted):
+    with closing(EtcdLog(cluster.endpoints, "other", cluster.credentials)) as log:
+        log.acquire_term(0, "a")
+        cluster.kill_member(2)
+        cluster.start_member(2)  # It rejoins, so its write-ahead log begins at a snapshot.
+        assert_all_members_become_intact(cluster)
+        move_raft_leader(cluster, 2)
+        for index in (0, 1):
+            cluster.kill_member(index)
+        with (  # Only member 2 stores this entry, so the restart rule chooses its log.
+            open_channel(cluster.endpoints[2], cluster.credentials) as channel,
+            pytest.raises(grpc.RpcError),
+        ):
+            stubs.KVStub(channel).Put(rpc.PutRequest(key=b"/uncommitted"), 0.5)
+    cluster.kill_member(2)
+    paths = list(get_database_path(cluster, 2).parent.glob("*.snap"))
+    assert paths
+    for path in paths:
+        path.write_bytes(b"")
+        if is_deleted:
+            path.unlink()
     start_all_members(cluster)
     assert_all_members_become_intact(cluster)
 

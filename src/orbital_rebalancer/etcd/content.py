@@ -17,6 +17,7 @@ _HASH_TIMEOUT_S = 300.0
 _COMPACTED = b"compacted"
 _DATABASE_ERROR = re.compile(
     rb"/(mvcc|backend|bbolt)\.|failed to recover v3 backend|of the backend is missing"
+    rb"|failed to (open|read) WAL"  # also if the .snap file at which the WAL begins is lost
 )
 _SYSTEM_ERROR = re.compile(
     rb"no space left|quota exceeded|out of memory|cannot allocate|too many open|file too large"

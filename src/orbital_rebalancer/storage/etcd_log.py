@@ -15,10 +15,10 @@ value, and no writer can damage the chunks of another.
 """
 
 import bisect
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from itertools import islice
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote, unquote
 
 import msgspec
@@ -48,6 +48,7 @@ _CONCURRENT_ENTRY_COUNT = 16
 _MANIFEST_PAGE_SIZE = 1000
 _LOGS_PREFIX = b"/orbital-rebalancer/1/"
 _ARCHIVED_PREFIX = b"/orbital-rebalancer/archived/"
+_Result = TypeVar("_Result")
 
 
 class _Manifest(NamedTuple):
@@ -84,6 +85,9 @@ class EtcdLog:
         return self._read_head()[1]
 
     def acquire_term(self, expected_term: int, leader_id: str) -> int | None:
+        return self._retry_on_members(lambda: self._acquire_member_term(expected_term, leader_id))
+
+    def _acquire_member_term(self, expected_term: int, leader_id: str) -> int | None:
         term = expected_term + 1
         operations = [
             _build_put(self._term_key, b"%d" % term),
@@ -109,6 +113,9 @@ class EtcdLog:
 
     def append(self, term: int, index: int, payload: bytes) -> None:
         validate_entry(term, index, payload)
+        self._retry_on_members(lambda: self._append_member_entry(term, index, payload))
+
+    def _append_member_entry(self, term: int, index: int, payload: bytes) -> None:
         manifest = _Manifest(term, xxhash.xxh3_128_hexdigest(payload))
         for requests in self._build_append_batches(index, manifest, payload):
             for response in self._client.call_concurrently("Txn", requests):
@@ -329,10 +336,16 @@ class EtcdLog:
             response = self._client.call("Range", request)
 
     def _read_head(self) -> tuple[Leadership, int]:
+        return self._retry_on_members(
+            lambda: self._parse_head(self._client.call("Range", self._head_request))
+        )
+
+    def _retry_on_members(self, operation: Callable[[], _Result]) -> _Result:
+        """Repeat the idempotent operation on the next member after each LogCorruptError."""
         errors = []
         for _ in self._client.rotate_members():
             try:
-                return self._parse_head(self._client.call("Range", self._head_request))
+                return operation()
             except LogCorruptError as error:
                 errors.append(error)
         raise errors[0]

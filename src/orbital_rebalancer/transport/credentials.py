@@ -75,6 +75,7 @@ def load_local_secret() -> str:
         with lock_file(directory / "lock"):
             if not path.exists():
                 publish_file(path, [secrets.token_hex(32).encode()])
+            path.chmod(0o400)  # Until then, the mode of directory protects it.
             return path.read_text().strip()
     except OSError as error:
         raise InputError(
