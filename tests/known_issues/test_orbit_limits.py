@@ -1,0 +1,77 @@
+"""Open limits of the leader in orbit, and of the deletion of a tile's second copy."""
+
+from known_issues.support import guard_setup, mark_known_issue
+from orbit_support import (
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    run_job,
+    write_contacts,
+)
+from protocol.orbit.test_failed_leaders import (
+    list_holders,
+    list_parcels,
+    list_station_rows,
+    list_successions,
+    write_rows,
+)
+from protocol.test_last_copies import RECEIVER, SENDER, build_move, replace_disk
+
+from orbital_rebalancer.base.ranges import subtract_ranges
+from orbital_rebalancer.protocol.retention import list_intervals
+from orbital_rebalancer.records.history import Deleted
+
+
+@mark_known_issue("no relay keeps all of a checkpoint whose parcels took different relays")
+def test_new_lease_needs_no_uplink_after_a_checkpoint_through_two_relays(tmp_path):
+    contacts = write_contacts(tmp_path, list_station_rows("gs0", [2, 3], 1e6))
+    with guard_setup():
+        job = build_mesh_job(tmp_path, **contacts, **{"training.horizon_s": 700})
+        cluster = run_job(job, [build_fault("crash", (0,), 200, 9000)])
+        assert len(list_holders(cluster)) == 2
+        parcels = [item for item in list_parcels(cluster, "Report") if item.tensor_byte_count]
+        assert {2, 3} <= {item.source for item in parcels}
+    assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
+
+
+def run_repeated_handover(directory, budget_wh):
+    """The planner chooses sat1 twice. Its link to sat0 is down, and the detour is slower."""
+    rows = ["sat0,sat1,0,9000,1e7", "sat0,sat2,0,9000,5e6", "sat1,sat2,0,9000,5e6"]
+    rows += ["sat2,sat3,0,9000,1e7", "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
+    settings = write_rows(directory, rows) | {"training.horizon_s": 600}
+    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
+    faults = [build_fault("link_drop", (0, 1), 0, 9000)]
+    cluster = run_job(build_mesh_job(directory, **settings), faults, successors={2: 1, 3: 1})
+    assert get_violation_codes(cluster) == set()
+    return [leader for leader, cause in list_successions(cluster) if cause == "handover"]
+
+
+@mark_known_issue("under an energy budget, a second handover takes the link that has just failed")
+def test_second_handover_under_a_budget_avoids_the_failed_link(tmp_path):
+    with guard_setup():
+        assert run_repeated_handover(tmp_path, None)[0] == 1
+        leaders = run_repeated_handover(tmp_path, 100)
+        assert leaders
+    assert 1 in leaders[:2]
+
+
+@mark_known_issue("a release rests on the owner's last report, so later damage loses the tile")
+def test_tile_survives_damage_just_before_the_senders_deletion(tmp_path):
+    def has_deleted(cluster):
+        return any(type(event) is Deleted and event.satellite == SENDER for event in cluster.events)
+
+    with guard_setup():
+        move = build_move(tmp_path, "ground")
+        reference, step_count = move.build_cluster(), 0
+        while reference.run_step() and not has_deleted(reference):
+            step_count += 1
+        cluster = move.build_cluster()
+        for _ in range(step_count):
+            assert cluster.run_step()
+        assert not has_deleted(cluster)
+        replace_disk(cluster, RECEIVER, {})
+        while cluster.run_step():
+            pass
+    ownership = cluster.leader.committed.ownership
+    missing = list_intervals(ownership, ownership.is_missing)
+    assert subtract_ranges(move.tiles, missing) == move.tiles

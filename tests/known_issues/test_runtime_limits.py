@@ -1,0 +1,111 @@
+"""Open limits of the commands and of the detection of faults."""
+
+import json
+import shutil
+import subprocess
+from unittest import mock
+
+import pytest
+from cli_runner import COMMAND, TIMEOUT_S, run_json_command
+from cluster_support import SCENARIO, build_options, write_faults
+from known_issues.support import guard_setup, mark_known_issue
+from runs.test_lifecycle import EXTENSION, run_to_horizon
+from runs.test_plan_timeouts import SETTINGS
+
+from orbital_rebalancer.runtime import heartbeats
+from orbital_rebalancer.runtime.topology import ClusterTopology
+
+LOOP_EXIT_STATUS = 77
+LOOPING_MODULE = f"""
+import os, pathlib, time
+from orbital_rebalancer.training.algorithms.registry import Algorithm, LocalSgd, ServerMomentum
+
+def run_loop(*arguments, **options):
+    pathlib.Path(__file__).with_name("started").touch()
+    deadline_s = time.process_time() + 4 * {SETTINGS["cluster.stall_timeout_s"]}
+    while time.process_time() < deadline_s:
+        pass
+    pathlib.Path(__file__).with_name("not-ended").touch()
+    os._exit({LOOP_EXIT_STATUS})
+
+class LoopingConstructor:
+    __init__ = run_loop
+
+class LoopingClient(LocalSgd):
+    __init__ = run_loop
+
+algorithm = Algorithm(LoopingClient, ServerMomentum)
+"""
+
+
+@mark_known_issue("outside a running job, only calls of a policy or predictor have a timeout")
+@pytest.mark.parametrize(
+    ("key", "name", "statement"),
+    [
+        ("training.model", "run_loop", ""),
+        ("training.algorithm", "algorithm", ""),
+        ("planner.policy", "run_loop", "run_loop()"),
+        ("planner.policy", "LoopingConstructor", ""),
+    ],
+    ids=["model", "algorithm", "import", "constructor"],
+)
+def test_plan_ends_a_loop_while_it_loads_user_code(tmp_path, key, name, statement):
+    (tmp_path / "looping.py").write_text(LOOPING_MODULE + statement)
+    options = build_options(SETTINGS | {key: f"looping:{name}"})
+    command = [*COMMAND, "plan", shutil.copy(SCENARIO, tmp_path), *map(str, options)]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    with guard_setup():
+        assert (tmp_path / "started").exists(), process.stderr
+    assert not (tmp_path / "not-ended").exists()
+
+
+@mark_known_issue("only the satellites' ports of another host are probed")
+def test_coordinator_port_of_a_peer_is_probed(monkeypatch):
+    routes = [mock.Mock(address=endpoint) for endpoint in range(6)]
+    host = mock.Mock(topology=ClusterTopology(4, 2, 2, 0, routes=routes))
+    host.job.scenario.cluster.failure_timeout_s = 1.0
+    monkeypatch.setattr(heartbeats, "PortProbe", lambda address, _: address)
+    monkeypatch.setattr(heartbeats.resource, "setrlimit", mock.Mock())
+    endpoints = heartbeats._create_probes(host, {1})[1]
+    with guard_setup():
+        assert {2, 3} <= set(endpoints)
+    assert 5 in endpoints  # after 4 satellites and the coordinator of host 0
+
+
+def read_events(path):
+    return [json.loads(line) for line in path.read_text().splitlines() if line]
+
+
+@mark_known_issue("0.3.0 deleted the old copy of a pending stale_disk fault when a run finished")
+def test_pending_stale_disk_fault_restores_an_old_disk_in_an_extension(tmp_path):
+    with guard_setup():
+        end_s = run_to_horizon(tmp_path / "reference", {})["mission_time_s"]
+        rows = [f"{end_s - 0.01},stale_disk,sat3,{end_s - 1}"]
+        settings = write_faults(tmp_path / "faults.csv", rows)
+        directory = tmp_path / "run"
+        summary = run_to_horizon(directory, settings | {"training.horizon_s": end_s + 0.01})
+        assert summary["fault_count"] == 1
+        (copy_path,) = directory.glob("injector/*-3")
+        expected_byte_count = sum(path.stat().st_size for path in copy_path.glob("journal-*"))
+        shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
+        run_json_command("resume", directory, *EXTENSION, exit_status=3)
+        events = read_events(max(directory.glob("history/host-0-*.jsonl")))
+        events = [event for event in events if event.get("satellite") == 3]
+        kinds = [event["event"] for event in events]
+        recovery = events[kinds.index("Recovered", kinds.index("DiskDamaged"))]
+    assert recovery["journal_byte_count"] == expected_byte_count
+
+
+@mark_known_issue("energy_wh takes the bundles' debits from the history, which may lose its tail")
+def test_energy_is_complete_after_the_history_has_lost_its_tail(tmp_path):
+    directory = tmp_path / "run"
+    with guard_setup():
+        expected = run_to_horizon(directory, {"training.aggregator": "orbit"})
+        (path,) = directory.glob("history/host-0-*.jsonl")
+        # As after a power loss before the summary, the last debit and all later events are lost.
+        content = path.read_bytes()
+        path.write_bytes(content[: content.rindex(b'{"event":"LoadDebited"')])
+        (directory / "summary.json").unlink()
+        summary = run_json_command("resume", directory, exit_status=3)
+        assert summary["model_sha256"] == expected["model_sha256"]
+    assert summary["energy_wh"] == pytest.approx(expected["energy_wh"], rel=1e-12)
