@@ -9,4 +9,6 @@ job, a standby leads 7.5 s later. **Test:** `tests/runtime/test_election.py::tes
 
 `test_replacement_that_came_too_late_joins_the_resumed_job` was itself wrong. It required the verdict `incomplete`, because
 a killed host loses the tail of its history. But host 0 fetches that history every 0.25 s and may have all of it, and `passed`
-is then right. The test now accepts both, without violations, and then truncates the history itself and requires `incomplete`.
+is then right. Its first replacement accepted both, and truncated the history afterwards. The independent test of the operator's
+tools found that weaker: `resume` no longer had to exit 4, and after a run that was already incomplete the truncation proved nothing.
+The test now truncates the history before `resume`, and requires exit 4 and `incomplete` from it, as the original did.

@@ -119,22 +119,21 @@ def test_tiles_that_were_generated_for_a_lost_log_never_join_the_job(
 
 def test_replacement_that_came_too_late_joins_the_resumed_job(start_host, resume_host, tmp_path):
     shutil.rmtree(finish_without_host(start_host, 2, {}, (4, 0)).directory)
+    # Host 0 may have fetched every event before the SIGKILL, so the test removes the tail itself.
+    lost_path = min(tmp_path.glob("host-0/history/host-2-*.jsonl"))
+    lost_path.write_bytes(lost_path.read_bytes().splitlines(keepends=True)[0])
     start_host(2, {"cluster.stall_timeout_s": 2}).wait(exit_status=3)
     launchers = [start_host(2, {})]
     wait_for_stage(launchers[0], WAITING_STAGE)
     leader = resume_host(tmp_path / "host-0")
     wait_for_stage(leader, "Waiting for 3 hosts")
     launchers.append(start_host(1, {}))  # has a summary, and joins nevertheless
-    wait_until(lambda: leader.process.poll() is not None)
-    # Host 0 may or may not have fetched every event of the lost host before the SIGKILL.
-    summary = leader.wait(exit_status=4 if leader.process.returncode else 0)
-    assert summary["verdict"] == ("incomplete" if leader.process.returncode else "passed")
+    summary = leader.wait(exit_status=4)
+    assert summary["verdict"] == "incomplete"
     assert (summary["missing_tile_counts"], summary["violations"]) == ({}, [])
     assert summary["restored_tile_count"] > 0
     wait_for_exits(launchers, 0, 0)
-    lost_path = min(leader.directory.glob("history/host-2-*.jsonl"))
-    lost_path.write_bytes(lost_path.read_bytes().splitlines(keepends=True)[0])
-    run_command("check", leader.directory, exit_status=4)
+    assert run_json_command("check", leader.directory, exit_status=4)["unverified"]["causality"]
 
 
 @pytest.mark.parametrize("late_horizon_s", [401, 600], ids=["same_limits", "other_limits"])
@@ -150,6 +149,10 @@ def test_late_host_zero_reopens_only_a_job_that_finished_under_other_limits(
     others = [resume_host(path, "--set=training.horizon_s=401") for path in directories[1:]]
     wait_for_exits(others, 0, 0)
     is_reopened, option = late_horizon_s != 401, f"--set=training.horizon_s={late_horizon_s}"
+    for options in [] if is_reopened else [[], ["--finish"], ["--set=training.horizon_s=400.5"]]:
+        refused = resume_host(directories[0], *options)
+        refused.wait(exit_status=2)
+        assert "has finished under training.horizon_s = 401" in refused.read_stderr()
     resumed = [resume_host(path, option) for path in directories[: 3 if is_reopened else 1]]
     wait_for_exits(resumed, *(3, 0, 0)[: len(resumed)])
     summary = json.loads((directories[0] / "summary.json").read_text())

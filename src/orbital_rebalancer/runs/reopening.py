@@ -65,6 +65,36 @@ def prepare_replacement(job: Job, log: StoppedLog) -> bool:
     limits = log.read_finish_limits()
     if limits is None or limits == get_stopping_limits(job.scenario.training):
         return False
+    _validate_extension(job, log, limits)
+    return True
+
+
+def validate_late_host_zero(job: Job, log: StoppedLog, can_reopen: bool) -> None:
+    """Raise InputError if host 0 missed a change of limits, and neither repeats nor extends it."""
+    if log.deployment.host_index > 0 or log.directory.summary.exists():
+        return
+    limits = log.read_finish_limits()
+    if limits is None or limits == get_stopping_limits(job.scenario.training):
+        return
+    finished, accepted = _convert_limits_to_settings(limits), read_accepted_settings(log.directory)
+    if all(finished[key] == accepted[key] for key in STOPPING_KEYS):
+        return
+    if not (can_reopen and has_changed_limits(job, log)):
+        settings = describe_settings(job.scenario)
+        differences = ", ".join(
+            f"{key} = {value} (here: {settings[key]})"
+            for key, value in finished.items()
+            if value != settings[key]
+        )
+        raise InputError(
+            f"the job {log.deployment.run_name!r} has finished under {differences}. Run `resume` "
+            "with the --set options of the other hosts."
+        )
+    _validate_extension(job, log, limits)
+
+
+def _validate_extension(job: Job, log: StoppedLog, limits: StoppingLimits) -> None:
+    """Raise InputError unless job can continue a log that has finished under limits."""
     if job.scenario.training.horizon_s < limits.horizon_s:
         raise InputError(
             f"the job {log.deployment.run_name!r} has finished under training.horizon_s = "
@@ -72,7 +102,6 @@ def prepare_replacement(job: Job, log: StoppedLog) -> bool:
         )
     log.copy_histories()  # They hold the energy debits of the other hosts.
     validate_limits(job, log, _convert_limits_to_settings(limits))
-    return True
 
 
 def _convert_limits_to_settings(limits: StoppingLimits) -> dict[str, Any]:

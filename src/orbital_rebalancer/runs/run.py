@@ -55,6 +55,7 @@ from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.reopening import (
     has_changed_limits,
     prepare_replacement,
+    validate_late_host_zero,
     validate_limits,
     wait_for_approval,
 )
@@ -257,6 +258,7 @@ def _prepare_continuation(
     job: Job, log: StoppedLog, mode: LaunchMode, computed_job_id: str
 ) -> bool:
     """Validate new stopping settings, and return whether the log must be reopened."""
+    validate_late_host_zero(job, log, can_reopen=mode != "finish")
     directory, has_new_limits = log.directory, has_changed_limits(job, log)
     if has_new_limits:
         validate_limits(job, log, accepted := read_accepted_settings(directory))
