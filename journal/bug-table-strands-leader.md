@@ -13,7 +13,9 @@ The table draws the leader only if its satellites will hold as many classes as t
 all classes would undo the earlier fix for a plan whose supplied group lacks some.
 
 That first counted the classes of all the table's satellites together. The independent test of the core then stranded the leader
-with rows in two disconnected parts of 5 classes each. Now each group that an orbit's crosslinks connect is counted by itself.
+with rows in two disconnected parts of 5 classes each. A second version counted each group that an orbit's crosslinks connect, and the
+independent test of the fixes broke that with one contact after the horizon. Now the parts of the present instant are counted, on both sides of
+the comparison, and the table must be executable: within each group that the next orbit connects before the horizon, its changes sum to zero.
 
 ## Cost
 A table for a part with fewer classes may stay unexecuted, as in 0.3.0.

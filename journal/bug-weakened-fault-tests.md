@@ -17,9 +17,11 @@
 
 Restored literally, 2 of 88 seeds failed, and 8 of 12 seeds of the job with 50 s contacts, one station and downlinks of 5 Mbit/s.
 The first guess was that forks fail to merge. In fact new ones kept arising, two to six in each failed seed, over a minute after the last fault.
-The simulator picks standbys at random, and such a standby takes over when its link to the leader closes. The production planner picks standbys
-that stay connected: the same job on real processes ran 143 rounds without a fork. So the bound had counted epochs that
-were not free of faults. These seeds now use the production planner's standbys once the faults end, and keep the bound.
+The simulator picks standbys at random, and such a standby takes over when its link to the leader closes. So the bound had counted epochs that
+were not free of faults. In that one job with slow downlinks, the production planner now chooses the standbys once the faults end, and the bound stays.
+
+That was first done for all seeds, in the belief that the planner picks standbys that stay connected. The independent test of the fixes showed that it picks none in
+fleets this small, so all other seeds have their random standbys again.
 
 Seed 7000107 still needs 67 epochs. Its four forks use 24 of them in 90 s. Checkpoints then arrive at least 43 s, or four epochs,
 apart, and the job needs three more to end. No promise gives a bound in epochs, but the limit was not raised.

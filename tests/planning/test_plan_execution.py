@@ -116,12 +116,23 @@ def test_move_table_does_not_draw_the_leader_to_satellites_that_lack_classes(tmp
     assert snapshots[-1].leader in (0, 1)
 
 
-def test_move_table_does_not_pool_the_classes_of_disconnected_parts(tmp_path):
+@pytest.mark.parametrize(
+    ("meeting_pairs", "moves"),
+    [
+        ([], [(2, 3, 0), (4, 5, 1)]),
+        ([(3, 4)], [(2, 3, 0), (4, 5, 1)]),
+        ([(3, 4)], [(4, 3, 1)]),
+    ],
+    ids=["disconnected", "meeting after the horizon", "move after the horizon"],
+)
+def test_move_table_does_not_pool_the_classes_of_disconnected_parts(tmp_path, meeting_pairs, moves):
     contacts = connect_pairs([(6, 0), (6, 2), (6, 4), (0, 1), (2, 3), (4, 5)])
+    contacts += connect_pairs(meeting_pairs, 4000, 4300)
     path = tmp_path / "moves.csv"
-    scenario, world = build_table_world(6, contacts, ORBIT | {"planner.policy": f"table:{path}"})
+    overrides = ORBIT | {"planner.policy": f"table:{path}", "training.horizon_s": 800}
+    scenario, world = build_table_world(6, contacts, overrides)
     names = world.node_names
-    rows = [f"{names[2]},{names[3]},class0,9", f"{names[4]},{names[5]},class1,9"]
+    rows = [f"{names[source]},{names[target]},class{index},9" for source, target, index in moves]
     path.write_text("\n".join(["source,target,class,tile_count", *rows]))
     _, snapshots = run_epochs(scenario, world, 500 * np.eye(2, dtype=int)[[0, 1, 0, 0, 1, 1]], 5)
     assert snapshots[-1].leader in (0, 1)

@@ -51,11 +51,11 @@ MAX_SATELLITE_SLOT_COUNT = 80_000
 """Bounds on a timeline's span and slots, each times the satellites, and so on a search's time."""
 
 
-def _count_best_classes(labels: IntArray, counts: IntArray) -> int:
-    """Return the most classes that the satellites with one label hold together."""
-    has_class = np.zeros((labels.max() + 1, counts.shape[1]), bool)
-    np.logical_or.at(has_class, labels, counts > 0)
-    return int(has_class.sum(1).max())
+def _sum_groups(labels: IntArray, counts: IntArray) -> IntArray:
+    """Return, for each label, the sum of the rows of counts that have it."""
+    sums = np.zeros((labels.max() + 1, counts.shape[1]), np.int64)
+    np.add.at(sums, labels, counts)
+    return sums
 
 
 class Strategy:
@@ -324,8 +324,8 @@ class Strategy:
         """In a split mesh, keep only the satellites of a move table, with their final counts.
 
         Only satellites in the leader's reach get transfers, so its first path must meet them. It
-        does not if no connected group of them would hold as many classes as some part of the mesh
-        already does.
+        does not if no part of the mesh would hold as many classes on them as some part already
+        has, or if the next orbit's crosslinks cannot carry the table before the horizon.
         """
         if (counts := self._table_counts) is None:
             return snapshot
@@ -333,9 +333,16 @@ class Strategy:
         labels = build_timeline(self._world, snapshot, 0.0, 1).labels.ravel()
         if not is_changed.any() or not np.ptp(labels):
             return snapshot
+        horizon_s = self._scenario.training.horizon_s
+        later_labels = label_components(self._world, snapshot.time_s, max_end_s=horizon_s)
+        if _sum_groups(later_labels, counts - snapshot.held_counts).any():
+            return snapshot
         counts = counts * is_changed[:, None]
-        class_count = _count_best_classes(label_components(self._world, snapshot.time_s), counts)
-        if class_count < _count_best_classes(labels, snapshot.held_counts):
+        later_count, present_count = (
+            np.count_nonzero(_sum_groups(labels, item), axis=1).max()
+            for item in (counts, snapshot.held_counts)
+        )
+        if later_count < present_count:
             return snapshot
         return msgspec.structs.replace(snapshot, held_counts=counts)
 

@@ -181,10 +181,12 @@ def _search_tree(
     return arrivals_s, links.select(ordered_edges[first_positions])
 
 
-def label_components(world: World, start_s: float, excluded: BoolArray | None = None) -> IntArray:
+def label_components(
+    world: World, start_s: float, excluded: BoolArray | None = None, max_end_s: float = np.inf
+) -> IntArray:
     """Return equal labels for the satellites that the crosslinks of the next orbit connect."""
     count, end_s = world.satellite_count, start_s + float(world.energy.period_s.max())
-    links = get_links(world, start_s, min(end_s, world.contacts.end_s))
+    links = get_links(world, start_s, min(end_s, max_end_s, world.contacts.end_s))
     links = links.select(np.maximum(links.source, links.target) < count)
     if excluded is not None:
         links = links.select(~excluded[links.source] & ~excluded[links.target])
