@@ -1,5 +1,6 @@
 """Evidence that a host lost is counted, and excuses nothing else."""
 
+import pytest
 from checker.recording import FIRST_REMOTE_SATELLITE, get_codes, split_hosts
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from orbital_rebalancer.records.history import (
     DiskDamaged,
     EpochStarted,
     HostStopped,
+    ReceiptIssued,
     Recovered,
     Sent,
     Trained,
@@ -72,6 +74,20 @@ def test_lost_tail_may_hide_that_the_journal_was_longer(run):
     del run.files[1][find_epoch_start(run.files[1], 1) + 1 :]
     result = run.check()
     assert (result.violations, result.unverified["tile-lost"]) == ([], 1)
+
+
+@pytest.mark.parametrize("is_journal_complete", [False, True])
+def test_loss_of_unrecorded_tiles_is_a_violation_if_the_journal_covers_their_epoch(
+    run, is_journal_complete
+):
+    initial_ranges = list_initial_ranges(run.records[0].initial_counts)[FIRST_REMOTE_SATELLITE]
+    receipts = (event for event in run.files[0] if type(event) is ReceiptIssued)
+    epoch = min(event.epoch for event in receipts if event.satellite == FIRST_REMOTE_SATELLITE)
+    lose_power(run, initial_ranges, 500, False, {}, epoch + is_journal_complete)
+    del run.files[1][find_epoch_start(run.files[1], 1) + 1 :]
+    result = run.check()
+    assert get_codes(result) == ({"tile-lost"} if is_journal_complete else set())
+    assert ("tile-lost" in result.unverified) != is_journal_complete
 
 
 def test_power_loss_does_not_excuse_recorded_tiles_without_evidence(run):

@@ -334,10 +334,18 @@ def test_segment_stays_while_it_is_copied_back(disk, tmp_path, byte_count, kept)
     assert_holds(open_store(disk), OWNED)
 
 
-def test_segment_without_space_for_a_copy_is_indexed_in_place(disk, tmp_path, monkeypatch):
+def test_recovery_records_the_last_epoch_of_the_journal(disk, tmp_path):
     receive_tiles(disk)
-    path, append = find_received_segment(tmp_path), disk.append
-    (tmp_path / JOURNAL_NAME).unlink()
+    events = []
+    for _ in range(2):
+        store = TileStore(disk, 0, RECORD_BYTE_COUNT, events.append, reports_damage=True)
+        store.recover(INITIAL_RANGES, must_verify=True)
+        (tmp_path / JOURNAL_NAME).unlink(missing_ok=True)
+    assert [event.account_epoch for event in events] == [2, 0]
+
+
+def reject_segment_appends(disk, monkeypatch):
+    append = disk.append
 
     def append_journal_only(name, data):
         if name.endswith(".tiles"):
@@ -346,6 +354,50 @@ def test_segment_without_space_for_a_copy_is_indexed_in_place(disk, tmp_path, mo
         append(name, data)
 
     monkeypatch.setattr(disk, "append", append_journal_only)
+
+
+@pytest.mark.parametrize("has_space_later", [False, True])
+@pytest.mark.parametrize("is_released_first", [False, True])
+@pytest.mark.parametrize("torn_byte_count", [0, 100])
+def test_rest_of_a_partly_copied_segment_survives_indexing_in_place(
+    disk, tmp_path, monkeypatch, torn_byte_count, is_released_first, has_space_later
+):
+    receive_tiles(disk)
+    path, byte_count = find_received_segment(tmp_path), 10 * RECORD_BYTE_COUNT + torn_byte_count
+    data, first_part = path.read_bytes(), RECEIVED_RANGES[:1]
+    owned = subtract_ranges(OWNED, first_part) if is_released_first else OWNED
+    (tmp_path / JOURNAL_NAME).unlink()
+    reject_segment_appends(disk, monkeypatch)
+    with path.open("wb", 0) as file:
+        file.write(data[:byte_count])
+        store = open_store(disk)
+        begin_epoch(store, 3)
+        assert_holds(store, INITIAL_RANGES + first_part)
+        begin_epoch(store, 4, owned)
+        file.write(data[byte_count:])
+    if has_space_later:
+        monkeypatch.undo()
+    store = open_store(disk)
+    begin_epoch(store, 5, owned)
+    if is_released_first and not has_space_later:  # a journal record cannot name gaps
+        monkeypatch.undo()
+        begin_epoch(store, 6, owned)
+    assert_holds(store, owned)
+    assert_holds(open_store(disk), owned)
+    assert list_verified(tmp_path) == owned
+    begin_epoch(store, 7, INITIAL_RANGES)
+    assert [file.name for file in tmp_path.glob("*.tiles")] == ["segment-0.tiles"]
+
+
+@pytest.mark.parametrize("tail_byte_count", [0, 100, RECORD_BYTE_COUNT + 100])
+def test_segment_without_space_for_a_copy_is_indexed_in_place(
+    disk, tmp_path, monkeypatch, tail_byte_count
+):
+    receive_tiles(disk)
+    path = find_received_segment(tmp_path)
+    path.write_bytes(path.read_bytes() + bytes(tail_byte_count))
+    (tmp_path / JOURNAL_NAME).unlink()
+    reject_segment_appends(disk, monkeypatch)
     store = open_store(disk)
     begin_epoch(store, 3)
     assert_holds(store, OWNED)

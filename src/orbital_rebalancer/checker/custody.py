@@ -265,6 +265,20 @@ class Custody:
             return False
         return event.has_bad_tiles or event.journal_byte_count < self._journal_byte_count
 
+    def _may_hide_truncation(self, event: Recovered, recorded: Ranges, lost: Ranges) -> bool:
+        """Return whether a journal that has lost its tail during a gap could explain lost.
+
+        A gap that hides the Stored events of these tiles hides the journal's size too. But the
+        journal still has the records of the tiles that arrived before event.account_epoch.
+        """
+        if event.journal_byte_count is None or TileSet(recorded).find_present(lost):
+            return False
+        later_tiles = TileSet()
+        for epoch, change in self._committed_changes:
+            if epoch >= event.account_epoch:
+                later_tiles.add([*change.received, *change.returned])
+        return not later_tiles.find_absent(lost)
+
     def _apply_recovery(self, event: Recovered) -> None:
         previous, self._held = self._held.list_ranges(), TileSet(event.ranges)
         absent = self._held.find_absent(self._collect_required().list_ranges())
@@ -279,9 +293,7 @@ class Custody:
         is_explained = self._is_damaged or (has_evidence and not self._follows_gap)
         if not is_explained and (unexplained := self._missing.find_absent(absent)):
             message = self._format_message(self._epoch, "had no disk fault, but lost", unexplained)
-            # If the gap hides the Stored events of these tiles, it hides the journal's size too.
-            is_unrecorded = not TileSet(previous).find_present(unexplained)
-            has_evidence |= is_unrecorded and event.journal_byte_count is not None
+            has_evidence |= self._may_hide_truncation(event, previous, unexplained)
             is_in_gap = (self._has_faults or has_evidence) and self._follows_gap
             is_in_gap |= self._follows_lost_file  # the whole directory is then an older copy
             self._findings.add_missing_evidence("tile-lost", message, is_in_gap)

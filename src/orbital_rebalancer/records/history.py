@@ -37,6 +37,8 @@ class Recovered(SatelliteEvent, frozen=True):
     """Whether tiles of the index were absent, unreadable or corrupt, or the journal was damaged."""
     segments: dict[int, Ranges] = {}
     """If the store was opened: the unreleased tiles of each segment, even those set aside."""
+    account_epoch: int = 0
+    """Of the last Account. Without has_bad_tiles, the journal has all records of earlier epochs."""
 
 
 class Debited(SatelliteEvent, frozen=True):

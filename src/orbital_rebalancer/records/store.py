@@ -66,12 +66,14 @@ def is_store_file(name: str) -> bool:
     return bool(_SEGMENT_NAME.fullmatch(name) or _OTHER_NAME.fullmatch(name))
 
 
-class SegmentAdded(msgspec.Struct, frozen=True, tag="added"):
+class SegmentAdded(msgspec.Struct, frozen=True, tag="added", omit_defaults=True):
     """A synced segment that holds ranges, in this order, received in epoch."""
 
     segment: int
     epoch: int
     ranges: Ranges
+    is_in_place: bool = False
+    """The store found the file without a record. More records may follow, or be written later."""
 
 
 class TilesRemoved(msgspec.Struct, frozen=True, tag="removed"):

@@ -92,15 +92,23 @@ class SegmentFiles:
     def rewrite_segment(self, segment: int) -> None:
         self._disk.rewrite_file(get_segment_name(segment))
 
-    def sync_segment(self, segment: int, expected: Ranges) -> bool:
-        """Make segment durable, and return whether it reads back as expected, in that order."""
+    def count_records(self, segment: int) -> int:
+        return self._disk.get_size(get_segment_name(segment)) // self._record_byte_count
+
+    def sync_segment(self, segment: int, expected: Ranges, may_have_tail: bool = False) -> bool:
+        """Make segment durable, and return whether it reads back as expected, in that order.
+
+        If may_have_tail, any bytes may follow these records.
+        """
         self._disk.sync_file(get_segment_name(segment))
         self._disk.sync_directory()
         tile_ids, byte_count = self.identify_tiles(segment)
         ranges = list_id_runs(tile_ids[tile_ids >= 0])
         self._record_event(SegmentSynced(self._satellite, segment, ranges, byte_count))
-        is_whole = byte_count % self._record_byte_count == 0
-        return is_whole and np.array_equal(tile_ids, list_tile_ids(expected))
+        expected_ids = list_tile_ids(expected)
+        has_tail = byte_count > len(expected_ids) * self._record_byte_count
+        is_equal = np.array_equal(tile_ids[: len(expected_ids)], expected_ids)
+        return is_equal and (may_have_tail or not has_tail)
 
     def remove_segment(self, segment: int, intact_ranges: Ranges | None = None) -> None:
         self._record_event(SegmentRemoved(self._satellite, segment, intact_ranges))

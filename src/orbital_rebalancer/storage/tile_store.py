@@ -138,8 +138,9 @@ class TileStore:
     ) -> None:
         byte_count = self._journal.synced_byte_count if self._reports_damage else None
         has_bad_tiles &= self._reports_damage
+        epoch = self.account.epoch if self.account and self._reports_damage else 0
         self._record_event(
-            Recovered(self._satellite, self.held, byte_count, has_bad_tiles, segments or {})
+            Recovered(self._satellite, self.held, byte_count, has_bad_tiles, segments or {}, epoch)
         )
 
     def record_damage(self, name: str) -> None:
@@ -236,8 +237,14 @@ class TileStore:
                 self._reread_tiles()
                 for segment in self._files.list_segments():
                     is_closed = segment // SEGMENTS_PER_EPOCH < open_epoch
-                    if is_closed and self._is_open and segment not in self._index.segments:
+                    if is_closed and self._is_open and self._has_unindexed_records(segment):
                         self._reindex_segment(segment, owned, expected, base_epoch, open_epoch)
+
+    def _has_unindexed_records(self, segment: int) -> bool:
+        record = self._index.segments.get(segment)
+        return record is None or (
+            record.is_in_place and self._files.count_records(segment) > count_tiles(record.ranges)
+        )
 
     def _release_tiles(self, owned: Ranges, base_epoch: int) -> None:
         """The record needs no sync: if it is lost, the same rule releases the tiles again."""
@@ -260,7 +267,8 @@ class TileStore:
             present = set(self._files.list_segments())
             for segment in released:
                 with contextlib.suppress(OSError):
-                    if segment in present:
+                    # _reindex_segment removes the others, once they cannot have a missing tile.
+                    if segment in present and not self._index.segments[segment].is_in_place:
                         self._files.remove_segment(segment)
                     del self._index.segments[segment]
 
@@ -293,14 +301,15 @@ class TileStore:
         if needed:
             positions = np.sort(positions[contains_tiles(needed, unique_ids)])
             ranges = list_id_runs(tile_ids[positions])
-            if not self._copy_tiles(segment, positions, ranges, epoch):
-                self._index_in_place(segment, tile_ids, kept, epoch)
+            is_copied = self._copy_tiles(segment, positions, ranges, epoch)
+            if not (is_copied or self._index_in_place(segment, tile_ids, kept, epoch)):
                 return
             self._record_recovery(has_bad_tiles=False)
             self._remove_released_segments()
         # A record that is corrupt, or that another program has yet to write, may be any tile.
         is_whole = 0 < byte_count == self._record_byte_count * np.count_nonzero(tile_ids >= 0)
         is_surplus = is_whole or (is_settled and not subtract_ranges(owned, self.held))
+        is_surplus &= segment not in self._index.segments
         if is_surplus and not subtract_ranges(expected, self.held):
             if self.verify_disk():
                 if surplus := subtract_ranges(found, self.held):
@@ -312,14 +321,18 @@ class TileStore:
             self._index.salvaged[segment] = record.tiles
             self._append_records(record, must_sync=False)
 
-    def _index_in_place(self, segment: int, tile_ids: IntArray, kept: Ranges, epoch: int) -> None:
-        """Index a segment that has no space for a copy, if each record is another tile of kept."""
-        if len(tile_ids) == count_tiles(kept):
-            self._files.rewrite_segment(segment)
-            if not self._sync_segment(SegmentAdded(segment, epoch, list_id_runs(tile_ids)), None):
-                raise OSError(f"cannot sync {get_segment_name(segment)}")
-            self._record_recovery(has_bad_tiles=False)
-            self._remove_released_segments()
+    def _index_in_place(self, segment: int, tile_ids: IntArray, kept: Ranges, epoch: int) -> bool:
+        """Index a segment that has no space for a copy. Return False unless it begins with kept."""
+        tile_ids, previous = tile_ids[: count_tiles(kept)], self._index.segments.get(segment)
+        if not np.array_equal(np.sort(tile_ids), list_tile_ids(kept)):
+            return False
+        if previous and len(tile_ids) <= count_tiles(previous.ranges):
+            return False  # the new record would replace previous
+        self._files.rewrite_segment(segment)
+        record = SegmentAdded(segment, epoch, list_id_runs(tile_ids), is_in_place=True)
+        if not self._sync_segment(record, None):
+            raise OSError(f"cannot sync {get_segment_name(segment)}")
+        return True
 
     def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> bool:
         """Store the tiles in ranges, which are at positions of source.
@@ -408,7 +421,9 @@ class TileStore:
     def _sync_segment(self, added: SegmentAdded | None, buffer: TransferBuffer | None) -> bool:
         """Return whether added and buffer are durable and current."""
         try:
-            is_synced = added is None or self._files.sync_segment(added.segment, added.ranges)
+            is_synced = added is None or self._files.sync_segment(
+                added.segment, added.ranges, added.is_in_place
+            )
         except OSError:
             is_synced = False
         else:
