@@ -1,5 +1,7 @@
 """The quick forecast against the planner's epoch-by-epoch run, and the explanation."""
 
+from itertools import combinations
+
 import numpy as np
 import pytest
 from planning.scheduling_worlds import (
@@ -108,3 +110,49 @@ def test_forecast_schedules_only_what_its_work_limit_allows(
     arguments = scenario, world, np.full((4, 10), 20000), CLASS_NAMES, build_profile(scenario)
     forecast = forecast_run(Planner(*arguments), **options)
     assert forecast.phases[0].round_count == expected_count < forecast.round_count
+
+
+def build_mesh_planner(overrides, downlink_bps=2e7, sat0_bps=2e9):
+    """Six satellites are all linked, and sat0 to a station."""
+    contacts = connect_pairs([*combinations(range(1, 6), 2)], rate_bps=2e9)
+    contacts += connect_pairs([(0, other) for other in range(1, 6)], rate_bps=sat0_bps)
+    contacts += connect_pairs([(6, 0)], rate_bps=downlink_bps)
+    defaults = {"training.algorithm": "kfac", "training.min_participation": "auto"}
+    defaults |= {"training.target_accuracy": 0.6, "training.tiles_per_s": 50}
+    return build_planner(
+        *build_table_world(6, contacts, defaults | overrides), np.full((6, 10), 500)
+    )
+
+
+def test_forecast_refuses_a_budget_that_covers_the_rounds_but_not_the_checkpoints():
+    def forecast_budget(budget_wh, downlink_bps):
+        overrides = {"training.aggregator": "orbit", "training.energy_budget_wh": budget_wh}
+        return forecast_run(build_mesh_planner(overrides, downlink_bps))
+
+    budget_wh = 2 * forecast_budget(1e6, 2e9).energy_wh
+    assert forecast_budget(budget_wh, 2e9).reaches_target
+    forecast = forecast_budget(budget_wh, 1e6)
+    assert not forecast.reaches_target
+    assert "training.energy_budget_wh" in forecast.stop_reason
+    assert forecast_budget(100 * budget_wh, 1e6).reaches_target
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_search_under_a_budget_includes_the_energy_of_slow_ground_links(aggregator):
+    def predict_energy_wh(downlink_bps):
+        overrides = {"training.aggregator": aggregator, "training.energy_budget_wh": 1e6}
+        planner = build_mesh_planner(overrides, downlink_bps)
+        snapshot = planner.build_initial_snapshot()
+        decision = planner.strategy.decide(snapshot, planner.restore_state(snapshot))
+        return decision.outcome.energy_wh, forecast_run(planner)
+
+    energy_wh, forecast = predict_energy_wh(5e6)
+    assert energy_wh > 2 * predict_energy_wh(2e9)[0]
+    if aggregator == "ground":
+        assert energy_wh == pytest.approx(forecast.energy_wh, rel=0.25)
+
+
+@pytest.mark.parametrize(("sat0_bps", "expected_leader"), [(5e6, 1), (1e9, 0)])
+def test_satellite_with_only_slow_crosslinks_gets_no_lease(sat0_bps, expected_leader):
+    planner = build_mesh_planner({"training.aggregator": "orbit"}, sat0_bps=sat0_bps)
+    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == expected_leader

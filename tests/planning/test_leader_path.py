@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from planning.scheduling_worlds import build_table_world, connect_pairs
 
+from orbital_rebalancer.planning.bundle_routing import find_last_departures_s
 from orbital_rebalancer.planning.leader_path import LeaderPath, PathModel, search_leader_path
 from orbital_rebalancer.planning.snapshots import build_initial_snapshot
 from orbital_rebalancer.planning.timeline import build_timeline
@@ -27,6 +28,7 @@ def search_path(contacts, leader, **changes):
         scarce_tile_count=100.0,
         tile_bits=2e8,
         state_bits=1e9,
+        last_departures_s=find_last_departures_s(world),
     )
     model = replace(model, **changes)
     timeline = build_timeline(world, build_initial_snapshot(world, model.held_counts), 2000, 200)
@@ -122,3 +124,13 @@ def test_stock_is_handed_over_one_slot_before_its_contact_ends():
     held_counts = 10**5 * np.array([[1, 1, 0]] + [[0, 0, 1]] * 5)
     path = search_path(contacts, 0, held_counts=held_counts, subnets=SINGLETONS)
     assert (path.starts_s[-1], path.leaders[-1]) == (180, 1)
+
+
+@pytest.mark.parametrize(("downlink_start_s", "expected_leader"), [(None, 4), (9000, 3)])
+def test_leader_stays_in_the_faster_group_only_if_that_has_a_later_downlink(
+    downlink_start_s, expected_leader
+):
+    contacts = connect_pairs([(0, 1), (1, 2), (2, 3)]) + connect_pairs([(3, 4)], 0, 100)
+    contacts += connect_station([4])
+    contacts += connect_station([0], downlink_start_s) if downlink_start_s else []
+    assert search_path(contacts, 3, remaining_progress=50.0).leaders[-1] == expected_leader

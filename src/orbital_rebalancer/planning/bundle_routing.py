@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
@@ -62,6 +62,22 @@ def find_ground_end_s(world: World, is_uplink: bool) -> float:
     satellite, station = ("target", "source") if is_uplink else ("source", "target")
     rows = contacts.rows[(contacts.rows[satellite] < ground) & (contacts.rows[station] >= ground)]
     return min(float((rows["end_s"] + rows["light_s"]).max(initial=0)), contacts.end_s)
+
+
+def find_last_departures_s(world: World) -> FloatArray:
+    """Return each satellite's latest time with a route to the ground. Only a table has one."""
+    ground = world.satellite_count
+    if world.contacts.is_computed:
+        return np.full(ground, np.inf)
+    rows = world.contacts.rows[world.contacts.rows["source"] < ground]
+    targets = np.minimum(rows["target"], ground)
+    departures_s = np.append(np.full(ground, -np.inf), np.inf)
+    while True:
+        ends_s = np.minimum(rows["end_s"], departures_s[targets])
+        is_later = ends_s > np.maximum(rows["start_s"], departures_s[rows["source"]])
+        if not is_later.any():
+            return departures_s[:ground]
+        np.maximum.at(departures_s, rows["source"][is_later], ends_s[is_later])
 
 
 def _count_fragments(world: World, request: RouteRequest) -> int:

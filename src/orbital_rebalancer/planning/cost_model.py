@@ -24,7 +24,8 @@ from orbital_rebalancer.planning.snapshots import estimate_arrival
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.ground_training import estimate_ground_transfer
 from orbital_rebalancer.prediction.predictor import bind_held_counts
-from orbital_rebalancer.prediction.progress import limit_progress
+from orbital_rebalancer.prediction.progress import STREAK_LENGTH, limit_progress
+from orbital_rebalancer.records.lease_rules import CHECKPOINT_SHARE, FINAL_REPORT_COUNT
 from orbital_rebalancer.records.schedule import PlannerInput
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
@@ -177,7 +178,9 @@ class CostModel:
         ends_s = np.interp(remaining * np.append(1, LENGTH_RATIOS), progresses, active_s)
         time_s, *times_s = (self._predict_arrival(end_s) - start_s + 1e-9 for end_s in ends_s)
         expected_s = geometric_mean(times_s) * (1 + SLACK_WEIGHT * ends_s[0] / time_s)
-        final = (np.interp(remaining, progresses, column) for column in columns)
+        final = [np.interp(remaining, progresses, column) for column in columns]
+        if self.scenario.training.energy_budget_wh:  # Otherwise energy only breaks ties.
+            final[1] += self._estimate_ground_link_energy(action, final[0], ends_s[0])
         values = map(float, (time_s, *final, round_s, tile_count, transfer_wh, delivery_s))
         return Outcome._make((*values, int((counts > first_counts).any(1).sum()), expected_s))
 
@@ -209,6 +212,38 @@ class CostModel:
     def max_floor_counts(self) -> FloatArray:
         """Per class: what each member of a typical cohort would hold if it had all the tiles."""
         return np.asarray(self.snapshot.held_counts.sum(0) / self.cohorts.mean_size)
+
+    def _estimate_ground_link_energy(
+        self, action: Action, round_count: float, active_s: float
+    ) -> float:
+        """Return what the links to and from stations cost beyond a typical link, in Wh."""
+        timeline, energy = self.cohorts.timeline, self.world.energy
+        model_bits = 8 * self.scenario.training.model_bytes
+        uplink_bps, downlink_bps = (
+            float(np.median(rates[rates > 0])) if rates.any() else self.scenario.ground.rate_bps
+            for rates in (timeline.uplink_bps, timeline.downlink_bps)
+        )
+        uplink_wh_per_bit = energy.receive_w.mean() / HOUR_S / uplink_bps
+        downlink_wh_per_bit = energy.transmit_w.mean() / HOUR_S / downlink_bps
+        if self.cohorts.path:
+            bits = model_bits * CHECKPOINT_SIZE_RATIO
+            # After 1 / CHECKPOINT_SHARE rounds, the count grows with the log of the rounds.
+            due_count = math.log1p(CHECKPOINT_SHARE * round_count) / CHECKPOINT_SHARE
+            link_count = ((timeline.downlink_bps > 0) & self.cohorts.is_member).sum(1).mean()
+            count = min(due_count, link_count * active_s * downlink_bps / bits) + STREAK_LENGTH
+            # During a lease, snapshot.spent_wh includes the reserve for the final reports.
+            count += FINAL_REPORT_COUNT * (self.snapshot.leader is None)
+            return float(count * bits * downlink_wh_per_bit)
+        cost, is_root = self.options[action.option_index].demand.cost, timeline.uplink_bps > 0
+        slot_count = max(is_root.any(1).sum(), 1)
+        root_count = max(action.trainer_share * is_root.sum() / slot_count, 1)
+        # The roots of one component share a broadcast, but each sends its own sum.
+        component_count = min(len(np.unique(timeline.labels[is_root])) / slot_count, root_count)
+        broadcast_count = root_count if self.cohorts.is_direct else component_count
+        round_wh = broadcast_count * cost.broadcast_bits * uplink_wh_per_bit
+        round_wh += root_count * cost.update_bits * downlink_wh_per_bit
+        leaf_wh = self.budget.leaf_wh.mean() * (cost.broadcast_bits + cost.update_bits) / model_bits
+        return float(round_count * max(round_wh - root_count * leaf_wh, 0))
 
     def _predict_move(
         self, action: Action, period: int, counts: FloatArray, spent_wh: FloatArray

@@ -91,8 +91,10 @@ def explain_plan(planner: Planner) -> PlanExplanation:
     for share, outcome in zip(CURVE_BUDGET_SHARES, outcomes, strict=True):
         if chosen.reaches_target and base.energy_wh and outcome.time_s < math.inf:
             ratio, slowdown = outcome.energy_wh / base.energy_wh, outcome.time_s / base.time_s
-            energies_wh = share * chosen.energy_wh, min(ratio, share) * chosen.energy_wh
-            points.insert(0, EnergyPoint(*energies_wh, max(slowdown, 1) * time_s, ratio <= share))
+            limit_wh, scheduled_wh = share * chosen.energy_wh, ratio * chosen.scheduled_wh
+            energy_wh = min(scheduled_wh + chosen.lease_energy.spent_wh, limit_wh)
+            fits = chosen.lease_energy.compute_min_budget(scheduled_wh) <= limit_wh
+            points.insert(0, EnergyPoint(limit_wh, energy_wh, max(slowdown, 1) * time_s, fits))
     return PlanExplanation(forecasts, tuple(points), tuple(chain(*tables)), planning_wall_s)
 
 

@@ -12,6 +12,7 @@ from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.planning.actions import Decision, Outcome
 from orbital_rebalancer.planning.cost_model import count_final_bits
+from orbital_rebalancer.planning.lease_energy import LeaseEnergy, predict_lease_energy
 from orbital_rebalancer.planning.move_details import MoveDetail, describe_transfers
 from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
@@ -70,7 +71,10 @@ class Forecast(msgspec.Struct, frozen=True, kw_only=True):
     moved_bits: float
     """Summed over hops."""
     energy_wh: float
-    """Training, model traffic and transfers of all satellites, without the idle load."""
+    """What all satellites spend until mission_time_s, without the idle load."""
+    scheduled_wh: float
+    """The part for the rounds and transfers up to the target."""
+    lease_energy: LeaseEnergy
     transfer_energy_wh: float
     moves: RecordArray
     """TRANSFER rows of the scheduled epochs. The cost model predicts the rest."""
@@ -116,8 +120,12 @@ def forecast_run(
     predictor = planner.strategy.get_option(states[-1].decision.action).predictor
     _, low, high = estimate_remaining_progress(predictor, ProgressState())
     (time_s, rest), *bounds = map_in_workers(predict_end, [1.0, low, high], 3)
-    energy_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
+    scheduled_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
     end_s = min(time_s, final.time_s if stop_reason else world.contacts.end_s, training.horizon_s)
+    lease_end_s = end_s if time_s == end_s else min(final.time_s, end_s)
+    lease_energy = predict_lease_energy(scenario, world, snapshots, schedules, rest, lease_end_s)
+    budget_wh = training.energy_budget_wh or math.inf
+    min_budget_wh = lease_energy.compute_min_budget(scheduled_wh)
     missed = "the target is not predicted"
     if time_s > end_s == training.horizon_s:
         stop_reason = f"{missed} within training.horizon_s = {training.horizon_s:g}"
@@ -125,8 +133,9 @@ def forecast_run(
         stop_reason = (
             f"{missed} before the contact or sunlight table is exhausted, at {end_s:.0f} s"
         )
-    elif energy_wh > (training.energy_budget_wh or math.inf):
-        stop_reason = f"{missed} within training.energy_budget_wh = {training.energy_budget_wh:g}"
+    elif min_budget_wh > budget_wh and (scheduled_wh > budget_wh or not stop_reason):
+        stop_reason = f"{missed} within training.energy_budget_wh = {budget_wh:g}"
+        stop_reason += f": this plan needs {min_budget_wh:.4g} Wh"
     stop_reason = planner.profile.unreachable_reason or stop_reason
     low_s, high_s = (end_s if stop_reason else bound_s for bound_s, _ in bounds)
     rounds = [schedule for schedule in schedules if schedule.recipe]
@@ -160,7 +169,9 @@ def forecast_run(
         moved_tile_count=tile_count,
         moved_share=tile_count / int(planner.initial_counts.sum()),
         moved_bits=float(tile_hops["bits"].sum()) + 8 * scenario.data.tile_bytes * rest.tile_count,
-        energy_wh=energy_wh,
+        energy_wh=max(scheduled_wh, min(scheduled_wh + lease_energy.spent_wh, budget_wh)),
+        scheduled_wh=scheduled_wh,
+        lease_energy=lease_energy,
         transfer_energy_wh=float(compute_radio_energy(world, tile_hops).sum()) + rest.transfer_wh,
         moves=moves[moves["tile_count"] > 0],
         move_details=describe_transfers(world, moving if has_details else ()),

@@ -34,6 +34,9 @@ ABSENT_RATIO = 0.04
 HISTORY_SLOT_COUNT = 32
 """Another subnet receives the stock in those of the last slots in which it was connected."""
 
+STRAGGLER_RATE_RATIO = 4.0
+"""A straggler's fastest link is this many times slower than its component's geometric mean."""
+
 
 class Isolation(msgspec.Struct, frozen=True):
     """The state of planning.isolation."""
@@ -116,6 +119,10 @@ class PathModel:
     state_bits: float
     subnets: IntArray | None = None
     """Each satellite's subnet, or None if no tile may move."""
+    job_bits: float = 0.0
+    """The models and sums that cross the leader's links during a whole job."""
+    last_departures_s: FloatArray | float = np.inf
+    """From then on, a satellite has no route to the ground, so its progress does not count."""
 
     @cached_property
     def own_stocks(self) -> FloatArray:
@@ -144,7 +151,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
     progress = np.where(satellites == leader, 0.0, -np.inf)
     stocks, recency = model.own_stocks.copy(), np.full(model.held_counts.shape, INITIAL_RECENCY)
     predecessors = np.tile(satellites, (slot_count, 1))
-    best = (np.inf, 0.0, 0, -1)
+    best, rate_limits = (np.inf, 0.0, 0, -1), _compute_rate_limits(timeline, model)
     for slot in range(slot_count):
         labels = timeline.labels[slot] - timeline.labels[slot].min()
         if slot:
@@ -158,6 +165,7 @@ def search_leader_path(timeline: Timeline, model: PathModel, leader: int | None)
             progress[is_new], recency[is_new], predecessors[slot, is_new] = 0.0, INITIAL_RECENCY, -1
             stocks[is_new] = model.own_stocks[is_new]
         rates, cohort_counts = _sum_cohorts(model, labels, stocks)
+        rates = rates.clip(max=rate_limits[slot])
         if model.subnets is None:
             presence = _compute_presence(model, cohort_counts)
             steps = rates * slot_s * presence.mean(1)
@@ -209,6 +217,17 @@ def compute_downlink_times(timeline: Timeline) -> FloatArray:
         np.minimum.at(minima_s, timeline.labels[slot], later_s)
         times_s[slot] = later_s = minima_s[timeline.labels[slot]]
     return times_s
+
+
+def _compute_rate_limits(timeline: Timeline, model: PathModel) -> FloatArray:
+    """Return the progress rates[slot, leader] that the leader's own links allow."""
+    fastest_bps = timeline.graph.max(axis=1).toarray().reshape(timeline.labels.shape)
+    log_rates = np.log(fastest_bps.clip(1))
+    means = timeline.sum_components(log_rates) / timeline.sum_components(np.ones_like(log_rates))
+    # model.progress_rates already includes the time on links of the median rate.
+    is_straggler = log_rates < means - np.log(STRAGGLER_RATE_RATIO)
+    limits = np.where(is_straggler, fastest_bps / (model.job_bits + 1e-18), np.inf)
+    return np.where(timeline.bounds_s[:-1, None] < model.last_departures_s, limits, 0.0)
 
 
 def _compute_presence(model: PathModel, counts: FloatArray) -> FloatArray:

@@ -1,6 +1,7 @@
 """Grants the lease, and moves it along the leader's path."""
 
 from dataclasses import replace
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import estimate_link_time
+from orbital_rebalancer.planning.bundle_routing import find_last_departures_s
 from orbital_rebalancer.planning.isolation import review_isolation, select_candidates, start_probing
 from orbital_rebalancer.planning.leader_path import (
     Isolation,
@@ -274,4 +276,10 @@ class LeaderPlanner:
             scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
             tile_bits=8 * scenario.data.tile_bytes,
             state_bits=self._state_bits,
+            job_bits=round_counts.min() * (demand.cost.broadcast_bits + demand.cost.update_bits),
+            last_departures_s=self._last_departures_s,
         )
+
+    @cached_property
+    def _last_departures_s(self) -> FloatArray:
+        return find_last_departures_s(self._world)

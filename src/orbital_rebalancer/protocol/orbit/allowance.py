@@ -4,15 +4,16 @@ import math
 from typing import TYPE_CHECKING
 
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
-from orbital_rebalancer.protocol.orbit.bundles import NOTICE_BUDGET_SHARE, Replica
+from orbital_rebalancer.protocol.orbit.bundles import Replica
 from orbital_rebalancer.protocol.orbit.courier import Courier
+from orbital_rebalancer.records.lease_rules import (
+    FINAL_REPORT_COUNT,
+    HEARTBEAT_BUDGET_SHARE,
+    NOTICE_BUDGET_SHARE,
+)
 
 if TYPE_CHECKING:
     from orbital_rebalancer.protocol.orbit.tenure import Tenure
-
-FINAL_REPORT_COUNT = 2
-HEARTBEAT_BUDGET_SHARE = 0.002
-"""Plans and checkpoints leave the energy for this many final reports, and this for heartbeats."""
 
 
 class Allowance:

@@ -9,7 +9,7 @@ import math
 import msgspec
 
 from orbital_rebalancer.protocol.ground_log import GroundLog
-from orbital_rebalancer.protocol.orbit.bundles import NOTICE_BUDGET_SHARE
+from orbital_rebalancer.records.lease_rules import NOTICE_BUDGET_SHARE
 
 ALLOWANCE_SHARE = 0.5
 """A lease gets this share of the remaining budget at a time."""

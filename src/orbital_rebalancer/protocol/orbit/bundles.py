@@ -12,8 +12,6 @@ from orbital_rebalancer.records.codec import build_decoder
 LEASE_ORBIT_COUNT = 4
 MIN_HEARTBEAT_INTERVAL_S = 10.0
 HEARTBEAT_INTERVAL_SHARE = 0.1
-NOTICE_BUDGET_SHARE = 0.01
-"""No lease gets this share of training.energy_budget_wh, so that the ground can still answer."""
 
 
 def compute_heartbeat_interval_s(time_s: float) -> float:

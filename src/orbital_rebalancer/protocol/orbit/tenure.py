@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.protocol.effects import Effects
 from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.model_server import ModelServer
-from orbital_rebalancer.protocol.orbit.allowance import FINAL_REPORT_COUNT, Allowance
+from orbital_rebalancer.protocol.orbit.allowance import Allowance
 from orbital_rebalancer.protocol.orbit.bundles import (
     Bundle,
     DownlinkState,
@@ -23,18 +23,16 @@ from orbital_rebalancer.protocol.orbit.bundles import (
 from orbital_rebalancer.protocol.orbit.calls import AskService
 from orbital_rebalancer.protocol.orbit.courier import Courier
 from orbital_rebalancer.protocol.stopping import Stop
+from orbital_rebalancer.records.lease_rules import (
+    CHECKPOINT_SHARE,
+    CHECKPOINTS_PER_PASS,
+    FINAL_REPORT_COUNT,
+)
 from orbital_rebalancer.records.log import Plan
 from orbital_rebalancer.records.routes import RouteRequest, Routing
 from orbital_rebalancer.records.tensor_files import encode_tensors
 
-CHECKPOINT_SHARE = 0.02
-"""A checkpoint follows each such share of the rounds or of the mission time so far.
-
-It is left out if earlier ones would delay it by more than this share of the mission time.
-"""
 MAX_REPEATED_SHARE = 0.1
-CHECKPOINTS_PER_PASS = 5
-"""It is also left out if one that follows this many intervals later would arrive about as soon."""
 RESEND_DELAY_S = 5.0
 """A report counts as lost if the ground lacks it this long after its planned arrival."""
 MIN_TAKEOVER_DELAY_S = 1.5

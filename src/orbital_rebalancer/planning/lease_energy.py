@@ -1,0 +1,138 @@
+"""Predicts what a lease spends besides its schedules: bundles and surplus rounds."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
+from orbital_rebalancer.constellation.world import World
+from orbital_rebalancer.planning.actions import Outcome
+from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.planning.planner_state import decode_state
+from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.prediction.progress import STREAK_LENGTH
+from orbital_rebalancer.records.lease_rules import (
+    CHECKPOINT_SHARE,
+    CHECKPOINTS_PER_PASS,
+    FINAL_REPORT_COUNT,
+    HEARTBEAT_BUDGET_SHARE,
+    NOTICE_BUDGET_SHARE,
+)
+from orbital_rebalancer.records.routes import RouteRequest
+from orbital_rebalancer.records.schedule import PlannerInput, Schedule
+from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
+
+MAX_ROUTED_ORBIT_COUNT = 1.0
+"""Distant contacts are slow to generate, so later checkpoints cost the mean of the earlier ones."""
+
+
+class LeaseEnergy(NamedTuple):
+    """Watt-hours in addition to the rounds and transfers up to the target."""
+
+    spent_wh: float = 0.0
+    """Until the mission time ends, if no budget stops the leader."""
+    required_wh: float = 0.0
+    """Until the last checkpoint that the target needs is sent, with the reserve for reports."""
+
+    def compute_min_budget(self, energy_wh: float) -> float:
+        """Return the training.energy_budget_wh for rounds and transfers that spend energy_wh."""
+        withheld_share = (NOTICE_BUDGET_SHARE + HEARTBEAT_BUDGET_SHARE) * (self.required_wh > 0)
+        return (energy_wh + self.required_wh) / (1 - withheld_share)
+
+
+def predict_lease_energy(
+    scenario: Scenario,
+    world: World,
+    snapshots: Sequence[PlannerInput],
+    schedules: Sequence[Schedule],
+    rest: Outcome,
+    end_s: float,
+) -> LeaseEnergy:
+    """rest follows the last of snapshots. Rounds then go on at their recent rate until end_s."""
+    final = snapshots[-1]
+    if not any(epoch.recipe and epoch.leader is not None for epoch in schedules):
+        return LeaseEnergy()
+    rounds = [
+        (epoch.deadline_s, -1 if epoch.leader is None else epoch.leader)
+        for epoch in schedules
+        if epoch.recipe
+    ]
+    times_s, leaders = map(np.array, zip(*rounds, strict=True))
+    round_wh, path = 0.0, decode_state(final).path
+    if final.leader is not None:
+        round_s, round_wh = _measure_recent_rounds(world, snapshots, schedules)
+        later_s = np.arange(final.time_s + round_s, end_s, round_s)
+        later_leaders = path.get_leaders(later_s)
+        times_s = np.append(times_s, later_s)
+        leaders = np.append(leaders, np.where(later_leaders < 0, final.leader, later_leaders))
+    routed_end_s = final.time_s + MAX_ROUTED_ORBIT_COUNT * float(world.energy.period_s.max())
+    handovers = (
+        RouteRequest(int(leaders[index]), int(leaders[index + 1]), times_s[index], path.state_bits)
+        for index in np.flatnonzero(
+            (np.diff(leaders) != 0) & (leaders[:-1] >= 0) & (leaders[1:] >= 0)
+        )
+    )
+    handover_wh = sum(route_bundle(world, request).energy_wh for request in handovers)
+    bits = 8 * scenario.training.model_bytes * CHECKPOINT_SIZE_RATIO
+    checkpoints_wh = _predict_checkpoints(world, times_s, leaders, bits, routed_end_s)
+    target_count = final.round_count + rest.round_count
+    surplus_wh = round_wh * max(len(times_s) - target_count, 0)
+    spent_wh = handover_wh + sum(checkpoints_wh.values()) + surplus_wh
+    if final.leader is None or not checkpoints_wh:
+        return LeaseEnergy(spent_wh, spent_wh)
+    streak = [count for count in checkpoints_wh if count >= target_count][:STREAK_LENGTH]
+    last_count = streak[-1] if len(streak) == STREAK_LENGTH else len(times_s)
+    sent_wh = [energy_wh for count, energy_wh in checkpoints_wh.items() if count <= last_count]
+    required_wh = handover_wh + sum(sent_wh) + round_wh * max(last_count - target_count, 0)
+    return LeaseEnergy(spent_wh, required_wh + FINAL_REPORT_COUNT * max(sent_wh))
+
+
+def _measure_recent_rounds(
+    world: World, snapshots: Sequence[PlannerInput], schedules: Sequence[Schedule]
+) -> tuple[float, float]:
+    """Return the interval and the energy, without transfers, of the later half of the rounds."""
+    indices = [index for index, epoch in enumerate(schedules) if epoch.recipe]
+    first = indices[len(indices) // 2]
+    start, final = snapshots[first], snapshots[-1]
+    transfer_wh = sum(
+        compute_radio_energy(world, epoch.select_tile_hops()).sum() for epoch in schedules[first:]
+    )
+    round_count = final.round_count - start.round_count
+    energy_wh = float(final.spent_wh - start.spent_wh - transfer_wh)
+    return (final.time_s - start.time_s) / round_count, energy_wh / round_count
+
+
+def _predict_checkpoints(
+    world: World, times_s: FloatArray, leaders: IntArray, bits: float, routed_end_s: float
+) -> dict[int, float]:
+    """Return each checkpoint's energy by its round count. See LeaderOutbox._send_report."""
+    energies_wh, free_s, index = dict[int, float](), dict[int, float](), 0
+    due_count = 0
+    while index < len(times_s):
+        round_count, time_s, leader = index + 1, float(times_s[index]), int(leaders[index])
+        due_index = int(times_s.searchsorted(time_s / (1 - 2 * CHECKPOINT_SHARE))) - 1
+        index = max(min(index + int(CHECKPOINT_SHARE * round_count), due_index), index + 1)
+        if leader < 0:
+            continue
+        due_count += 1
+        if time_s > routed_end_s:
+            energies_wh[round_count] = sum(energies_wh.values()) / max(due_count - 1, 1)
+            continue
+        request = RouteRequest(leader, world.satellite_count, time_s, bits, free_s)
+        if (routing := route_bundle(world, request)).arrival_s == math.inf:
+            continue
+        if max(free_s.values(), default=0) > time_s:
+            unloaded = route_bundle(world, replace(request, free_s={}))
+            if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
+                continue
+        interval_s = time_s * max(CHECKPOINT_SHARE, 1 / round_count)
+        if (later_s := time_s + CHECKPOINTS_PER_PASS * interval_s) < routing.arrival_s:
+            later = route_bundle(world, replace(request, ready_s=later_s))
+            if later.arrival_s < routing.arrival_s + interval_s:
+                continue
+        energies_wh[round_count], free_s = routing.energy_wh, routing.free_s
+    return energies_wh
