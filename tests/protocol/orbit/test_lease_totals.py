@@ -4,6 +4,7 @@ import math
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from orbit_support import (
     ScriptedPlanner,
     build_cluster,
@@ -143,6 +144,36 @@ def test_total_is_sent_again_after_a_station_outage(tmp_path, kind):
     run_until(restarted)
     assert list_lost_leases(restarted) == []
     assert encode(list_records(restarted, Commit)) == encode(list_records(cluster, Commit))
+
+
+class GroundFallbackPlanner(ScriptedPlanner):
+    """After the first lease, the ground leads to the end."""
+
+    def schedule_epoch(self, snapshot):
+        schedule = super().schedule_epoch(snapshot)
+        return schedule if snapshot.epoch == 1 else replace(schedule, successor=None)
+
+
+def test_ground_that_leads_requests_a_lost_total(tmp_path, monkeypatch):
+    @wrap_function(monkeypatch, LeaseManager, "_open_bundle")
+    def drop_bundles_during_an_outage(original, manager, *arguments):
+        if not 20 < manager._courier.time_s < 45:
+            original(manager, *arguments)
+
+    @wrap_function(monkeypatch, OrbitRole, "_handle_wake")
+    def end_tenure_during_the_outage(original, role, *arguments):
+        if role._courier.time_s > 20:
+            role._end_tenure(has_charged_plans=True)
+        yield from original(role, *arguments)
+
+    job = build_budget_job(tmp_path, 70)
+    clusters = [build_cluster(job, planner=GroundFallbackPlanner(job.planner)) for _ in range(2)]
+    run_until(clusters[1], lambda: count_total_requests(clusters[1]) > 0).restart_job()
+    for cluster in map(run_until, clusters):
+        assert [lease.holder for lease in list_records(cluster, Lease)] == [0, None]
+        assert list_lost_leases(cluster) == []
+        assert cluster.leader.committed.reserved_wh == 0
+    assert len({encode(list_records(cluster, Commit)) for cluster in clusters}) == 1
 
 
 def count_total_requests(cluster):

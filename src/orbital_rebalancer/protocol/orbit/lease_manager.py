@@ -136,6 +136,10 @@ class LeaseManager:
             due_s = min(state.due_s, self._training.horizon_s, self._config.downlink_end_s)
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
+        elif not state.is_stopping and (former_leaders := self._list_former_leaders()):
+            # A new lease usually follows at once, and its wake-ups send the requests.
+            first_s = state.due_s + compute_heartbeat_interval_s(state.due_s)
+            due_s = max(first_s, min(request_s for _, request_s in former_leaders.values()))
         due_s = state.mailbox.clock_s if state.unanswered else due_s
         status = Status(state.mailbox.clock_s, due_s, list(state.mailbox.outbox))
         return replace(status, committed_checkpoint=state.keepers[0][0] if state.keepers else "")
@@ -335,12 +339,17 @@ class LeaseManager:
         yield from self._request_totals()
         return (yield from self._save_state())
 
+    def _list_former_leaders(self) -> dict[int, tuple[int, float]]:
+        """Return the unsettled items of former_leaders, and the last lease if it has ended."""
+        state, unsettled = self._state, self._ledger.list_unsettled()
+        last_lease = {} if self.is_leased else {state.number: (state.leader, 0.0)}
+        items = (last_lease | state.former_leaders).items()
+        return {lease: item for lease, item in items if lease in unsettled}
+
     def _request_totals(self) -> Effects[None]:
         """Ask for the total of each ended lease that has a reservation, until it has arrived."""
-        state, courier, unsettled = self._state, self._courier, self._ledger.list_unsettled()
-        state.former_leaders = {
-            lease: item for lease, item in state.former_leaders.items() if lease in unsettled
-        }
+        state, courier = self._state, self._courier
+        state.former_leaders = self._list_former_leaders()
         for lease, (leader, request_s) in sorted(state.former_leaders.items()):
             if courier.time_s >= request_s and not state.is_stopping:
                 reply_s = yield from self._send_total_request(lease, leader)
