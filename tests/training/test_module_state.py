@@ -407,3 +407,39 @@ def test_train_override_need_not_return_the_module(register_factory):
     register_factory(lambda class_count: Module(nn.Flatten(), nn.Linear(128, class_count)))
     trainer = build_trainer(load_scenario(None, {"training.model": MODEL_NAME}), SPEC)
     assert trainer.predict_logits(trainer.initialize(0), TILES).shape == (12, 3)
+
+
+class Standardization(nn.Module):
+    def __init__(self, is_trainable):
+        super().__init__()
+        self.variance = nn.Parameter(torch.logspace(-6, 0, 8), is_trainable)
+
+    def forward(self, features):
+        return features / self.variance.sqrt()
+
+
+def build_inactive_layer(has_bias):
+    """Return layers whose ReLU units are all inactive under their initial weights."""
+    layer = nn.Linear(8, 2, bias=has_bias)
+    for parameter in layer.parameters():
+        nn.init.constant_(parameter, -1)
+    return nn.Sequential(nn.Sigmoid(), layer, nn.ReLU(), nn.Linear(2, 8, bias=False))
+
+
+@pytest.mark.parametrize("has_bias", [False, True])
+@pytest.mark.parametrize(
+    "build_layer",
+    [lambda _: Standardization(False), lambda _: Standardization(True), build_inactive_layer],
+)
+def test_class_rows_are_matched_after_an_uninformative_probe(
+    register_factory, tmp_path, build_layer, has_bias
+):
+    register_factory(lambda: build_module(build_layer(has_bias), nn.Linear(8, 3, bias=has_bias)))
+    export_random_model(path := tmp_path / "model.safetensors")
+    overrides = {"training.model": MODEL_NAME, "training.initial_model": str(path)}
+    spec = msgspec.structs.replace(SPEC, class_names=("c", "a", "b"))
+    trainer = build_trainer(load_scenario(None, overrides), spec)
+    tensors = trainer.export_tensors(trainer.initialize(0))
+    for name, stored in safetensors.numpy.load_file(path).items():
+        expected = stored[[2, 0, 1]] if name.startswith("4.") else stored
+        np.testing.assert_array_equal(tensors[name], expected)

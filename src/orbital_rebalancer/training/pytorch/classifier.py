@@ -18,6 +18,8 @@ MAX_PROBED_CLASS_COUNT = 4
 """A ReLU after the last layer can make one class's logit constant."""
 NOISE_SCALES = (1.0, 1e6, 1e12, 1e18, 1e24)
 """Features that vanish hide a small change of a weight, and large ones that of a bias."""
+MAX_SIGN_SEED = 8
+"""Bounds the repetitions of a probe whose logits are not finite, or equal for all images."""
 
 
 def find_class_tensors(
@@ -31,18 +33,37 @@ def find_class_tensors(
     ):
         if tensor.is_floating_point() and tensor.numel():
             names[tensor].append(name)
-    with perturb_parameters(module, includes_frozen=True):
-        logits = _compute_raw_logits(module, images)
-        axes = {
-            tensor: axis
-            for tensor in names
-            for axis, size in enumerate(tensor.shape)
-            if size == logits.shape[1] and _is_class_axis(module, images, logits, tensor, axis)
-        }
-        for tensor, axis in axes.items():
-            tensor.data.copy_(tensor.data.roll(1, axis))
-        is_complete = are_logits_close(logits.roll(1, 1), _compute_raw_logits(module, images))
+    axes: dict[torch.Tensor, int] = {}
+    is_complete = False
+    for seed, includes_frozen in product(range(MAX_SIGN_SEED + 1), (True, False)):
+        with perturb_parameters(module, includes_frozen):
+            if seed:
+                _redraw_signs(module, includes_frozen, seed)
+            logits = _compute_raw_logits(module, images)
+            if not (logits.isfinite().all() and logits.any()):
+                continue
+            axes |= {
+                tensor: axis
+                for tensor in names
+                for axis, size in enumerate(tensor.shape)
+                if size == logits.shape[1] and _is_class_axis(module, images, logits, tensor, axis)
+            }
+            for tensor, axis in axes.items():
+                tensor.data.copy_(tensor.data.roll(1, axis))
+            is_complete = are_logits_close(logits.roll(1, 1), _compute_raw_logits(module, images))
+        if (logits != logits[0]).any():  # Otherwise, features of 0 may have hidden a weight.
+            break
     return [ClassTensor(tuple(names[tensor]), axis) for tensor, axis in axes.items()], is_complete
+
+
+def _redraw_signs(module: torch.nn.Module, includes_frozen: bool, seed: int) -> None:
+    """Activate other ReLU units: make vectors, such as biases, positive, and other signs random."""
+    generator = torch.Generator().manual_seed(seed)
+    for parameter in module.parameters():
+        if (includes_frozen or parameter.requires_grad) and parameter.is_floating_point():
+            values = parameter.data.abs_()
+            if values.squeeze().ndim > 1:
+                values *= torch.randn(values.shape, generator=generator).sign()
 
 
 class _SoftmaxRecorder(torch.overrides.TorchFunctionMode):
