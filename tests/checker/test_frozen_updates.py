@@ -40,14 +40,14 @@ def build_store(layout):
     return VersionStore(config, lambda parameters: np.ones(2))
 
 
-def commit_round(layout, files):
+def commit_round(layout, files, recipe=RECIPE):
     """Return the files of version 0, and version 1."""
     store = build_store(layout)
     store.add_initial_version(initial := run_effects(store.store_initial_state(), files))
     update = FixedPointCodec(layout, {}).encode(Update(CHANGE, {}, 1.0), 4, None, None)
     rows = np.zeros(1, CONTRIBUTION)
     rows["sample_count"], rows["checksum"] = 4, compute_checksum(update)
-    return initial, run_effects(store.apply_round(RECIPE, update, rows), files)
+    return initial, run_effects(store.apply_round(recipe, update, rows), files)
 
 
 @pytest.mark.parametrize("layout", [LAYOUT, UNFROZEN_LAYOUT])
@@ -67,3 +67,16 @@ def test_lost_state_is_recomputed_from_an_update_with_frozen_weights():
     store.add_version(version, RECIPE)
     run_effects(store.recover_state(), files)
     assert files[version.files.state] == expected
+
+
+@pytest.mark.parametrize("algorithm", ["fedavg", "fedavgm", "fedprox"])
+@pytest.mark.parametrize(("unit", "codes"), [(2**10, []), (1, ["wrong-server-step"])])
+def test_step_of_buffers_is_verified_in_their_unit(monkeypatch, algorithm, unit, codes):
+    monkeypatch.setattr("orbital_rebalancer.training.server_step.BUFFER_UNIT", unit)
+    layout = replace(
+        LAYOUT, matrices=(Matrix("head", 2, 2, 3, None),), buffers=(Segment("variance", 9, 3),)
+    )
+    recipe = build_recipe(algorithm, TrainingSettings(update_bits=64))
+    initial, version = commit_round(layout, files := {}, recipe)
+    ModelCheck(initial, files.get, findings := Findings()).add_version(1, version, recipe)
+    assert [violation.code for violation in findings.build_result(0).violations] == codes

@@ -24,6 +24,8 @@ FileReader = Callable[[str], bytes | None]
 """Returns the content of a tensor file by name, or None if it is absent."""
 
 FIXED_POINT_SCALE = 2.0**24
+BUFFER_UNIT = 2**10
+"""The unit of a buffer's change in an update."""
 
 
 def _unpack_vector(update: PackedUpdate) -> IntArray:
@@ -108,7 +110,11 @@ def _is_momentum_step(
         return False
     change = np.zeros(len(parameters), np.float32)
     change[is_encoded] = mean[:encoded_count]
-    step = change + np.float32(recipe.server_momentum) * before.get(name, np.float32(0))
-    # A buffer takes its mean change, and its momentum stays 0.
-    is_momentum_kept = (after.get(name, step) == step) | (after.get(name) == 0)
-    return bool(is_momentum_kept.all() and np.array_equal(after["parameters"], parameters + step))
+    previous_momentum = before.get(name, np.float32(0))
+    step = change + np.float32(recipe.server_momentum) * previous_momentum
+    momentum = after.get(name, step)
+    # A buffer's momentum stays 0. That of a weight stays 0 only if its change is 0, in any unit.
+    is_buffer = (momentum == 0) & (previous_momentum == 0)
+    expected = parameters + np.where(is_buffer, BUFFER_UNIT * change, step)
+    is_momentum_kept = (momentum == step) | is_buffer
+    return bool(is_momentum_kept.all() and np.array_equal(after["parameters"], expected))
