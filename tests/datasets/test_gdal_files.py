@@ -1,5 +1,7 @@
 """Masks, LERC alpha bands, deep JPEG files and declared offsets are read as GDAL reads them."""
 
+from types import SimpleNamespace
+
 import imagecodecs
 import numpy as np
 import pytest
@@ -8,7 +10,8 @@ import rasterio.shutil
 from PIL import ExifTags, Image
 
 from orbital_rebalancer.datasets.decoding import decode_image, read_image
-from orbital_rebalancer.datasets.source_image import select_bands
+from orbital_rebalancer.datasets.images import load_images
+from orbital_rebalancer.datasets.source_image import describe_scaling, select_bands
 
 RANDOM = np.random.default_rng(0)
 COLORS = RANDOM.integers(10, 250, (37, 43, 3), np.uint8)
@@ -108,8 +111,28 @@ def test_declared_offsets_are_compared_band_by_band(tmp_path, suffix, driver):
 
         path = tmp_path / f"{offsets}.{suffix}"
         write_raster(path, COLORS[..., : len(offsets)], driver, declare_offsets)
-        return read_image(path).scaling
+        return describe_scaling(read_image(path), None)
 
     assert read_scaling([-5]) == read_scaling([-5, -5, -5]) == "offset -5"
     assert read_scaling([0, -5, -5]) == "offset -5 in bands [1, 2]"
     assert read_scaling([1, 2, 3]) != read_scaling([3, 2, 1])
+
+
+@pytest.mark.parametrize(
+    ("bands", "options", "expected"),
+    [
+        (None, {"alpha": "YES"}, "scale 0.0001"),
+        ((2, 0), {}, "scale 0.0001"),
+        ((3,), {}, ""),
+        ((0, 3), {"alpha": "YES"}, "scale 0.0001 in bands [0]"),
+        (None, {}, "scale 0.0001 in bands [0, 1, 2]"),
+    ],
+)
+def test_only_selected_bands_declare_a_scale(tmp_path, bands, options, expected):
+    def declare_scales(raster):
+        raster.scales = [1e-4, 1e-4, 1e-4, 1]
+
+    pixels, path = np.dstack([NUMBERS + 1] * 4), tmp_path / "a.tif"
+    write_raster(path, pixels, "GTiff", declare_scales, photometric="RGB", **options)
+    reader = SimpleNamespace(name="a.tif", read_image=lambda: read_image(path))
+    assert load_images([reader], 20, bands)[0].scaling == expected

@@ -23,6 +23,7 @@ from orbital_rebalancer.datasets.jpeg import (
 from orbital_rebalancer.datasets.lerc import has_lerc_alpha, read_lerc_alpha_page, refuse_lerc_masks
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
+    ScalingItem,
     SourceImage,
     apply_orientation,
     check_byte_count,
@@ -69,7 +70,7 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     sidecar = read_file(".aux.xml") or b""
     metadata = "" if is_legacy_reading() else sidecar.decode(errors="replace")
     if items := _list_sidecar_scaling(metadata):
-        image = image._replace(scaling=_describe_scaling(items, image.pixels.shape[2]))
+        image = image._replace(scaling=items)
     is_missing = is_missing | _match_nodata_values(image.pixels, metadata)
     if nodata_texts := set(_SIDECAR_NODATA.findall(sidecar)):
         if len(nodata_texts) > 1:
@@ -232,7 +233,7 @@ def _decode_tiff(content: bytes) -> SourceImage:
             is_missing, bit_depth = is_missing[..., :1], 8
         elif pixels.dtype == bool:
             pixels, bit_depth = pixels * np.uint8(255), 8
-        scaling = _describe_scaling(_list_tiff_scaling(metadata), pixels.shape[2])
+        scaling = _list_tiff_scaling(metadata)
         orientation = page.tags.valueof("Orientation", 1)
         return SourceImage(pixels, bool(has_alpha), is_missing, scaling, orientation, bit_depth)
 
@@ -256,21 +257,7 @@ def _disable_jpeg_color_conversion(page: "TiffPage") -> None:
             page.photometric, page.extrasamples = PHOTOMETRIC.RGB, ()
 
 
-def _describe_scaling(items: list[tuple[int, str, str]], band_count: int) -> str:
-    """items are (band index, role, value). A value that not every band has names its bands."""
-    bands_by_text: dict[str, set[int]] = {}
-    for band, role, value in items:
-        bands_by_text.setdefault(f"{role.lower()} {float(value):g}", set()).add(band)
-    return ", ".join(
-        text
-        if len(bands) >= band_count or is_legacy_reading()
-        else f"{text} in bands {sorted(bands)}"
-        for text, bands in sorted(bands_by_text.items())
-        if text not in ("scale 1", "offset 0")
-    )
-
-
-def _list_sidecar_scaling(metadata: str) -> list[tuple[int, str, str]]:
+def _list_sidecar_scaling(metadata: str) -> list[ScalingItem]:
     return [
         (int(number) - 1, role, value)
         for number, body in _SIDECAR_BAND.findall(metadata)
@@ -278,7 +265,7 @@ def _list_sidecar_scaling(metadata: str) -> list[tuple[int, str, str]]:
     ]
 
 
-def _list_tiff_scaling(metadata: str) -> list[tuple[int, str, str]]:
+def _list_tiff_scaling(metadata: str) -> list[ScalingItem]:
     items = []
     for attributes, value in re.findall(r"<Item ([^<>]*)>([^<]+)<", metadata):
         if role := re.search(r'role="(scale|offset)"', attributes):

@@ -16,7 +16,12 @@ from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.layout import summarize_names
-from orbital_rebalancer.datasets.source_image import Pixels, SourceImage, select_bands
+from orbital_rebalancer.datasets.source_image import (
+    Pixels,
+    SourceImage,
+    describe_scaling,
+    select_bands,
+)
 from orbital_rebalancer.datasets.spec import TileSpec
 
 _IMAGES_PER_WORKER = 500
@@ -109,6 +114,7 @@ def load_images(
         try:
             image = reader.read_image()
             pixels, is_missing = select_bands(image, bands)
+            scaling = describe_scaling(image, bands)
             resized = resize_image(pixels, is_missing, size)
         except Exception as error:  # codecs raise many unrelated types on corrupt input
             return f"{reader.name}: {error}"
@@ -118,7 +124,7 @@ def load_images(
             resized,
             missing_share,
             pixels.dtype.kind == "f",
-            image.scaling,
+            scaling,
             image.bit_depth,
         )
 

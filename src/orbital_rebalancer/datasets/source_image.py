@@ -21,6 +21,8 @@ _MAX_COLOR_BAND_COUNT = 4
 
 Pixels: TypeAlias = NDArray[Any]
 """An array whose last axes are (row, column, band)."""
+ScalingItem: TypeAlias = tuple[int, str, str]
+"""A band index, the role (scale or offset), and the value."""
 
 
 class SourceImage(NamedTuple):
@@ -31,7 +33,7 @@ class SourceImage(NamedTuple):
     """Whether the file calls its last band opacity, as GDAL does with any fourth 8-bit band."""
     is_missing: BoolArray | None = None
     """The samples that the file declares as no-data. It broadcasts to pixels."""
-    scaling: str = ""
+    scaling: Sequence[ScalingItem] = ()
     """The scales and offsets that GDAL declares, which are not applied."""
     orientation: int = 1
     """The value of the EXIF or TIFF tag Orientation. With 1, pixels is upright."""
@@ -100,7 +102,7 @@ def select_bands(
     binary mask, its transparent pixels hold no data.
     """
     pixels, masks = image.pixels, [image.is_missing]
-    if image.has_alpha and (bands is None or max(bands) != pixels.shape[2] - 1):
+    if _is_alpha_dropped(image, bands):
         pixels, opacity = pixels[..., :-1], pixels[..., -1:]
         is_transparent = opacity != opacity.max()
         # With explicit bands, the last one may be near-infrared, which is 0 over water.
@@ -108,19 +110,43 @@ def select_bands(
         if is_empty and not is_legacy_reading():
             is_transparent = opacity == 0
         masks.append(None if opacity[is_transparent].any() else is_transparent)
-    selection: slice | list[int] = slice(pixels.shape[2])
-    if bands is not None:
-        selection = [0] * len(bands) if pixels.shape[2] == 1 and max(bands) < 3 else list(bands)
-        if max(selection) >= pixels.shape[2]:
-            raise ValueError(
-                f"has {image.pixels.shape[2]} bands, but data.bands selects index {max(bands)}"
-            )
+    selection = _get_band_selection(image, bands)
     pixels = pixels[..., selection]
     is_missing = _find_fill_values(pixels)
     for mask in masks:
         if mask is not None:
             is_missing |= np.broadcast_to(mask, image.pixels.shape)[..., selection]
     return pixels, is_missing if is_missing.any() else None
+
+
+def describe_scaling(image: SourceImage, bands: Sequence[int] | None) -> str:
+    """Describe the selected bands' scaling. A value that not all of them have names its bands."""
+    selected = set(np.arange(image.pixels.shape[2])[_get_band_selection(image, bands)].tolist())
+    bands_by_text: dict[str, set[int]] = {}
+    for band, role, value in image.scaling:
+        if band in selected or is_legacy_reading():
+            bands_by_text.setdefault(f"{role.lower()} {float(value):g}", set()).add(band)
+    return ", ".join(
+        text if indices == selected or is_legacy_reading() else f"{text} in bands {sorted(indices)}"
+        for text, indices in sorted(bands_by_text.items())
+        if text not in ("scale 1", "offset 0")
+    )
+
+
+def _is_alpha_dropped(image: SourceImage, bands: Sequence[int] | None) -> bool:
+    return image.has_alpha and (bands is None or max(bands) != image.pixels.shape[2] - 1)
+
+
+def _get_band_selection(image: SourceImage, bands: Sequence[int] | None) -> slice | list[int]:
+    band_count = image.pixels.shape[2] - _is_alpha_dropped(image, bands)
+    if bands is None:
+        return slice(band_count)
+    selection = [0] * len(bands) if band_count == 1 and max(bands) < 3 else list(bands)
+    if max(selection) >= band_count:
+        raise ValueError(
+            f"has {image.pixels.shape[2]} bands, but data.bands selects index {max(bands)}"
+        )
+    return selection
 
 
 def _find_fill_values(pixels: Pixels) -> BoolArray:
