@@ -1,0 +1,33 @@
+"""Open bug: a warm start can hold out images that its initial model was trained on."""
+
+import numpy as np
+import pytest
+from known_issues.support import guard_setup, mark_known_issue
+
+from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.scenario.loader import load_scenario
+
+
+def get_image_ids(images):
+    return set(images.reshape(len(images), -1).max(axis=1).tolist())
+
+
+@mark_known_issue("a model file does not record its split")
+@pytest.mark.parametrize(
+    "settings", [{"data.split_seed": 1}, {"data.bands": [2, 1, 0], "data.split_by_tile": True}]
+)
+def test_warm_start_holds_out_no_training_image_of_its_model(tmp_path, settings):
+    images = np.random.default_rng(0).integers(0, 128, (60, 20, 20, 3), np.uint8)
+    images[..., 0] = 128 + np.arange(60)[:, None, None]  # An image's maximum identifies it.
+    np.savez(tmp_path / "images.npz", images=images, labels=np.arange(60) % 2)
+    overrides = {"data.source": tmp_path / "images.npz", "data.skew": "iid"}
+    overrides |= {"planner.pilot": False, "training.horizon_s": 600}
+    with guard_setup():
+        first = load_inputs(load_scenario(None, overrides | settings))
+        path = tmp_path / "model.safetensors"
+        path.write_bytes(Job.export_model(first, first.trainer.initialize(0)))
+        second = load_inputs(load_scenario(None, overrides | {"training.initial_model": path}))
+        training_ids = get_image_ids(first.dataset.training_images)
+        assert not training_ids & get_image_ids(first.dataset.test.tiles)
+    assert not training_ids & get_image_ids(second.dataset.test.tiles)
