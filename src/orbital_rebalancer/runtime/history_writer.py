@@ -1,5 +1,6 @@
 """Appending to a host's history file."""
 
+import errno
 import os
 import time
 from pathlib import Path
@@ -100,6 +101,8 @@ class HistoryWriter:
             try:
                 # After a short write, the next one repeats the cut line, or raises the cause.
                 while (byte_count := os.write(self._descriptor, data)) < len(data):
+                    if not byte_count:
+                        raise OSError(errno.EIO, "A write made no progress")
                     data = data[data.rindex(b"\n", 0, byte_count + 1) :]
             except OSError as error:
                 raise OSError(error.errno, error.strerror, str(self._path)) from None
