@@ -17,6 +17,12 @@ with rows in two disconnected parts of 5 classes each. A second version counted 
 independent test of the fixes broke that with one contact after the horizon. Now the parts of the present instant are counted, on both sides of
 the comparison, and the table must be executable: within each group that the next orbit connects before the horizon, its changes sum to zero.
 
+## Still open
+A third test broke that too, with a contact that is too slow or too late to carry the table. Any such rule guesses whether the move will
+happen. A real fix lets a leader leave a part that lacks classes once the move has failed, which changes the lease protocol. The rule stays,
+because the bug that it fixed was silent and needed only a saved plan, whereas this one exits 3 and needs a table that cannot be executed.
+`tests/known_issues/test_move_table.py` shows it.
+
 ## Cost
 A table for a part with fewer classes may stay unexecuted, as in 0.3.0.
 
