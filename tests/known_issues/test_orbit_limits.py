@@ -34,6 +34,19 @@ def test_new_lease_needs_no_uplink_after_a_checkpoint_through_two_relays(tmp_pat
     assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
 
 
+@mark_known_issue("a keeper that is not connected to the planner's holder cannot supply its model")
+def test_new_lease_needs_no_uplink_if_the_keeper_is_disconnected(tmp_path):
+    rows = ["sat0,sat1,0,50,1e9", "sat0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9"]
+    rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
+    with guard_setup():
+        job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
+        cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
+        assert len(list_holders(cluster)) == 2
+        parcels = [item for item in list_parcels(cluster, "Report") if item.tensor_byte_count]
+        assert 1 in {item.source for item in parcels}
+    assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
+
+
 def run_repeated_handover(directory, budget_wh):
     """The planner chooses sat1 twice. Its link to sat0 is down, and the detour is slower."""
     rows = ["sat0,sat1,0,9000,1e7", "sat0,sat2,0,9000,5e6", "sat1,sat2,0,9000,5e6"]

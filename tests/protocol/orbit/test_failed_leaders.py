@@ -194,19 +194,13 @@ def list_parcels(cluster, kind):
     return [item for item in cluster.events if isinstance(item, ParcelSent) and item.kind == kind]
 
 
-def test_disconnected_keeper_gets_the_lease_and_returns_it_to_the_others(tmp_path, monkeypatch):
+def test_keeper_that_is_not_connected_to_the_chosen_holder_gets_no_lease(tmp_path):
     rows = ["sat0,sat1,0,50,1e9", "sat0,sat2,0,9000,1e9", "sat2,sat3,0,9000,1e9"]
     rows += ["gs0,sat1,0,9000,1e9", "gs0,sat3,50,9000,1e9"]
-    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 300})
-
-    @wrap_function(monkeypatch, LeaseManager, "grant_lease")
-    def grant_lease(original, manager, holder):
-        return original(manager, holder if manager._log.committed.lease else 0)
-
-    cluster = run_planned_job(job, [build_fault("crash", (0,), 45, 9000)])
-    assert list_holders(cluster) in ([0, 1, 2], [0, 1, 3])
-    grants = [item for item in list_parcels(cluster, "Grant") if item.target == 1]
-    assert {item.tensor_byte_count for item in grants} == {0}
+    job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows))
+    cluster = run_job(job, [build_fault("crash", (0,), 45, 9000)])
+    assert list_holders(cluster) == [0, 3]
+    assert get_violation_codes(cluster) == set()
 
 
 @pytest.mark.parametrize("relays", [[2], [2, 3]], ids=["one_relay", "two_relays"])

@@ -279,7 +279,9 @@ class Courier:
         parcel = self._charge_hop(parcel, call.segments if call.is_sent else [], None)
         may_open = parcel.confers_leadership and self.node != self._ground
         may_retry, max_hop_s = parcel.failure_count < MAX_FAILURE_COUNT, math.inf
-        if (may_open or parcel.is_handover) and call.is_sent and len(parcel.route) == 1:
+        has_last_hop_failed = call.is_sent and len(parcel.route) == 1
+        is_on_detour = parcel.is_handover and bool(parcel.avoided_contacts)
+        if is_on_detour or ((may_open or parcel.is_handover) and has_last_hop_failed):
             # Nobody trains until it arrives, and the destination may be down.
             may_retry &= parcel.is_handover
             may_retry &= len(parcel.avoided_contacts) < MAX_HANDOVER_DETOUR_COUNT

@@ -145,8 +145,9 @@ class LeaseManager:
         return replace(status, committed_checkpoint=state.keepers[0][0] if state.keepers else "")
 
     def grant_lease(self, holder: int) -> Effects[None]:
-        """The lease goes to a relay that has the model, if one is known."""
-        holder = next((satellite for _, satellite, _ in self._list_keepers()), holder)
+        """The lease goes to a relay that has the model, if one is connected to holder."""
+        keepers = (satellite for _, satellite, _ in self._list_keepers())
+        holder = next((keeper for keeper in keepers if self._is_connected(keeper, holder)), holder)
         yield from self._append_lease(holder, self._log.committed.time_s, "granted")
 
     def _list_keepers(self) -> list[tuple[str, int, int]]:
@@ -156,6 +157,17 @@ class LeaseManager:
             for bundle, satellite, version in self._state.keepers
             if version == committed.model_version and not committed.suspects[satellite]
         ]
+
+    def _is_connected(self, keeper: int, holder: int) -> bool:
+        """Whether the routes ground-keeper and keeper-holder are about as fast as ground-holder."""
+        if keeper == holder:
+            return True
+        time_s, bits = self._log.committed.time_s, self._courier.count_bits(0)
+        grant_s, keeper_s, ground_s = (
+            self._config.route_bundle(RouteRequest(source, target, time_s, bits)).arrival_s
+            for source, target in [(self._ground, keeper), (keeper, holder), (self._ground, holder)]
+        )
+        return max(grant_s, keeper_s) <= ground_s + compute_heartbeat_interval_s(time_s)
 
     def handle_call(self, call: Call, time_s: float) -> Effects[Status]:
         courier, state = self._courier, self._state
