@@ -1,5 +1,6 @@
 import contextlib
 import json
+import shutil
 
 import pytest
 from cluster_support import (
@@ -37,8 +38,9 @@ def start_run(start_launcher, tmp_path):
 @pytest.fixture(scope="module")
 def etcd_settings(tmp_path_factory):
     require_etcd()
-    with run_local_etcd(tmp_path_factory.mktemp("etcd"), SECRET) as cluster:
+    with run_local_etcd(directory := tmp_path_factory.mktemp("etcd"), SECRET) as cluster:
         yield {"cluster.etcd_endpoints": json.dumps(list(cluster.endpoints))}
+    shutil.rmtree(directory)  # It has 370 MB of preallocated files.
 
 
 @pytest.fixture
