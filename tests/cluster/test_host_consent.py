@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from cli_runner import run_json_command, wait_until
-from cluster_support import HOST_COUNT, stop_launchers
+from cluster_support import GATE_EPOCH, HOST_COUNT, stop_launchers
 from etcd_support import SECRET
 
 import orbital_rebalancer as orbital
@@ -109,3 +109,93 @@ def test_finish_that_loses_its_term_is_refused(start_host, start_launcher, resum
     assert "another host still leads" in launcher.read_stderr()
     assert orbital.check(directory).violations == []
     resume_hosts([directory], ["--finish"], [3])
+
+
+def run_until_exit(start_host, settings, exit_status):
+    launchers = [start_host(index, settings) for index in range(HOST_COUNT)]
+    for launcher, status in zip(launchers, (exit_status, 0, 0), strict=True):
+        launcher.wait(status)
+    return [launcher.directory for launcher in launchers]
+
+
+def test_later_horizon_is_validated_with_the_gauges_of_other_hosts(
+    start_host, resume_hosts, tmp_path
+):
+    """Only sat4, on host 1, has less income than idle load."""
+    (tmp_path / "overrides.csv").write_text("satellite,allowance_wh_per_orbit\nsat4,0\n")
+    settings = SETTINGS | {
+        "constellation.overrides": tmp_path / "overrides.csv",
+        "constellation.period_s": 100,
+        "planner.policy": "none",
+        "training.aggregator": "orbit",
+        "training.horizon_s": 130,
+        "energy.idle_w": 36,
+        "energy.initial_wh": 60,
+        "energy.reserve_wh": 20,
+        "energy.compute_w": 3000,
+    }
+    directories = run_until_exit(start_host, settings, 3)
+    histories = {path: path.read_bytes() for path in directories[0].glob("history/host-1-*")}
+    for path in histories:  # as if host 0 had been down
+        path.unlink()
+    option = "--set=training.horizon_s=3900"
+    (error,) = resume_hosts(directories[:1], [option, *SHORT_WAIT], [2])
+    assert "without the battery gauge of sat4" in error
+    resume_hosts(directories[1:2], [option, *SHORT_WAIT], [3])
+    (error,) = resume_hosts(directories[:1], [option], [2])
+    assert "below energy.reserve_wh, sat4" in error
+    for path, content in histories.items():
+        path.write_bytes(content)
+    resume_hosts(directories, ["--set=training.horizon_s=200"], (3, 0, 0))
+    assert run_json_command("check", directories[0])["verdict"] == "passed"
+    (error,) = resume_hosts(directories[:1], [option, *SHORT_WAIT], [2])
+    assert "without the battery gauge of sat4" in error
+
+
+def test_empty_host_zero_validates_a_lower_budget(start_host, resume_hosts):
+    directories = run_until_interrupt(start_host, SETTINGS)
+    shutil.rmtree(directories[0])
+    replacement = start_host(0, SETTINGS | {"training.energy_budget_wh": 0.01})
+    replacement.wait(exit_status=2)
+    assert "cannot be lowered" in replacement.read_stderr()
+    replacement = start_host(0, SETTINGS | {"training.energy_budget_wh": 1e6})
+    resume_hosts(directories[1:], ["--set=training.energy_budget_wh=1e6"], (0, 0))
+    replacement.wait(exit_status=3)
+    assert run_json_command("status", directories[0])["outcome"] == "horizon"
+
+
+def test_approval_expires_once_the_job_has_continued(start_host, start_launcher, resume_hosts):
+    settings = SETTINGS | {"training.horizon_s": 3000}
+    directories = run_until_interrupt(start_host, settings)
+    option = "--set=training.energy_budget_wh=1e6"
+    first = start_launcher(
+        directories[0], "resume", directories[0], option, environment=ENVIRONMENT
+    )
+    wait_until(lambda: len(first.list_children()) > 3)
+    first.stop(signal.SIGKILL)
+    settings |= {"cluster.failure_timeout_s": 1}
+    others = [start_host(index, settings, is_gated=True) for index in (1, 2)]
+    others[1].move_gate(GATE_EPOCH + 1)
+    others[0].advance_to_epoch(GATE_EPOCH + 1)
+    stop_launchers(others, signal.SIGINT)
+    errors = resume_hosts(directories[1:], [option, *SHORT_WAIT], (3, 3))
+    assert all("host 0 did not accept" in error for error in errors)
+
+
+def test_restoring_models_leaves_the_summary_unchanged(start_host, resume_hosts):
+    settings = {"cluster.failure_timeout_s": 30, "training.target_accuracy": 0.3}
+    directories = run_until_exit(start_host, settings, 0)
+    expected = run_json_command("status", directories[0])
+    model_path = min(directories[0].glob("models/*"))
+    (path,) = filter(model_path.samefile, directories[0].glob("tensors/*"))
+    path.unlink()
+    resume_hosts(directories[:1], SHORT_WAIT, [0])
+    assert path.exists()
+    assert run_json_command("status", directories[0]) == expected
+    path.unlink()
+    model_path.unlink()
+    resume_hosts(directories, [], (0, 0, 0))
+    assert model_path.exists()
+    summary = run_json_command("status", directories[0])
+    for key in ("restoration_s", "restoration_energy_wh", "energy_wh", "silent_satellites"):
+        assert summary[key] == expected[key]

@@ -1,10 +1,14 @@
 """A run of release 0.3.0 continues on inputs that this release reads differently or refuses."""
 
+import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
+import openpyxl
 import pytest
 from cli_runner import run_command, run_json_command
+from cluster_support import SCENARIO
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.dataset import load_dataset
@@ -13,6 +17,13 @@ from orbital_rebalancer.report.baselines import rebuild_world
 from orbital_rebalancer.scenario.loader import load_scenario
 
 EXTENSION = "--set=training.horizon_s=6"
+LEGACY_PROGRAM = """
+import runpy
+from orbital_rebalancer.base.legacy_readers import select_readers
+
+with select_readers(is_legacy=True):
+    runpy.run_module("orbital_rebalancer", run_name="__main__")
+"""
 
 
 @pytest.fixture
@@ -41,3 +52,19 @@ def test_edited_input_is_still_refused(project):
     path.write_text(path.read_text().replace("2e9", "3e9"))
     process = run_command("resume", project / "run", EXTENSION, exit_status=2)
     assert "has changed" in process.stderr
+
+
+def test_ambiguous_move_table_is_still_read(tmp_path):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["source", "target", "class", "tile_count", "Notes"])
+    workbook.active.append(["sat0", "sat1", "Forest", 1, "first pass"])
+    workbook.active.append(["#sat2", "sat1", "Forest", 5])
+    workbook.save(path := tmp_path / "moves.xlsx")
+    options = ["--set=training.horizon_s=50", "--set=data.tiles_per_satellite=100"]
+    arguments = ["run", SCENARIO, f"--policy=table:{path}", "--output", tmp_path / "run", *options]
+    assert "ambiguous" in run_command(*arguments, exit_status=2).stderr
+    process = subprocess.run([sys.executable, "-c", LEGACY_PROGRAM, *arguments], check=False)
+    assert process.returncode == 3
+    (history,) = tmp_path.glob("run/history/*.jsonl")
+    history.write_text(history.read_text().replace('"format_version":4', '"format_version":3', 1))
+    run_command("resume", tmp_path / "run", "--set=training.horizon_s=100", exit_status=3)

@@ -55,9 +55,9 @@ def launch_cluster(
 
     host_names = tuple(name.strip() for name in hosts.split(","))
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)
-    with redirect_stdout(sys.stderr):  # A user's model or policy may print.
-        with select_stored_readers(RunDirectory(output)):
-            inputs = load_inputs(scenario)
+    # A user's model or policy may print.
+    with redirect_stdout(sys.stderr), select_stored_readers(RunDirectory(output)):
+        inputs = load_inputs(scenario)
         if not output.exists():
             require_host_resources(inputs, output, len(host_names))
         print_settings(inputs)

@@ -96,7 +96,10 @@ class GroundLog:
         elif isinstance(record, Continuation):
             spent_wh = max(self.committed.spent_wh, record.debited_wh - self.committed.reserved_wh)
             self.finish, self.committed = None, replace(self.committed, spent_wh=spent_wh)
-            self.stopping.poll_satellites()
+            if record.polls_satellites:
+                self.stopping.poll_satellites()
+            else:
+                self.stopping.cancel_polls()
         elif isinstance(record, Genesis):
             if record.job_id != self._config.genesis.job_id:
                 raise InputError("the commit log belongs to another scenario or data set")

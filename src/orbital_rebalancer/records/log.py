@@ -304,6 +304,8 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
     previous_hash: bytes
     debited_wh: float = 0.0
     """Under a budget, all debits in the history. Leases without a limit have not counted theirs."""
+    polls_satellites: bool = True
+    """False if the job is reopened only to copy model files, so that no epoch follows."""
 
 
 LogRecord = Genesis | Plan | Commit | Finish | Continuation | Lease | Succession | Delivery

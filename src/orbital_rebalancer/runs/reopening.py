@@ -10,11 +10,17 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.log import StoppingLimits, get_stopping_limits
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.fingerprint import describe_settings
 from orbital_rebalancer.runs.identity import STOPPING_KEYS
 from orbital_rebalancer.runs.stopped_log import POLL_INTERVAL_S, StoppedLog
-from orbital_rebalancer.runs.stopping_limits import require_feasible_limits
+from orbital_rebalancer.runs.stopping_limits import (
+    contains_lease,
+    find_horizon_dependent_satellites,
+    require_feasible_limits,
+)
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
+from orbital_rebalancer.runtime.gauge_file import read_gauges
 
 
 def has_changed_limits(job: Job, log: StoppedLog) -> bool:
@@ -26,14 +32,56 @@ def has_changed_limits(job: Job, log: StoppedLog) -> bool:
 
 def validate_limits(job: Job, log: StoppedLog, previous: dict[str, Any]) -> None:
     """Raise InputError if the limits of job, in place of those in previous, would break P4."""
-    host_index = log.deployment.host_index
-    log.inspect_payloads(partial(require_feasible_limits, job, log.directory, host_index, previous))
+    host_index, training = log.deployment.host_index, job.scenario.training
+    gauges = read_gauges(log.directory.root, job.world.satellite_count)
+    if host_index == 0 and len(log.deployment.hosts) > 1:
+        if log.has_approved_limits(get_stopping_limits(training)):
+            return
+        if training.horizon_s > previous["training.horizon_s"]:
+            gauges = _wait_for_gauges(job, log, gauges)
+    arguments = job, log.directory, host_index, previous, gauges
+    log.inspect_payloads(partial(require_feasible_limits, *arguments))
+
+
+def validate_against_leader_limits(job: Job, log: StoppedLog) -> bool:
+    """On host 0, validate job against the limits of the newest term. False if those are unknown.
+
+    They supersede run.json: the job may have gone on without this host, or before it was replaced.
+    """
+    if log.deployment.host_index > 0 or (limits := log.read_leader_limits()) is None:
+        return False
+    if limits != get_stopping_limits(job.scenario.training):
+        validate_limits(job, log, _convert_limits_to_settings(limits))
+    return True
+
+
+def _wait_for_gauges(job: Job, log: StoppedLog, local: dict[int, Gauge]) -> dict[int, Gauge]:
+    """Return local with the gauge of every satellite that the horizon may take below its reserve.
+
+    After a lease, the log lacks some debits, and host 0's copy of another host's history may too.
+    """
+    horizon_s = job.scenario.training.horizon_s
+    required = find_horizon_dependent_satellites(job.world.energy, horizon_s) - local.keys()
+    if not (required and log.inspect_payloads(contains_lease)):
+        return local
+    deadline_s = time.monotonic() + job.scenario.cluster.stall_timeout_s
+    with enter_stage("Waiting for the battery gauges of the other hosts"):
+        while missing := required - (published := log.read_published_gauges()).keys():
+            if min(missing) in log.satellites or time.monotonic() > deadline_s:
+                raise InputError(
+                    f"training.horizon_s cannot be {horizon_s:g} without the battery gauge of "
+                    f"{job.world.node_names[min(missing)]}, whose idle load exceeds its income. "
+                    "Run the same `resume` on every host within cluster.stall_timeout_s. A "
+                    "replaced host must first run under the earlier horizon."
+                )
+            time.sleep(POLL_INTERVAL_S)
+    return published | local
 
 
 def wait_for_approval(job: Job, log: StoppedLog, previous: dict[str, Any]) -> None:
     """On a host other than 0, wait until host 0 has validated the limits that only it can.
 
-    It alone has every host's debits. Without the wait, a majority would apply what it refuses.
+    It alone collects every host's debits. Without the wait, a majority would apply what it refuses.
     """
     training, previous_wh = job.scenario.training, previous["training.energy_budget_wh"]
     has_lower_budget = training.energy_budget_wh is not None and (
@@ -55,15 +103,25 @@ def wait_for_approval(job: Job, log: StoppedLog, previous: dict[str, Any]) -> No
             time.sleep(POLL_INTERVAL_S)
 
 
+def approve_limits(job: Job, log: StoppedLog, is_reopened: bool) -> None:
+    """On host 0, approve the limits of job, unless a replacement had none to compare them with."""
+    if is_reopened or log.directory.progress.exists() or log.read_leader_limits():
+        log.write_approved_limits(get_stopping_limits(job.scenario.training))
+
+
 def prepare_replacement(job: Job, log: StoppedLog) -> bool:
     """Return whether this is an empty host 0 of a job that has finished under other limits.
 
-    Such a host has no earlier run.json, so the log's Finish supplies the previous limits.
+    Such a host has no earlier run.json, so the log's Finish or newest term supplies the previous
+    limits. Raise InputError if job cannot replace them.
     """
     if log.deployment.host_index > 0 or log.directory.world.exists():
         return False
     limits = log.read_finish_limits()
-    if limits is None or limits == get_stopping_limits(job.scenario.training):
+    if limits is None:
+        validate_against_leader_limits(job, log)
+        return False
+    if limits == get_stopping_limits(job.scenario.training):
         return False
     _validate_extension(job, log, limits)
     return True

@@ -7,6 +7,7 @@ from typing import Any
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.log import Finish, decode_log_record, get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.tensor_files import is_intact
 from orbital_rebalancer.runs.check import build_check_report
 from orbital_rebalancer.runs.identity import STOPPING_KEYS, is_resumable_key, read_identity
 from orbital_rebalancer.runs.inputs import load_inputs
@@ -45,9 +46,11 @@ def resume_run(
             f"{fixed_keys[0]} cannot change in a resumed run. These can: "
             f"{', '.join(STOPPING_KEYS)}, the timeouts of [cluster] and the paths of the inputs."
         )
+    has_work = True
     if directory.summary.exists():
         summary = read_json(directory.summary)
-        if finish or not _has_remaining_work(directory, summary, scenario, values):
+        has_work = not finish and _has_remaining_work(directory, summary, scenario, values)
+        if finish or not (has_work or _can_fetch_models(directory, scenario)):
             verify_finished_run(directory, read_identity(directory).job_id)
             if not summary.get("host_index"):
                 restore_deleted_models(directory)
@@ -59,9 +62,11 @@ def resume_run(
         raise InputError(f"{error} If it has moved, use `resume --set KEY=PATH`.") from error
     mode: LaunchMode = "finish" if finish else "reopen"
     options = read_identity(directory).options
-    with select_stored_readers(directory):
-        inputs = load_inputs(scenario)
-    return launch_host(inputs, run_directory, options, read_secret(secret_file), on_progress, mode)
+    with select_stored_readers(directory):  # launch_host reads the move table.
+        inputs, secret = load_inputs(scenario), read_secret(secret_file)
+        return launch_host(
+            inputs, run_directory, options, secret, on_progress, mode, polls_satellites=has_work
+        )
 
 
 def _has_finished_under_limits(directory: RunDirectory, scenario: Scenario) -> bool:
@@ -72,14 +77,18 @@ def _has_finished_under_limits(directory: RunDirectory, scenario: Scenario) -> b
 
 
 def _can_fetch_models(directory: RunDirectory, scenario: Scenario) -> bool:
-    """Return whether host 0 lacks a model file, which it would fetch before another Finish."""
+    """Return whether host 0 lacks both copies of a model, which a reopened job would fetch."""
     if len(read_identity(directory).options.hosts) <= 1:
         return False
     if not _has_finished_under_limits(directory, scenario):  # After --finish, it would train.
         return False
-    records = LogReader(directory).read_records()
-    names = {record.model.files.model for record in records if isinstance(record, LoggedVersion)}
-    return bool(names - {"", *TensorStore(directory.tensors).list_files()})
+    stored_names = {"", *TensorStore(directory.tensors).list_files()}
+    for record in LogReader(directory).read_records():
+        if isinstance(record, LoggedVersion) and record.model.files.model not in stored_names:
+            path = directory.get_model_path(record.model.version)
+            if not (path.is_file() and is_intact(record.model.files.model, path.read_bytes())):
+                return True
+    return False
 
 
 def _has_remaining_work(
@@ -87,8 +96,6 @@ def _has_remaining_work(
 ) -> bool:
     if summary.get("host_index"):
         return True  # The log tells this host whether host 0 has reopened the job.
-    if _can_fetch_models(directory, scenario):
-        return True
     if not summary["reached_target"] and overrides.keys().isdisjoint(STOPPING_KEYS):
         return False
     if not directory.commit_log.exists():

@@ -23,7 +23,6 @@ from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.prediction.calibration import JobProfile, read_profile
 from orbital_rebalancer.prediction.ground_training import estimate_ground_training
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.log import get_stopping_limits
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
 from orbital_rebalancer.runs.fingerprint import (
@@ -53,8 +52,10 @@ from orbital_rebalancer.runs.outputs import (
 )
 from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.reopening import (
+    approve_limits,
     has_changed_limits,
     prepare_replacement,
+    validate_against_leader_limits,
     validate_late_host_zero,
     validate_limits,
     wait_for_approval,
@@ -72,6 +73,7 @@ from orbital_rebalancer.runtime.cluster import (
     wait_for_result,
 )
 from orbital_rebalancer.runtime.control import Progress
+from orbital_rebalancer.runtime.gauge_file import read_gauges
 from orbital_rebalancer.runtime.history_writer import truncate_at_holes
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
@@ -127,8 +129,12 @@ def launch_host(
     secret: str | None,
     on_progress: ProgressCallback = None,
     mode: LaunchMode = "run",
+    polls_satellites: bool = True,
 ) -> dict[str, Any]:
-    """Start or continue one host's part of a run. Only host 0 returns the full summary."""
+    """Start or continue one host's part of a run. Only host 0 returns the full summary.
+
+    polls_satellites is that of the Continuation, if this start reopens the job.
+    """
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
     has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
     if has_started:
@@ -178,6 +184,8 @@ def launch_host(
         verify_log()
         if options.host_index > 0 and mode != "finish":
             has_new_limits = has_started and has_changed_limits(job, log)
+            if has_new_limits:
+                log.publish_gauges(read_gauges(directory.root, job.world.satellite_count))
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits):
                 _hand_over_after_restart(job, log)
                 return _publish_host_summary(directory, options.host_index)
@@ -192,11 +200,14 @@ def launch_host(
         with store_settings(log, identity) as (on_accept, on_refusal):
             # After a stop, the difference from run.json makes `resume` repeat the reopening.
             must_reopen |= mode != "finish" and prepare_replacement(job, log)
-            if mode != "finish" and options.host_index == 0 and len(options.hosts) > 1:
-                log.write_approved_limits(get_stopping_limits(job.scenario.training))
-                on_refusal.append(partial(_revoke_approval, log))
             if must_reopen:
-                on_refusal.append(partial(_restore_finish, job, log, log.reopen_job(), summary))
+                undo_reopening = log.reopen_job(polls_satellites)
+                on_refusal.append(partial(_restore_finish, job, log, undo_reopening, summary))
+            if mode != "finish" and options.host_index > 0:
+                log.publish_gauges(None)
+            elif mode != "finish" and len(options.hosts) > 1:
+                approve_limits(job, log, must_reopen)
+                on_refusal.insert(0, partial(_revoke_approval, log))
             if len(options.hosts) <= 1:
                 on_accept()
             if mode != "finish":
@@ -260,7 +271,8 @@ def _prepare_continuation(
     """Validate new stopping settings, and return whether the log must be reopened."""
     validate_late_host_zero(job, log, can_reopen=mode != "finish")
     directory, has_new_limits = log.directory, has_changed_limits(job, log)
-    if has_new_limits:
+    is_validated = mode != "finish" and validate_against_leader_limits(job, log)
+    if has_new_limits and not is_validated:
         validate_limits(job, log, accepted := read_accepted_settings(directory))
         if mode != "finish":
             wait_for_approval(job, log, accepted)

@@ -4,9 +4,11 @@ import contextlib
 import dataclasses
 import secrets
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -35,6 +37,7 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
@@ -45,7 +48,7 @@ from orbital_rebalancer.runs.log_guard import (
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
-from orbital_rebalancer.runtime.election import has_job_finished
+from orbital_rebalancer.runtime.election import LEADER_LIMITS_KEY, has_job_finished
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
 from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import (
@@ -91,27 +94,27 @@ class StoppedLog:
         evidence = collect_evidence(self.directory)
         self.inspect_payloads(lambda payloads: verify_log(payloads, job_id, evidence))
 
-    def inspect_payloads(self, inspect: Callable[[Iterator[bytes]], None]) -> None:
+    def inspect_payloads(self, inspect: Callable[[Iterator[bytes]], object]) -> bool:
         """Call inspect with the log from which the job would continue, and change nothing.
 
-        A host other than 0 has no such log until host 0 has restored it to etcd.
+        A host other than 0 has no such log until host 0 has restored it to etcd. Return
+        the truth value of inspect's result, or False without a log.
         """
 
-        def inspect_etcd(log: CommitLog) -> None:
+        def inspect_etcd(log: CommitLog) -> object:
             if not log.get_length():
-                if self.deployment.host_index == 0:
-                    inspect(read_stored_payloads(self.directory))
-                return
+                is_host_zero = self.deployment.host_index == 0
+                return is_host_zero and inspect(read_stored_payloads(self.directory))
             try:
-                inspect(entry.payload for entry in log.read_entries())
+                return inspect(entry.payload for entry in log.read_entries())
             except LogCorruptError:
                 if not log.is_archived():  # otherwise the job has finished meanwhile
                     raise
+                return False
 
         if self.scenario.cluster.etcd_endpoints:
-            self._use_log(inspect_etcd)
-        else:
-            inspect(read_stored_payloads(self.directory))
+            return self._use_log(inspect_etcd)
+        return bool(inspect(read_stored_payloads(self.directory)))
 
     def is_empty(self) -> bool:
         return not self._use_log(lambda log: log.get_length() > 0)
@@ -135,11 +138,55 @@ class StoppedLog:
         return limits
 
     def write_approved_limits(self, limits: StoppingLimits | None) -> None:
-        """Tell the other hosts which limits host 0 has validated, if the job has begun."""
-        self._use_log(lambda log: log.get_length() and log.write_approval(encode(limits)))
+        """Tell the other hosts which limits host 0 has validated. The next entry voids that."""
+
+        def write_approval(log: Any) -> None:
+            if length := log.get_length():
+                log.write_metadata("approval", encode((limits, length)))
+
+        self._use_log(write_approval)
 
     def has_approved_limits(self, limits: StoppingLimits) -> bool:
-        return self._use_log(lambda log: log.read_approval() == encode(limits))
+        """Return whether host 0 has validated limits for this log, or the job runs under them."""
+        return self._use_log(
+            lambda log: (
+                log.read_metadata("approval") == encode((limits, log.get_length()))
+                or log.read_metadata(LEADER_LIMITS_KEY) == encode(limits)
+            )
+        )
+
+    def read_leader_limits(self) -> StoppingLimits | None:
+        """Return the limits of the newest term, if this job of several hosts has recorded them."""
+
+        def read_limits() -> bytes:
+            log: Any = self.deployment.open_log(self.scenario, self.directory.commit_log)
+            with contextlib.closing(log):
+                return (log.get_length() and log.read_metadata(LEADER_LIMITS_KEY)) or encode(None)
+
+        if len(self.deployment.hosts) <= 1:
+            return None
+        reply = call_in_child(read_limits, self.scenario.cluster.failure_timeout_s)
+        limits: StoppingLimits | None = msgspec.msgpack.decode(reply, type=StoppingLimits | None)
+        return limits
+
+    def publish_gauges(self, gauges: dict[int, Gauge] | None) -> None:
+        """Leave this host's gauges for host 0. Pass None before its satellites run again."""
+        name, value = f"gauges/{self.deployment.host_index}", encode(gauges) if gauges else None
+        self._use_log(lambda log: log.write_metadata(name, value))
+
+    def read_published_gauges(self) -> dict[int, Gauge]:
+        """Return by satellite the gauges that the other hosts have published."""
+        with tempfile.NamedTemporaryFile() as file:  # The result of a child process must be short.
+
+            def copy_gauges(log: Any) -> None:
+                gauges: dict[int, Gauge] = {}
+                for host_index in range(1, len(self.deployment.hosts)):
+                    if value := log.read_metadata(f"gauges/{host_index}"):
+                        gauges |= msgspec.msgpack.decode(value, type=dict[int, Gauge])
+                Path(file.name).write_bytes(encode(gauges))
+
+            self._use_log(copy_gauges)
+            return msgspec.msgpack.decode(file.read(), type=dict[int, Gauge])
 
     def fork_log(self, run_name: str) -> "StoppedLog":
         """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""
@@ -312,7 +359,7 @@ class StoppedLog:
         sync_path(self.directory.root)
 
     @enter_stage("Reopening the commit log")
-    def reopen_job(self) -> Callable[[], bool]:
+    def reopen_job(self, polls_satellites: bool = True) -> Callable[[], bool]:
         """Revoke the log's Finish, if it ends with one, and the inventories that followed it.
 
         Return host 0's function to undo both. Its result is False if a leader has appended since.
@@ -333,7 +380,10 @@ class StoppedLog:
 
         def append_continuation(log: CommitLog) -> None:
             if log.get_length():
-                self._append_entry(log, Continuation(previous_hash=b"", debited_wh=debited_wh))
+                record = Continuation(
+                    previous_hash=b"", debited_wh=debited_wh, polls_satellites=polls_satellites
+                )
+                self._append_entry(log, record)
 
         debited_wh = 0.0
         if self.scenario.training.energy_budget_wh and self.deployment.host_index == 0:

@@ -1,6 +1,7 @@
 """Verifies that the energy that a run has spent is compatible with new stopping settings."""
 
 import bisect
+import math
 from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -22,8 +23,8 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.fault_history import read_loads
-from orbital_rebalancer.runtime.gauge_file import read_gauges
 
 TOLERANCE_WH = 1e-7
 
@@ -73,9 +74,32 @@ def _replay_energy(energy: EnergyModel, payloads: Iterable[bytes]) -> LoggedEner
     return LoggedEnergy(planned_wh, levels, lease, is_at_finish)
 
 
-def _read_gauge_levels(directory: RunDirectory, satellite_count: int) -> Levels:
+def contains_lease(payloads: Iterable[bytes]) -> bool:
+    return any(isinstance(record, Lease) for record in map(decode_log_record, payloads))
+
+
+def find_horizon_dependent_satellites(energy: EnergyModel, horizon_s: float) -> set[int]:
+    """Return the satellites whose floor stays above the reserve for a period before horizon_s.
+
+    Any other has kept enough energy for horizon_s, whatever it has spent: its floor does not
+    depend on more than the two periods that follow an earlier horizon.
+    """
+    is_dependent = np.zeros(len(energy.period_s), bool)
+    for index in range(math.ceil(horizon_s / energy.period_s.min())):
+        start_s, end_s = (np.minimum(k * energy.period_s, energy.end_s) for k in (index, index + 1))
+        end_floors_wh = energy.get_floors(end_s)
+        carried_wh = end_floors_wh - energy.get_net_income_wh(start_s, end_s)
+        is_dependent |= (
+            (start_s < horizon_s)
+            & (end_floors_wh > energy.reserve_wh + TOLERANCE_WH)
+            & (energy.get_floors(start_s) < carried_wh + TOLERANCE_WH)
+        )
+    return set(np.flatnonzero(is_dependent).tolist())
+
+
+def _read_gauge_levels(gauges: dict[int, Gauge], satellite_count: int) -> Levels:
     levels = Levels(np.zeros(satellite_count), np.full(satellite_count, np.inf))
-    for satellite, gauge in read_gauges(directory.root, satellite_count).items():
+    for satellite, gauge in gauges.items():
         levels.times_s[satellite], levels.levels_wh[satellite] = gauge.time_s, gauge.level_wh
     return levels
 
@@ -90,7 +114,11 @@ def _compute_deficits_wh(energy: EnergyModel, bounds: list[Levels], end_s: float
 
 
 def _require_reserves(
-    job: Job, directory: RunDirectory, logged: LoggedEnergy, previous_horizon_s: float
+    job: Job,
+    directory: RunDirectory,
+    logged: LoggedEnergy,
+    gauges: dict[int, Gauge],
+    previous_horizon_s: float,
 ) -> None:
     """The satellites have kept the energy for their idle load only for previous_horizon_s."""
     world, horizon_s = job.world, job.scenario.training.horizon_s
@@ -98,7 +126,7 @@ def _require_reserves(
     if logged.last_lease is not None:
         loads = read_loads(directory, Debited, LoadDebited)
         bounds.append(_apply_loads(energy, energy.initial_wh, 0.0, loads))
-        bounds.append(_read_gauge_levels(directory, world.satellite_count))
+        bounds.append(_read_gauge_levels(gauges, world.satellite_count))
     end_s = min(horizon_s, energy.end_s, world.contacts.end_s)
     deficits_wh = _compute_deficits_wh(energy, bounds, end_s)
     if end_s <= previous_horizon_s or deficits_wh.max() <= TOLERANCE_WH:
@@ -139,6 +167,7 @@ def require_feasible_limits(
     directory: RunDirectory,
     host_index: int,
     previous: dict[str, Any],
+    gauges: dict[int, Gauge],
     payloads: Iterable[bytes],
 ) -> None:
     """Raise InputError if the job's horizon or budget, in place of previous, would break P4.
@@ -147,7 +176,7 @@ def require_feasible_limits(
     """
     training, logged = job.scenario.training, _replay_energy(job.world.energy, payloads)
     if training.horizon_s > previous["training.horizon_s"]:
-        _require_reserves(job, directory, logged, previous["training.horizon_s"])
+        _require_reserves(job, directory, logged, gauges, previous["training.horizon_s"])
     budget_wh, previous_wh = training.energy_budget_wh, previous["training.energy_budget_wh"]
     if (
         host_index == 0

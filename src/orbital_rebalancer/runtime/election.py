@@ -4,10 +4,17 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from typing import TYPE_CHECKING, cast
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.files import probe_disk
-from orbital_rebalancer.records.log import Continuation, Finish, decode_log_record
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import (
+    Continuation,
+    Finish,
+    decode_log_record,
+    get_stopping_limits,
+)
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
@@ -19,6 +26,10 @@ from orbital_rebalancer.storage.commit_log import (
     LogUnwritableError,
 )
 
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+LEADER_LIMITS_KEY = "limits"
 RESTART_GRACE_FACTOR = 5
 """Failure timeouts for which a restarted host waits for the others before it may lead."""
 REOPENING_GRACE_FACTOR = 40
@@ -49,6 +60,7 @@ class Election:
         self._on_log_failure = on_log_failure
         self._topology = host.topology
         self._settings = host.job.scenario.cluster
+        self._training = host.job.scenario.training
         self._probe_path = host.directory.lock
         self._log = log
         self._hosts = hosts
@@ -107,6 +119,12 @@ class Election:
         """Wait after a lost term, so that two coordinators cannot depose each other at once."""
         await asyncio.sleep(self._settings.failure_timeout_s)
 
+    def _write_limits(self) -> None:
+        """Record the limits of the next term, for a host that is absent or will be replaced."""
+        if self._topology.host_count > 1:
+            limits = encode(get_stopping_limits(self._training))
+            cast("EtcdLog", self._log).write_metadata(LEADER_LIMITS_KEY, limits)
+
     async def acquire_term(self) -> int | None:
         """Stand by until this coordinator leads, and return its term. None if the job is over."""
         host_count, timeout_s = self._topology.host_count, self._settings.failure_timeout_s
@@ -122,6 +140,7 @@ class Election:
                 should_acquire = rule.should_acquire_term(leadership, self._hosts.get_statuses())
                 if self._may_acquire_immediately or should_acquire:
                     self._may_acquire_immediately = False
+                    self._write_limits()
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
                         return term
                 is_impaired = rule.leader_state == LeaderState.IMPAIRED

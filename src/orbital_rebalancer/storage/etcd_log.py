@@ -8,7 +8,9 @@ Keys under the prefix:
     chunks/INDEX/TERM-DIGEST/OFFSET  the payload
     provisioned/HOST                 the host has generated its tiles for a log without entries
     job-ids/ID                       the id in the first entry, for a release that computes ID
-    approval                         the stopping limits that host 0 has validated
+    metadata/approval                the stopping limits that host 0 has validated, and the length
+    metadata/limits                  the stopping limits of the newest term
+    metadata/gauges/HOST             the battery gauges of a host whose satellites are stopped
 
 (index, term, digest) is an append's unique id. A chunk key therefore has only one possible
 value, and no writer can damage the chunks of another.
@@ -247,12 +249,18 @@ class EtcdLog:
         ).kvs
         return str(key_values[0].value.decode()) if key_values else alias
 
-    def write_approval(self, value: bytes) -> None:
-        self._client.call("Put", rpc.PutRequest(key=self._root + b"approval", value=value))
+    def write_metadata(self, name: str, value: bytes | None) -> None:
+        """Store value until the log is deleted. None deletes the key."""
+        key = self._root + b"metadata/" + name.encode()
+        if value is None:
+            self._client.call("DeleteRange", rpc.DeleteRangeRequest(key=key))
+        else:
+            self._client.call("Put", rpc.PutRequest(key=key, value=value))
 
-    def read_approval(self) -> bytes | None:
-        """Return the value of the last write_approval, if any."""
-        key_values = self._client.call("Range", rpc.RangeRequest(key=self._root + b"approval")).kvs
+    def read_metadata(self, name: str) -> bytes | None:
+        """Return the value of the last write_metadata for name, if any."""
+        key = self._root + b"metadata/" + name.encode()
+        key_values = self._client.call("Range", rpc.RangeRequest(key=key)).kvs
         return bytes(key_values[0].value) if key_values else None
 
     def _build_alias_key(self, alias: str) -> bytes:
