@@ -1,5 +1,6 @@
 """A stored run continues on its recorded contacts, although its table now has another origin."""
 
+import inspect
 import sys
 import tarfile
 from dataclasses import replace
@@ -12,6 +13,7 @@ from cli_runner import run_command, run_json_command
 
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
@@ -90,3 +92,32 @@ def build_tracking_module(class_count, band_count, tile_size):
     layer.register_buffer("mean", torch.zeros(class_count), persistent=False)
     layer.register_forward_hook(track_logits)
     return torch.nn.Sequential(torch.nn.Flatten(), layer)
+
+
+def test_host_without_the_old_history_takes_the_layout_from_the_log(project, monkeypatch):
+    """A host that replaced one of release 0.3.0 has only history of format 4."""
+    pytest.importorskip("torch")
+    (project / "user_models.py").write_text(inspect.getsource(build_tracking_module))
+    (release := project / "release").mkdir()
+    (release / "sitecustomize.py").write_text(
+        "from orbital_rebalancer.runs.inputs import Inputs\n"
+        "Inputs.__init__.__defaults__ = (True,)  # has_legacy_layout\n"
+    )
+    (project / "scenario.toml").write_text(
+        "constellation = {planes = 1, satellites_per_plane = 4, altitude_km = 8000}\n"
+        "links.max_range_km = 30000\n"
+        'data = {tile_size = 4, tiles_per_satellite = 100, tile_bytes = 1e4, skew = "iid"}\n'
+        'training = {algorithm = "fedavg", aggregator = "ground", horizon_s = 10}\n'
+        'planner = {policy = "none", pilot = false}\n'
+    )
+    directory = RunDirectory(project / "legacy")
+    options = ["--set=training.model=user_models:build_tracking_module", "--output", directory.root]
+    with monkeypatch.context() as context:
+        context.setenv("PYTHONPATH", str(release))
+        first = run_json_command("run", project / "scenario.toml", *options, exit_status=3)
+    genesis = read_genesis(directory)
+    assert genesis.parameter_count == 3 * 4**2 * len(genesis.class_names)
+    option = "--set=training.horizon_s=20"
+    summary = run_json_command("resume", directory.root, option, exit_status=3)
+    assert summary["round_count"] > first["round_count"]
+    assert run_json_command("check", directory.root)["verdict"] == "passed"
