@@ -4,6 +4,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from planning.scheduling_worlds import (
     build_planner,
     build_profile,
@@ -112,11 +113,12 @@ def test_forecast_schedules_only_what_its_work_limit_allows(
     assert forecast.phases[0].round_count == expected_count < forecast.round_count
 
 
-def build_mesh_planner(overrides, downlink_bps=2e7, sat0_bps=2e9):
+def build_mesh_planner(overrides, downlink_bps=2e7, sat0_bps=2e9, passes_s=((),)):
     """Six satellites are all linked, and sat0 to a station."""
     contacts = connect_pairs([*combinations(range(1, 6), 2)], rate_bps=2e9)
     contacts += connect_pairs([(0, other) for other in range(1, 6)], rate_bps=sat0_bps)
-    contacts += connect_pairs([(6, 0)], rate_bps=downlink_bps)
+    for bounds_s in passes_s:
+        contacts += connect_pairs([(6, 0)], *bounds_s, rate_bps=downlink_bps)
     defaults = {"training.algorithm": "kfac", "training.min_participation": "auto"}
     defaults |= {"training.target_accuracy": 0.6, "training.tiles_per_s": 50}
     return build_planner(
@@ -135,6 +137,26 @@ def test_forecast_refuses_a_budget_that_covers_the_rounds_but_not_the_checkpoint
     assert not forecast.reaches_target
     assert "training.energy_budget_wh" in forecast.stop_reason
     assert forecast_budget(100 * budget_wh, 1e6).reaches_target
+
+
+def test_forecast_requires_no_budget_for_surplus_rounds_between_passes():
+    overrides = {"training.aggregator": "orbit", "training.energy_budget_wh": 1e6}
+    budget_wh = 2 * forecast_run(build_mesh_planner(overrides, 2e9)).energy_wh
+    passes_s = (0, 3), (3000, 3600)
+    assert forecast_run(build_mesh_planner(overrides, 2e9, 2e9, passes_s)).energy_wh > 5 * budget_wh
+    overrides["training.energy_budget_wh"] = budget_wh
+    assert forecast_run(build_mesh_planner(overrides, 2e9, 2e9, passes_s)).reaches_target
+
+
+@pytest.mark.parametrize(("budget_wh", "expected"), [(None, True), (1e6, True), (1e-3, False)])
+def test_overdue_lease_ends_only_if_the_budget_covers_the_ground_plan(budget_wh, expected):
+    overrides = {"training.aggregator": "auto", "training.energy_budget_wh": budget_wh}
+    planner = build_mesh_planner(overrides, 2e9)
+    snapshot = replace(planner.build_initial_snapshot(), time_s=5000.0, leader=0)
+    state = planner.restore_state(snapshot)
+    state.decision = replace(state.decision, action=Action(is_in_orbit=True), due_s=100.0)
+    planner.strategy.review_decision(snapshot, state)
+    assert (state.pending_decision or state.decision).ends_lease == expected
 
 
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])

@@ -87,8 +87,27 @@ def predict_lease_energy(
     streak = [count for count in checkpoints_wh if count >= target_count][:STREAK_LENGTH]
     last_count = streak[-1] if len(streak) == STREAK_LENGTH else len(times_s)
     sent_wh = [energy_wh for count, energy_wh in checkpoints_wh.items() if count <= last_count]
-    required_wh = handover_wh + sum(sent_wh) + round_wh * max(last_count - target_count, 0)
+    surplus = slice(math.ceil(target_count), last_count)
+    gap_count = _count_gap_rounds(world, times_s[surplus], leaders[surplus], routed_end_s)
+    surplus_count = max(last_count - target_count - gap_count, 0)
+    required_wh = handover_wh + sum(sent_wh) + round_wh * surplus_count
     return LeaseEnergy(spent_wh, required_wh + FINAL_REPORT_COUNT * max(sent_wh))
+
+
+def _count_gap_rounds(
+    world: World, times_s: FloatArray, leaders: IntArray, routed_end_s: float
+) -> int:
+    """Return how many of the rounds at times_s end while a heartbeat waits for a downlink.
+
+    No notice raises the lease's limit meanwhile, so these rounds cannot exhaust the budget.
+    """
+    gap_count = index = 0
+    while index < len(times_s) and (time_s := float(times_s[index])) <= routed_end_s:
+        request = RouteRequest(int(leaders[index]), world.satellite_count, time_s, 1.0)
+        arrival_s = route_bundle(world, request).arrival_s if leaders[index] >= 0 else time_s
+        gap_count += max(int(times_s.searchsorted(arrival_s)) - index - 1, 0)
+        index = int(times_s.searchsorted(max(arrival_s, (1 + CHECKPOINT_SHARE) * time_s), "right"))
+    return gap_count
 
 
 def _measure_recent_rounds(

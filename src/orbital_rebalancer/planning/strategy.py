@@ -278,7 +278,7 @@ class Strategy:
         return wait_s + decision.outcome.round_count * round_s
 
     def _is_lease_slow(self, snapshot: PlannerInput, state: PlannerState) -> bool:
-        """Return whether the ground would beat the recent pace of an overdue lease."""
+        """Return whether the ground would beat an overdue lease's pace within the budget."""
         last, time_s, replace = state.decision, snapshot.time_s, msgspec.structs.replace
         world, is_auto = self._world, self._scenario.training.aggregator == "auto"
         if snapshot.leader is None or time_s < last.due_s or not is_auto:
@@ -295,7 +295,10 @@ class Strategy:
         ended = replace(state, decision=replace(last, ends_lease=True))
         ground = self.decide(later, ended).outcome
         fits_pass = ground.round_s <= self._scenario.training.contact_wait_s
-        return bool(fits_pass and wait_s + ground.expected_s < limit_s)
+        energy_wh = TUNING.budget_margin * ground.training_wh + ground.transfer_wh
+        budget_wh = self._scenario.training.energy_budget_wh or math.inf
+        fits_budget = snapshot.spent_wh + energy_wh <= budget_wh
+        return bool(fits_pass and fits_budget and wait_s + ground.expected_s < limit_s)
 
     def _is_steady(self, snapshot: PlannerInput, state: PlannerState, choices: list[bool]) -> bool:
         models = (self.build_model(snapshot, state, key, STEADY_SPAN_S) for key in choices)
