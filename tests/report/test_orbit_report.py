@@ -1,5 +1,8 @@
+import json
+import shutil
 from types import SimpleNamespace
 
+import numpy as np
 import pandas
 import pytest
 from cli_runner import QUICK_OPTIONS, run_command
@@ -92,8 +95,9 @@ def test_battery_levels_include_the_loads_that_the_log_omits(tmp_path):
     margin_wh = pandas.read_csv(tmp_path / "report-files/battery.csv")["margin_wh"].min()
     assert margin_wh == pytest.approx(result.summary["min_reserve_margin_wh"], abs=1e-6)
     assert margin_wh < result.summary["logged_reserve_margin_wh"] - 1e-3
+    world = read_world(directory)
     for end_s, rows in result.satellites.groupby("mission_time_s"):
-        expected_wh = compute_min_levels(directory, read_world(directory), end_s)
+        expected_wh = compute_min_levels(directory, world, end_s, {}, world.initial_wh)
         for column in ("battery_wh", "min_battery_wh"):
             assert rows[column].to_numpy() == pytest.approx(expected_wh, abs=1e-6)
 
@@ -103,3 +107,29 @@ def test_the_page_names_the_leader(open_report, orbit_run):
     counts = f"{result.summary['round_count']} rounds in {len(result.rounds)} model versions"
     assert counts in page.inner_text(".findings")
     assert result.rounds["leader"][0] in page.locator("#table-leaders td").all_text_contents()
+
+
+@pytest.mark.parametrize("first_missing_epoch", [0, 3])
+def test_battery_levels_use_the_log_for_satellites_with_missing_debits(
+    orbit_run, tmp_path, first_missing_epoch
+):
+    """A host of an unfinished run has no debits, or only the older ones, of the other hosts."""
+    directory = RunDirectory(shutil.copytree(orbit_run, tmp_path / "run"))
+    directory.summary.unlink()
+    expected = orbital.open_run(orbit_run).satellites
+    for path in directory.history.glob("*.jsonl"):
+        lines = [line for line in path.read_text().splitlines(keepends=True) if line.strip()]
+        with path.open("w") as file:
+            for line, event in zip(lines, map(json.loads, lines), strict=True):
+                is_foreign = event["event"] == "Debited" and event["satellite"] >= 2
+                if not is_foreign or event["epoch"] < first_missing_epoch:
+                    file.write(line)
+    actual = orbital.open_run(directory.root).satellites
+    commits = [epoch.commit for epoch in LogReader(directory).read_epochs() if epoch.is_in_results]
+    is_local = actual["satellite"].isin(actual["satellite"][:2])
+    pandas.testing.assert_frame_equal(actual[is_local], expected[is_local])
+    last_rows = actual[~is_local & (actual["epoch"] == commits[-1].epoch)]
+    assert (last_rows["battery_wh"] <= commits[-1].levels_wh[2:]).all()
+    assert (last_rows["min_battery_wh"] <= commits[-1].min_levels_wh[2:]).all()
+    logged_wh = np.min([commit.min_levels_wh for commit in commits], axis=0)
+    assert (read_run(directory).lowest_levels_wh[2:] <= logged_wh[2:]).all()

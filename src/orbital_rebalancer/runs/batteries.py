@@ -1,16 +1,21 @@
-"""The batteries' true levels, from the debits in a run's history."""
+"""The batteries' true levels, from the debits in a run's history.
 
+A host of an unfinished run lacks debits of the other hosts. For a satellite with missing debits,
+the replay is only an upper bound, so the log's estimate is used where it is lower.
+"""
+
+from collections.abc import Mapping
 from dataclasses import fields
 from functools import cached_property
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.constellation.energy import EnergyModel, Trajectory
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Commit
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
-from orbital_rebalancer.runs.fault_history import read_loads
+from orbital_rebalancer.runs.fault_history import build_load_rows, read_debits
 from orbital_rebalancer.runs.log_reader import LogReader
 
 
@@ -24,10 +29,27 @@ class _LoadReplay:
             period_s=np.full(len(world.idle_w), np.inf),
             end_s=float(world.sunlight["end_s"].max(initial=1.0)),
         )
-        loads = read_loads(directory, Debited, LoadDebited)
+        debits = read_debits(directory, Debited, LoadDebited)
+        self._debited_satellites: dict[int, list[int]] = {}
+        for satellite, key in debits:
+            if isinstance(key, tuple):
+                self._debited_satellites.setdefault(key[0], []).append(satellite)
+        self._has_missing_debits = np.zeros(len(world.idle_w), bool)
+        loads = build_load_rows(debits)
         self._later_loads, self._active_loads = loads[loads["start_s"].argsort()], loads[:0]
         self._starts_s = self._later_loads["start_s"].copy()
         self._time_s, self._levels_wh = 0.0, world.initial_wh
+
+    def add_reports(self, reported_by_epoch: Mapping[int, BoolArray]) -> None:
+        """Mark the satellites that reported in an epoch for which the history has no debit."""
+        for epoch, reported in reported_by_epoch.items():
+            is_missing = reported.copy()
+            is_missing[self._debited_satellites.get(epoch, [])] = False
+            self._has_missing_debits |= is_missing
+
+    def limit_levels(self, levels_wh: FloatArray, logged_wh: FloatArray) -> FloatArray:
+        """Return levels_wh, capped at logged_wh for the satellites with missing debits."""
+        return np.where(self._has_missing_debits, np.minimum(levels_wh, logged_wh), levels_wh)
 
     def integrate_until(self, end_s: float) -> Trajectory:
         start_s, end_s = self._time_s, max(end_s, self._time_s)
@@ -39,9 +61,17 @@ class _LoadReplay:
         return trajectory
 
 
-def compute_min_levels(directory: RunDirectory, world: WorldRecord, end_s: float) -> FloatArray:
+def compute_min_levels(
+    directory: RunDirectory,
+    world: WorldRecord,
+    end_s: float,
+    reported_by_epoch: Mapping[int, BoolArray],
+    logged_min_wh: FloatArray,
+) -> FloatArray:
     """Return each satellite's lowest level up to end_s, with the loads of every fork and bundle."""
-    return _LoadReplay(directory, world).integrate_until(end_s).min_levels_wh
+    replay = _LoadReplay(directory, world)
+    replay.add_reports(reported_by_epoch)
+    return replay.limit_levels(replay.integrate_until(end_s).min_levels_wh, logged_min_wh)
 
 
 class BatterySeries:
@@ -49,6 +79,7 @@ class BatterySeries:
 
     def __init__(self, reader: LogReader, world: WorldRecord) -> None:
         self._reader, self._world, self._logged_end_s = reader, world, 0.0
+        self._pending_reports: dict[int, BoolArray] = {}
 
     @cached_property
     def _replay(self) -> _LoadReplay:
@@ -58,8 +89,14 @@ class BatterySeries:
 
     def compute_levels(self, commit: Commit) -> tuple[FloatArray, FloatArray]:
         """Return each satellite's level at commit, and its lowest since the previous commit."""
+        self._pending_reports[commit.epoch] = commit.reported.copy()
         if not self._reader.orbit_head_hash:  # After the first lease, the log has only estimates.
             self._logged_end_s = commit.time_s
             return commit.levels_wh, commit.min_levels_wh
+        self._replay.add_reports(self._pending_reports)
+        self._pending_reports.clear()
         trajectory = self._replay.integrate_until(commit.time_s)
-        return trajectory.end_levels_wh, trajectory.min_levels_wh
+        return (
+            self._replay.limit_levels(trajectory.end_levels_wh, commit.levels_wh),
+            self._replay.limit_levels(trajectory.min_levels_wh, commit.min_levels_wh),
+        )

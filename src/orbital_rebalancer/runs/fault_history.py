@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import msgspec
 import numpy as np
@@ -30,6 +30,9 @@ from orbital_rebalancer.records.history import (
     UnscheduledFault,
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
+
+Debits: TypeAlias = dict[tuple[int, str | tuple[int, int]], list[tuple[float, float, float]]]
+"""Loads by satellite and either LoadDebited.key or (epoch, attempt)."""
 
 
 def _find_events(
@@ -73,14 +76,24 @@ def read_disk_damage(
             yield event, list(begun.values())
 
 
-def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
-    """Return the LOAD rows of the debits of these types. A debit that was repeated counts once."""
-    debits = {}
+def read_debits(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> Debits:
+    """Return the debits of these types. A debit that was repeated counts once."""
+    debits: Debits = {}
     for event in _find_events(directory, "host-*.jsonl", *types):
         key = event.key if isinstance(event, LoadDebited) else (event.epoch, event.attempt)
         debits[event.satellite, key] = event.loads
+    return debits
+
+
+def build_load_rows(debits: Debits) -> RecordArray:
+    """Return the LOAD rows of debits."""
     rows = ((satellite, *load) for (satellite, _), loads in debits.items() for load in loads)
     return np.fromiter(rows, LOAD)
+
+
+def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
+    """Return the LOAD rows of the debits of these types."""
+    return build_load_rows(read_debits(directory, *types))
 
 
 def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, float]]:

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -75,6 +75,7 @@ class LogSummary:
         self._transfers: dict[int, TransferRow] = {}
         self.totals: dict[str, float] = dict.fromkeys(TOTAL_NAMES, 0)
         self.min_levels_wh = reader.genesis.levels_wh
+        self._reported_by_epoch: dict[int, BoolArray] = {}
         self.max_planning_wall_s = self.max_plan_age_s = 0.0
         self.last_contact = 0
         self._version_totals = dict(self.totals)
@@ -115,6 +116,7 @@ class LogSummary:
             return
         self.committed, self.mission_time_s = epoch.committed, epoch.ground_time_s
         self.min_levels_wh = np.minimum(self.min_levels_wh, commit.min_levels_wh)
+        self._reported_by_epoch[commit.epoch] = commit.reported.copy()
         self.max_planning_wall_s = max(self.max_planning_wall_s, plans[0].planning_wall_s)
         self.max_plan_age_s = max(self.max_plan_age_s, schedule.plan_age_s)
         if (outcome := commit.get_round()) is not None:
@@ -230,7 +232,13 @@ class LogSummary:
         After the first lease, the levels in the log are only estimates.
         """
         if self._reader.orbit_head_hash:
-            return compute_min_levels(self._reader.directory, self._world, self.mission_time_s)
+            return compute_min_levels(
+                self._reader.directory,
+                self._world,
+                self.mission_time_s,
+                self._reported_by_epoch,
+                self.min_levels_wh,
+            )
         return self.min_levels_wh
 
     def _summarize_margins(self) -> dict[str, float]:
