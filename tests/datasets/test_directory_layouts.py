@@ -81,6 +81,18 @@ def test_class_depth_selects_the_level(build_scenario, image_directory, class_de
     assert dataset.spec.class_names == expected
 
 
+def test_class_depth_reports_similar_names_and_split_names():
+    directories, notices = ["train/SeaLake", "train/Forest", "test/sea_lake", "pred/unlabeled"], []
+    names = [f"{directory}/0.png" for directory in directories]
+    find_classes(Path("source"), names[:2], notices, class_depth=2)
+    assert notices == []
+    find_classes(Path("source"), names, notices, class_depth=2)
+    assert notices == [
+        "source: these similar names are separate classes: SeaLake, sea_lake",
+        "source: data.class_depth makes these split names classes: unlabeled",
+    ]
+
+
 @pytest.mark.parametrize("files", ["1.png 1_mask.png", "p_B02.tif p_B8A.tif", "p/VV.tif p/VH.tif"])
 def test_bands_and_masks_in_separate_files_are_refused(files):
     names = [f"{name}/{file}" for name in CLASS_NAMES for file in files.split()]

@@ -52,6 +52,7 @@ def find_classes(
                 for name, directories in tree.items()
                 if len(directories) >= class_depth
             }
+            remarks += _list_depth_remarks(sorted(set(labels.values())))
         "".join(set(labels.values())).encode()
     except UnicodeEncodeError as error:
         name = next(name for name in labels.values() if error.object[error.start] in name)
@@ -138,12 +139,28 @@ def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
     return {name: directory for directory, subtree in subtrees.items() for name in subtree}
 
 
+def _list_similar_name_remarks(names: Sequence[str]) -> list[str]:
+    key_counts = Counter(map(_fold_class_name, names))
+    if similar := [name for name in names if key_counts[_fold_class_name(name)] > 1]:
+        return [f"these similar names are separate classes: {summarize_names(similar)}"]
+    return []
+
+
+def _list_depth_remarks(names: Sequence[str]) -> list[str]:
+    """Name the classes at data.class_depth that inference may have merged or skipped."""
+    remarks = _list_similar_name_remarks(names)
+    if splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
+        remarks.append(
+            f"data.class_depth makes these split names classes: {summarize_names(splits)}"
+        )
+    return remarks
+
+
 def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
     """Raise ValueError if a key of subtrees may be a region, a split or a copy of the source."""
     names = sorted(subtrees)
-    key_counts = Counter(map(_fold_class_name, names))
-    if similar := [name for name in names if key_counts[_fold_class_name(name)] > 1]:
-        remarks.append(f"these similar names are separate classes: {summarize_names(similar)}")
+    class_keys = set(map(_fold_class_name, names))
+    remarks += _list_similar_name_remarks(names)
     descendant_keys = {
         name: set(map(_fold_class_name, set().union(*subtrees[name].values()))) for name in names
     }
@@ -155,7 +172,7 @@ def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
     )
     if len(shared) > 1:
         cause = f"{summarize_names(names)} share the subdirectories {summarize_names(shared)}"
-    elif copies := [name for name in names if len(descendant_keys[name] & key_counts.keys()) > 1]:
+    elif copies := [name for name in names if len(descendant_keys[name] & class_keys) > 1]:
         cause = f"{copies[0]} has subdirectories that are named like the classes beside it"
     elif splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
         cause = f"{splits[0]} may be a split or a class"
