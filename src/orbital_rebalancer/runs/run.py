@@ -50,7 +50,7 @@ from orbital_rebalancer.runs.outputs import (
     require_writable_directory,
     write_json,
 )
-from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
+from orbital_rebalancer.runs.recorded_inputs import needs_legacy_layout, restore_recorded_inputs
 from orbital_rebalancer.runs.reopening import (
     approve_limits,
     has_changed_limits,
@@ -142,8 +142,7 @@ def launch_host(
     description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
     if is_import_path(inputs.scenario.training.model):
         description = add_weight_signatures(description, inputs.trainer.model.weight_signatures)
-    profile = read_profile(directory) if directory.profile.exists() else inputs.profile
-    job = build_job(inputs, compute_job_id(description), profile)
+    job = build_job(inputs, compute_job_id(description), _load_profile(inputs, directory))
     location = encode_path(os.path.abspath(run_directory))
     code_hash, machine_hash = hash_product_code(), read_machine_hash()
     identity = RunIdentity(
@@ -182,6 +181,9 @@ def launch_host(
             log.verify_log(job.job_id)
 
         verify_log()
+        if needs_legacy_layout(inputs, log):
+            inputs = dataclasses.replace(inputs, has_legacy_layout=True)
+            job = build_job(inputs, job.job_id, _load_profile(inputs, directory))
         if options.host_index > 0 and mode != "finish":
             has_new_limits = has_started and has_changed_limits(job, log)
             if has_new_limits:
@@ -224,6 +226,10 @@ def launch_host(
         if options.host_index > 0:
             return _publish_host_summary(directory, options.host_index)
         return _write_summary(job, log, provisioning_wall_s)
+
+
+def _load_profile(inputs: Inputs, directory: RunDirectory) -> JobProfile:
+    return read_profile(directory) if directory.profile.exists() else inputs.profile
 
 
 def _has_been_reopened(
