@@ -4,15 +4,18 @@ from pathlib import Path
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.layout import find_classes
 
 CLASS_NAMES = ("Forest", "SeaLake", "train_station")
 
 
-def label_directories(directories):
+def label_directories(directories, class_depth=None):
     notices = []
-    labels = find_classes(Path("source"), [f"{name}/0.png" for name in directories], notices)
+    labels = find_classes(
+        Path("source"), [f"{name}/0.png" for name in directories], notices, class_depth
+    )
     return {name.removesuffix("/0.png"): label for name, label in labels.items()}, notices
 
 
@@ -81,16 +84,55 @@ def test_class_depth_selects_the_level(build_scenario, image_directory, class_de
     assert dataset.spec.class_names == expected
 
 
-def test_class_depth_reports_similar_names_and_split_names():
-    directories, notices = ["train/SeaLake", "train/Forest", "test/sea_lake", "pred/unlabeled"], []
-    names = [f"{directory}/0.png" for directory in directories]
-    find_classes(Path("source"), names[:2], notices, class_depth=2)
-    assert notices == []
-    find_classes(Path("source"), names, notices, class_depth=2)
-    assert notices == [
-        "source: these similar names are separate classes: SeaLake, sea_lake",
-        "source: data.class_depth makes these split names classes: unlabeled",
-    ]
+@pytest.mark.parametrize(
+    "unlabelled", ["pred/unlabeled", "train/Unlabelled", "val/images", "seg_pred/seg_pred"]
+)
+def test_class_depth_merges_spellings_and_skips_unlabelled_images(unlabelled):
+    classes = {"train/Forest": "Forest", "train/SeaLake": "SeaLake"}
+    classes |= {"test/forest": "Forest", "test/sea_lake": "SeaLake"}
+    expected = {f"{path}/{site}": classes[path] for path in classes for site in ("east", "west")}
+    with pytest.raises(InputError, match=r"data\.class_depth"):
+        label_directories([*expected, unlabelled])
+    assert label_directories([*expected, unlabelled], 2)[0] == expected
+    with select_readers(is_legacy=True):
+        assert len(set(label_directories([*expected, unlabelled], 2)[0].values())) == 5
+
+
+@pytest.mark.parametrize(
+    ("directories", "cause"),
+    [
+        ("east/SeaLake east/Forest west/sea_lake", "SeaLake, sea_lake may be one class"),
+        ("train/A train/B test/unknown", "unknown, the only directory of test"),
+    ],
+)
+def test_class_depth_refuses_ambiguous_classes(directories, cause):
+    with pytest.raises(InputError, match=f"ambiguous: {cause}"):
+        label_directories(directories.split(), 2)
+
+
+@pytest.mark.parametrize(
+    "directories",
+    ["train/a train/A test/a", "east/A east/B west/C", "part1/A part2/B", "x/valid x/invalid"],
+)
+def test_class_depth_keeps_distinct_classes(directories):
+    expected = {path: path.split("/")[1] for path in directories.split()}
+    assert label_directories(expected, 2)[0] == expected
+
+
+@pytest.mark.parametrize(
+    "extra",
+    [
+        "train/A/masks/0.png",
+        "val/east/0.png val/west/0.png",
+        "train/A/0_mask.png train/B/0_mask.png",
+    ],
+)
+def test_stored_run_keeps_its_inferred_classes(extra):
+    names = [f"{path}/0.png" for path in ("train/A", "train/B", "test/a", "test/b")] + extra.split()
+    with pytest.raises(InputError, match="ambiguous"):
+        find_classes(Path("source"), names, [])
+    with select_readers(is_legacy=True):
+        assert find_classes(Path("source"), names, [])["test/a/0.png"] == "A"
 
 
 @pytest.mark.parametrize("files", ["1.png 1_mask.png", "p_B02.tif p_B8A.tif", "p/VV.tif p/VH.tif"])

@@ -20,6 +20,7 @@ _MASK_NAMES = {"mask", "masks", "label", "labels", "annotation", "annotations"}
 _HELD_OUT_NAME = re.compile(
     r"(val(id(ation)?)?|test(ing)?|holdout|pred|unlabell?ed)(set|data|images)?"
 )
+_UNLABELLED_NAME = re.compile(r"unlabell?ed(set|data|images)?")
 _ACQUISITION_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){0,2}|(scene|tile|patch)[-_ ]?\d+")
 """A date or a numbered scene, which is not a class."""
 _LAYER_NAME = re.compile(
@@ -39,19 +40,22 @@ def summarize_names(names: Sequence[str]) -> str:
 def find_classes(
     source: Path, image_names: Iterable[str], notices: list[str], class_depth: int | None = None
 ) -> dict[str, str]:
-    """Return the class of each image in a class directory. class_depth replaces all inference."""
+    """Return the class of each image in a class directory. class_depth sets their level."""
     tree = {name: PurePosixPath(name).parts[:-1] for name in image_names}
     remarks: list[str] = []
     try:
         if class_depth is None:
             labels = _label_tree(tree, remarks)
-            _require_one_file_per_image(list(labels))
+            if not is_legacy_reading():
+                _require_one_file_per_image(list(labels))
         else:
             labels = {
                 name: directories[class_depth - 1]
                 for name, directories in tree.items()
                 if len(directories) >= class_depth
             }
+            if not is_legacy_reading():
+                labels = _merge_depth_labels(labels, class_depth, remarks)
             remarks += _list_depth_remarks(sorted(set(labels.values())))
         "".join(set(labels.values())).encode()
     except UnicodeEncodeError as error:
@@ -146,8 +150,45 @@ def _list_similar_name_remarks(names: Sequence[str]) -> list[str]:
     return []
 
 
+def _merge_depth_labels(
+    labels: dict[str, str], class_depth: int, remarks: list[str]
+) -> dict[str, str]:
+    """Merge the splits above class_depth as inference does, and skip unlabelled images."""
+    splits: dict[str, dict[str, str]] = defaultdict(dict)
+    for image, name in labels.items():
+        if not _UNLABELLED_NAME.fullmatch(_fold_class_name(name)):
+            parents = PurePosixPath(image).parts[: class_depth - 1]
+            splits["/".join(filter(_is_split_name, parents)) or "."][image] = name
+    merged = _merge_split_labels(splits, remarks)
+    for split, split_labels in splits.items():
+        for name in {name for image, name in split_labels.items() if image not in merged}:
+            is_held_out = _HELD_OUT_NAME.fullmatch(_fold_class_name(name))
+            if not (is_held_out or _is_content_name(name) or name in split.split("/")):
+                raise ValueError(
+                    f"ambiguous: {name}, the only directory of {split}, may be a class or hold "
+                    "unlabelled images. Move it beside the other classes, or name it unlabeled"
+                )
+    _require_one_spelling(merged, class_depth)
+    return merged
+
+
+def _require_one_spelling(labels: dict[str, str], class_depth: int) -> None:
+    """Raise ValueError for similar class names, unless one parent directory has them all."""
+    names_by_key: dict[str, dict[tuple[str, ...], set[str]]] = defaultdict(dict)
+    for image, name in labels.items():
+        parents = PurePosixPath(image).parts[: class_depth - 1]
+        names_by_key[_fold_class_name(name)].setdefault(parents, set()).add(name)
+    for names_by_parent in names_by_key.values():
+        names = set().union(*names_by_parent.values())
+        if names not in names_by_parent.values():
+            raise ValueError(
+                f"ambiguous: {summarize_names(sorted(names))} may be one class or several. Give "
+                "the directories one name, or names that differ in more than case and separators"
+            )
+
+
 def _list_depth_remarks(names: Sequence[str]) -> list[str]:
-    """Name the classes at data.class_depth that inference may have merged or skipped."""
+    """Name the classes at data.class_depth that resemble each other or a split."""
     remarks = _list_similar_name_remarks(names)
     if splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
         remarks.append(
@@ -176,6 +217,8 @@ def _check_class_level(subtrees: dict[str, _Tree], remarks: list[str]) -> None:
         cause = f"{copies[0]} has subdirectories that are named like the classes beside it"
     elif splits := [name for name in names if _HELD_OUT_NAME.fullmatch(_fold_class_name(name))]:
         cause = f"{splits[0]} may be a split or a class"
+    elif is_legacy_reading():
+        return
     elif parents := [name for name in names if _may_hold_classes(subtrees[name])]:
         cause = f"{parents[0]} may be a class, or hold the classes"
     elif masked := [name for name in names if _MASK_NAMES & descendant_keys[name]]:
@@ -192,7 +235,7 @@ def _may_hold_classes(tree: _Tree) -> bool:
         for path in set(tree.values())
     } - {()}
     named_paths = {tuple(map(_fold_class_name, filter(_may_be_class, path))) for path in paths}
-    return len(named_paths) > 1 and not is_legacy_reading()
+    return len(named_paths) > 1
 
 
 def _may_be_class(name: str) -> bool:
@@ -228,9 +271,14 @@ def _check_split_classes(splits: dict[str, _Tree], labels: dict[str, dict[str, s
 
 
 def _merge_splits(splits: dict[str, _Tree], remarks: list[str]) -> dict[str, str]:
-    """Label each split. A split with one directory, such as val/images, defines no class."""
     labels = {split: _label_tree(subtree, remarks) for split, subtree in splits.items()}
-    _check_split_classes(splits, labels)
+    if not is_legacy_reading():
+        _check_split_classes(splits, labels)
+    return _merge_split_labels(labels, remarks)
+
+
+def _merge_split_labels(labels: dict[str, dict[str, str]], remarks: list[str]) -> dict[str, str]:
+    """Unify the spellings. A split with one directory, such as val/images, defines no class."""
     class_sets = [set(split_labels.values()) for split_labels in labels.values()]
     keys = {name: _fold_class_name(name) for names in class_sets for name in names}
     if any(len({keys[name] for name in names}) < len(names) for names in class_sets):
