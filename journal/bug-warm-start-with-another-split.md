@@ -1,20 +1,40 @@
-# Open: a warm start with another split is scored on its model's training images
+# A warm start with another split was scored on its model's training images
 
 ## Symptom
-The fix in bug-warm-start-leaks-held-out-images.md left two cases: another `data.split_seed`, which gets no notice, and a model
-with `data.split_by_tile`, or of 0.3.0, whose non-default tiles differ from the run's, which gets one. Accuracies are inflated.
+The independent test of the fixes found it. With another `data.split_seed`, or a model with `data.split_by_tile` and other tiles
+than the run's, about 70% of the held-out images were training images of `training.initial_model`. Accuracies were inflated.
 
 ## Cause
-A model file records neither its split's seed nor its source, and no key selects the split of other tiles than the run's.
+A model file recorded neither its split nor its source.
 
-## Options considered, none built
-- Recording the seed in the file changes the logged model hashes of stored runs with a seed other than 0, and helps no old file.
-- The source run's `scenario.toml` has the seed, but a copied model file lacks it, so the hosts of one job could choose different
-  splits. Adopting it would also override an explicit key, and change the split of a stored warm start on `resume`.
-- A refusal breaks valid warm starts on other images, which the file cannot tell apart.
+## Fix
+Each image has an id: a hash of its pixels at the default tile size with all bands, under a fixed seed. A model file records
+the 256 lowest ids of its training images and its split's settings, and inherits the records of its initial model. `load_inputs`
+refuses a run that holds out a recorded id, and names those settings. Another source shares no id, so it is accepted.
 
-## Workaround
-Use the source run's `data.split_seed`, and for a model of 0.3.0 its `data.tile_size` and `data.bands`.
+A file of 0.3.0 has no record, but its pixel statistics identify its training split. They are compared with those of this source
+under the file's tiles, for the run's `data.split_seed` and for 0, and a match supplies the record.
+
+A run that 0.3.0 started is not checked, so it resumes. A lost model file is rewritten without records if its logged hash has none.
+
+## Rejected options
+- Adopting the file's seed overrides an explicit key, and gives every cell of a grid over `data.split_seed` the same split.
+- One hash of the source misses a source with one more image. All ids take 200 kB in each EuroSAT model version.
+- The first attempt rewrote old files only when it wrote the results. The leader also rewrites the newest one.
+
+## Cost
+2.8 kB per record in each model file, so `model_sha256` changes for equal weights. Cached data sets are rebuilt once.
+`data.split_by_tile` decodes the source twice, and a file of 0.3.0 may load two more data sets. A source that was extended
+is refused even with the same seed, if its split boundaries have moved across a recorded image. An empty replacement host
+cannot tell that 0.3.0 started its job, and so refuses such a warm start.
+
+## Still open
+- Weights that a factory loads, and another program's file. No fix is possible: the product receives only tensors, and equal
+  tensors can come from any split or source. Refusing them all would refuse every pretrained model.
+- A file of 0.3.0 whose `data.split_seed` is neither 0 nor the run's. Its statistics can confirm a seed, but there are 2^32.
+- The sample misses an overlap of a share p of the training images with probability (1 - p)^256: 8% for p = 1%, and
+  10^-40 for another split of the same source.
 
 ## Test
-`tests/known_issues/test_warm_start_split.py`, expected to fail.
+`tests/training/test_initial_split.py`, and `test_lost_model_is_rewritten_without_split_records` in
+`tests/compatibility/test_stored_runs.py`. `tests/known_issues/test_warm_start_split.py` shows the first two open cases.

@@ -36,7 +36,9 @@ def run_effects(effects, files):
 
 
 def build_store(layout):
-    config = ModelConfig(layout, lambda: np.ones(12, np.float32), np.ndarray.tobytes)
+    config = ModelConfig(
+        layout, lambda: np.ones(12, np.float32), lambda values, _: values.tobytes()
+    )
     return VersionStore(config, lambda parameters: np.ones(2))
 
 

@@ -83,6 +83,15 @@ def test_killed_run_resumes_and_keeps_its_entries(runs, format_version):
     run_command("report", directory)
 
 
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_lost_model_is_rewritten_without_split_records(runs):
+    path = max((runs / "killed/tensors").glob("*model*"))
+    expected = path.read_bytes()
+    path.unlink()
+    run_command("resume", runs / "killed", "--check")
+    assert path.read_bytes() == expected
+
+
 @only_version_1
 def test_stored_scenario_resolves_to_the_released_trainer(runs):
     training = read_stored_scenario(runs / "finished/scenario.toml").training

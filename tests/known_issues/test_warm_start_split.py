@@ -1,4 +1,4 @@
-"""Open bug: a warm start can hold out images that its initial model was trained on."""
+"""Open bug: a warm start from weights without a split record can hold out their training images."""
 
 import numpy as np
 import pytest
@@ -35,16 +35,13 @@ def get_image_ids(images):
     return set(images.reshape(len(images), -1).max(axis=1).tolist())
 
 
-@mark_known_issue("a model file does not record its split")
-@pytest.mark.parametrize(
-    "settings", [{"data.split_seed": 1}, {"data.bands": [2, 1, 0], "data.split_by_tile": True}]
-)
-def test_warm_start_holds_out_no_training_image_of_its_model(tmp_path, settings):
-    overrides = write_images(tmp_path)
+@mark_known_issue("a model file of 0.3.0 does not record its data.split_seed")
+def test_warm_start_holds_out_no_training_image_of_its_model(tmp_path):
+    overrides, settings = write_images(tmp_path), {"data.split_seed": 1}
     with guard_setup():
         first = load_inputs(load_scenario(None, overrides | settings))
         path = tmp_path / "model.safetensors"
-        path.write_bytes(Job.export_model(first, first.trainer.initialize(0)))
+        path.write_bytes(Job.export_model(first, first.trainer.initialize(0), logged_name=""))
         second = load_inputs(load_scenario(None, overrides | {"training.initial_model": path}))
         training_ids = get_image_ids(first.dataset.training_images)
         assert not training_ids & get_image_ids(first.dataset.test.tiles)

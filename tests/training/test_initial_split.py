@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -18,8 +20,10 @@ def load_test_inputs(tmp_path):
     return lambda others: load_inputs(load_scenario(None, overrides | others))
 
 
-def export_model(inputs, path):
-    path.write_bytes(Job.export_model(inputs, inputs.trainer.initialize(0)))
+def export_model(inputs, path, has_splits=True):
+    path.write_bytes(
+        Job.export_model(inputs, inputs.trainer.initialize(0), None if has_splits else "")
+    )
     return path
 
 
@@ -44,8 +48,69 @@ def test_default_tiles_have_one_split(load_test_inputs, tmp_path):
         assert not any("split_by_tile" in notice for notice in inputs.notices)
 
 
+def write_source(path, seed, image_count):
+    images = np.random.default_rng(seed).integers(0, 256, (image_count, 20, 20, 3), np.uint8)
+    np.savez(path, images=images, labels=np.arange(image_count) % 2)
+    return {"data.source": path}
+
+
+@pytest.mark.parametrize(
+    ("settings", "advice"),
+    [
+        ({"data.split_seed": 1}, "data.split_seed = 1"),
+        ({"data.split_seed": 1, "data.tile_size": 8}, "data.split_seed = 1"),
+        ({"data.bands": [2, 1, 0], "data.split_by_tile": True}, r"data.bands = \[2, 1, 0\]"),
+        ({"data.tile_size": 8, "data.split_by_tile": True}, "true, data.tile_size = 8"),
+    ],
+)
+def test_warm_start_with_another_split_is_refused(load_test_inputs, tmp_path, settings, advice):
+    path = export_model(load_test_inputs(settings), tmp_path / "model.safetensors")
+    with pytest.raises(InputError, match=f"holds out.*{advice}"):
+        load_test_inputs({"training.initial_model": path})
+    load_test_inputs(settings | {"training.initial_model": path, "seed": 5})
+
+
+def test_synthetic_source_with_another_split_is_refused(load_test_inputs, tmp_path):
+    source = {"data.source": "synthetic"}
+    path = export_model(load_test_inputs(source), tmp_path / "model.safetensors")
+    with pytest.raises(InputError, match=r"of 256 sampled.*data\.split_seed = 0"):
+        load_test_inputs(source | {"training.initial_model": path, "data.split_seed": 1})
+
+
+def test_training_images_are_recognized_in_an_extended_source(load_test_inputs, tmp_path):
+    path = export_model(load_test_inputs({"data.split_seed": 1}), tmp_path / "model.safetensors")
+    source = write_source(tmp_path / "extended.npz", 0, 70)
+    with pytest.raises(InputError, match="holds out"):
+        load_test_inputs(source | {"training.initial_model": path})
+
+
+def test_warm_start_on_another_source_inherits_the_split_record(load_test_inputs, tmp_path):
+    path = export_model(load_test_inputs({"data.split_seed": 1}), tmp_path / "first.safetensors")
+    source = write_source(tmp_path / "other.npz", 1, 60)
+    second = load_test_inputs(source | {"training.initial_model": path})
+    path = export_model(second, tmp_path / "second.safetensors")
+    with pytest.raises(InputError, match=r"data\.split_seed = 1"):
+        load_test_inputs({"training.initial_model": path})
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [({}, {"data.split_seed": 1}), ({"data.tile_size": 8, "data.split_by_tile": True}, {})],
+)
+def test_split_of_a_file_without_records_is_inferred(load_test_inputs, tmp_path, first, second):
+    path = export_model(load_test_inputs(first), tmp_path / "model.safetensors", has_splits=False)
+    overrides = second | {"training.initial_model": path}
+    with pytest.raises(InputError, match=r"holds out.*data\.split_seed = 0"):
+        load_test_inputs(overrides)
+    with select_readers(is_legacy=True):  # A stored run resumes.
+        load_test_inputs(overrides)
+    load_test_inputs(overrides | write_source(tmp_path / "other.npz", 1, 60))
+    load_test_inputs(first | {"training.initial_model": path})
+
+
 def test_split_of_other_tiles_has_a_notice(load_test_inputs, tmp_path):
-    first = load_test_inputs({"data.bands": [2, 1, 0], "data.split_by_tile": True})
-    path = export_model(first, tmp_path / "model.safetensors")
+    settings = {"data.bands": [2, 1, 0], "data.split_by_tile": True, "data.split_seed": 1}
+    first = load_test_inputs(settings)
+    path = export_model(first, tmp_path / "model.safetensors", has_splits=False)
     notices = load_test_inputs({"training.initial_model": path}).notices
     assert any("inflates the accuracies" in notice for notice in notices)

@@ -33,10 +33,17 @@ from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels
 from orbital_rebalancer.datasets.sources import list_directory, open_source
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.splits import hash_images, hash_sources, split_images
+from orbital_rebalancer.datasets.splits import (
+    IMAGE_ID_SEED,
+    SplitRecord,
+    build_split_record,
+    hash_images,
+    hash_sources,
+    split_images,
+)
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 9
+FORMAT_VERSION = 10
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -65,6 +72,10 @@ class Dataset:
     fingerprint: str
     """A hash of the spec and the arrays, equal for equal images in any container or path."""
     notices: tuple[str, ...]
+    split_records: tuple[SplitRecord, ...]
+    """What model files record: this split and, after load_inputs, the initial model's splits."""
+    held_out_ids: bytes
+    """The ids of the validation and test images, as little-endian uint64."""
 
 
 class _StoredDataset(msgspec.Struct):
@@ -78,6 +89,8 @@ class _StoredDataset(msgspec.Struct):
 class _CacheRecord(msgspec.Struct):
     content: msgspec.Raw
     notices: tuple[str, ...]
+    split: SplitRecord
+    held_out_ids: bytes
 
 
 def load_dataset(scenario: Scenario) -> Dataset:
@@ -128,11 +141,21 @@ def _decode_dataset(payload: memoryview) -> Dataset:
     )
     images = training.tiles.reshape(-1, size, size, spec.band_count)
     fingerprint = xxh3_128_hexdigest(memoryview(record.content))
-    return Dataset(spec, images, training.labels, validation, test, fingerprint, record.notices)
+    return Dataset(
+        spec,
+        images,
+        training.labels,
+        validation,
+        test,
+        fingerprint,
+        record.notices,
+        (record.split,),
+        record.held_out_ids,
+    )
 
 
 def _build_cache_record(data: DataSettings) -> bytes:
-    images, labels, class_names, bands, notices, hashes, scaling = (
+    images, labels, class_names, bands, notices, hashes, image_ids, scaling = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
     split = split_images(hashes, labels, class_names)
@@ -157,9 +180,11 @@ def _build_cache_record(data: DataSettings) -> bytes:
     }
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
-    return msgspec.msgpack.encode(
-        _CacheRecord(msgspec.Raw(msgspec.msgpack.encode(content)), notices)
-    )
+    ids = np.array(image_ids, "<u8")
+    split_record = build_split_record(data, ids[split.training])
+    held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
+    encoded = msgspec.Raw(msgspec.msgpack.encode(content))
+    return msgspec.msgpack.encode(_CacheRecord(encoded, notices, split_record, held_out_ids))
 
 
 def _fit_normalization(images: ByteArray) -> tuple[tuple[float, ...], tuple[float, ...]]:
@@ -180,6 +205,8 @@ class _Source(NamedTuple):
     notices: tuple[str, ...]
     hashes: list[int]
     """They order the images for the split."""
+    image_ids: list[int]
+    """Hashes that do not depend on the split, the bands or, for files, the tile size."""
     scaling: str = ""
 
 
@@ -193,7 +220,8 @@ def _generate_source(data: DataSettings) -> _Source:
     images, labels = synthetic.generate_images(size)
     selected = images.take(data.bands or range(3), axis=3)
     hashes = hash_images(selected if data.split_by_tile else images, data.split_seed)
-    return _Source(selected, labels, synthetic.CLASS_NAMES, data.bands, (), hashes)
+    image_ids = hash_images(images, IMAGE_ID_SEED)
+    return _Source(selected, labels, synthetic.CLASS_NAMES, data.bands, (), hashes, image_ids)
 
 
 def _read_source(data: DataSettings) -> _Source:
@@ -207,11 +235,12 @@ def _read_source(data: DataSettings) -> _Source:
             first_image_bytes = load_images(listing.readers[:1], size, bands)[0].pixels.nbytes
         _check_memory(first_image_bytes * len(listing.readers))
         images = load_images(listing.readers, size, bands)
-        hashes = None
-        if not data.split_by_tile and (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
+        hashes = image_ids = None
+        if (data.tile_size, data.bands) != (SPLIT_TILE_SIZE, None):
             pairs = zip(listing.readers, images, strict=True)
             readers = [reader for reader, image in pairs if image.missing_share < 1]
-            hashes = hash_sources(readers, choose_bands(listing.readers, []), data.split_seed)
+            seeds = data.split_seed, IMAGE_ID_SEED
+            hashes, image_ids = hash_sources(readers, choose_bands(listing.readers, []), seeds)
     notices += _describe_images(images)
     labelled = zip(listing.labels, images, strict=True)
     label_names = [name for name, image in labelled if image.missing_share < 1]
@@ -222,8 +251,12 @@ def _read_source(data: DataSettings) -> _Source:
     stacked = stack_images(images, widest.shape[2], widest.dtype == np.uint8, name)
     class_indices = {name: index for index, name in enumerate(class_names)}
     labels = np.array([class_indices[name] for name in label_names], np.int64)
-    hashes = hashes or hash_images(stacked, data.split_seed)
-    return _Source(stacked, labels, class_names, bands, tuple(notices), hashes, images[0].scaling)
+    if data.split_by_tile or not hashes:
+        hashes = hash_images(stacked, data.split_seed)
+    image_ids = image_ids or hash_images(stacked, IMAGE_ID_SEED)
+    return _Source(
+        stacked, labels, class_names, bands, tuple(notices), hashes, image_ids, images[0].scaling
+    )
 
 
 def _list_classes(source: str, labels: Sequence[str], notices: list[str]) -> tuple[str, ...]:

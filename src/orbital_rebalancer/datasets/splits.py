@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from orbital_rebalancer.base.arrays import IntArray
@@ -11,10 +13,13 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import Pixels
-from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE
+from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings
 
 VALIDATION_SHARE = 0.1
 TEST_SHARE = 0.2
+IMAGE_ID_SEED = 2**32
+"""The hash seed of image ids. No data.split_seed equals it, so ids are independent of any split."""
+SAMPLED_ID_COUNT = 256
 _BATCH_IMAGE_COUNT = 4000
 
 
@@ -27,6 +32,25 @@ class Split(NamedTuple):
     notices: tuple[str, ...]
 
 
+class SplitRecord(msgspec.Struct, frozen=True):
+    """Identifies a training split in a model file."""
+
+    settings: str
+    """The keys and values that select the split, for error messages."""
+    training_ids: bytes
+    """The SAMPLED_ID_COUNT lowest ids of the training images, as little-endian uint64."""
+
+
+def build_split_record(data: DataSettings, training_ids: NDArray[np.uint64]) -> SplitRecord:
+    settings = f"data.split_seed = {data.split_seed}, data.split_by_tile = "
+    if data.split_by_tile and data.has_custom_tiles:
+        bands = f"= {list(data.bands)}" if data.bands else "unset"
+        settings += f"true, data.tile_size = {data.tile_size}, data.bands {bands}"
+    else:
+        settings += "false"
+    return SplitRecord(settings, np.unique(training_ids)[:SAMPLED_ID_COUNT].tobytes())
+
+
 def hash_images(images: Pixels, seed: int) -> list[int]:
     return [xxh3_64_intdigest(image.tobytes(), seed) for image in images]
 
@@ -36,9 +60,9 @@ def _make_opaque(reader: ImageReader) -> ImageReader:
 
 
 def hash_sources(
-    readers: Sequence[ImageReader], bands: Sequence[int] | None, seed: int
-) -> list[int]:
-    """Return the hashes that the images have with the default tile size and bands.
+    readers: Sequence[ImageReader], bands: Sequence[int] | None, seeds: Sequence[int]
+) -> list[list[int]]:
+    """Return, for each seed, the hashes that the images have with the default tile size and bands.
 
     An image that those bands would skip as transparent is hashed with its alpha band as data.
     """
@@ -53,9 +77,10 @@ def hash_sources(
                 pixels = load_images([_make_opaque(reader)], size, None)[0].pixels
             band_count = pixels.shape[2]
             forms = pixels, pixels.repeat(3 if band_count == 1 else 1, axis=2)
-            rows.append((band_count, [xxh3_64_intdigest(form.tobytes(), seed) for form in forms]))
+            hashes = [[xxh3_64_intdigest(form.tobytes(), seed) for seed in seeds] for form in forms]
+            rows.append((band_count, hashes))
     has_rgb = any(band_count == 3 for band_count, _ in rows)  # Then grayscale becomes RGB.
-    return [hashes[has_rgb] for _, hashes in rows]
+    return [[hashes[has_rgb][index] for _, hashes in rows] for index in range(len(seeds))]
 
 
 def split_images(

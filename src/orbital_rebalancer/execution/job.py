@@ -25,7 +25,7 @@ from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.store import Gauge
-from orbital_rebalancer.records.tensor_files import TensorFiles
+from orbital_rebalancer.records.tensor_files import TensorFiles, is_intact
 from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.scenario.faults import Fault
 from orbital_rebalancer.scenario.schema import Scenario
@@ -120,12 +120,18 @@ class Job:
     def build_restoration_planner(self, target_s: float | None) -> EpochPlanner:
         return RestorationPlanner(self.scenario, self.world, target_s)
 
-    def export_model(self, parameters: Float32Array) -> bytes:
-        """Return the model file of parameters."""
+    def export_model(self, parameters: Float32Array, logged_name: str | None = None) -> bytes:
+        """Return the model file of parameters.
+
+        logged_name is TensorFiles.model of a committed version, whose file has no split records
+        if it predates format version 4.
+        """
         tensors, data = self.trainer.export_tensors(parameters), self.scenario.data
         model_name, spec = self.scenario.training.model, self.dataset.spec
         has_default_split = data.has_custom_tiles and not data.split_by_tile
-        return encode_model(tensors, model_name, spec, has_default_split)
+        encode_file = partial(encode_model, tensors, model_name, spec, has_default_split)
+        content = encode_file(self.dataset.split_records)
+        return content if logged_name is None or is_intact(logged_name, content) else encode_file()
 
     def build_leader_config(self, slot: int) -> LeaderConfig:
         """Return the configuration of the coordinator in slot."""

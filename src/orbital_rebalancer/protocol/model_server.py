@@ -50,8 +50,8 @@ class ModelConfig:
     layout: ParameterLayout
     initialize: Callable[[], Float32Array]
     """Returns the parameters of version 0."""
-    export: Callable[[Float32Array], bytes]
-    """Returns the model file of parameters."""
+    export: Callable[[Float32Array, str | None], bytes]
+    """Returns the model file of parameters, given its logged name if it is committed."""
     piece_byte_count: int = 2**18
     """The real size of the messages that a larger tensor is cut into, up to MAX_PIECE_COUNT."""
 

@@ -143,7 +143,8 @@ class VersionStore(ModelServer):
     def _encode_version(
         self, version: int, state_file: dict[str, bytes] | None = None
     ) -> dict[str, bytes]:
-        model = self._config.export(get_published_parameters(self.state))
+        logged_name = self._versions[version].model if version < len(self._versions) else None
+        model = self._config.export(get_published_parameters(self.state), logged_name)
         model_file = {build_file_name(version, "model", model): model}
         return model_file | (state_file or self._encode_state(version))
 

@@ -26,7 +26,9 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
 from orbital_rebalancer.training.initial_split import (
     adopt_initial_split,
+    inherit_split_records,
     list_initial_split_notices,
+    require_disjoint_splits,
 )
 from orbital_rebalancer.training.rehearsal import build_validated_trainer
 from orbital_rebalancer.training.trainer import Trainer
@@ -126,7 +128,8 @@ def load_inputs(scenario: Scenario) -> Inputs:
         read_faults(schedule_path, world.node_names, world.satellite_count) if schedule_path else []
     )
     with enter_stage(f"Preparing the images of {scenario.data.source}"):
-        dataset = load_dataset(scenario)
+        dataset = inherit_split_records(scenario, load_dataset(scenario))
+        require_disjoint_splits(scenario, dataset)
     require_plannable_size(world.satellite_count, dataset.spec.class_count)
     label_counts = build_label_counts(scenario, dataset.spec.class_names, world)
     return Inputs(scenario, world, dataset, label_counts, faults)

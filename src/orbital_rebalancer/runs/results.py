@@ -28,11 +28,11 @@ from orbital_rebalancer.training.server_state import get_published_parameters
 def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
     """Return the model file of a version. A lost one is rewritten from its state."""
     if files.inline_state is not None:
-        return job.export_model(get_published_parameters(files.inline_state))
+        return job.export_model(get_published_parameters(files.inline_state), files.model)
     if content := store.read_file(files.model):
         return content
     if state := store.read_file(files.state):
-        content = job.export_model(get_published_parameters(decode_tensors(state)))
+        content = job.export_model(get_published_parameters(decode_tensors(state)), files.model)
         if is_intact(files.model, content):
             store.write_files({files.model: content})
             return content

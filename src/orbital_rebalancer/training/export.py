@@ -10,6 +10,7 @@ from safetensors import SafetensorError, safe_open
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.datasets.splits import SplitRecord
 from orbital_rebalancer.scenario.imports import extend_import_path
 from orbital_rebalancer.scenario.validation import BUILTIN_MODELS
 from orbital_rebalancer.training.catalog import build_model
@@ -30,6 +31,8 @@ class ModelMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
     spec: TileSpec
     has_default_split: bool = False
     """Whether a run with custom tiles used the split of the default tiles, as 0.3.0 never did."""
+    splits: tuple[SplitRecord, ...] = ()
+    """The training splits of the run and of its chain of initial models. 0.3.0 recorded none."""
 
 
 class Prediction(NamedTuple):
@@ -41,11 +44,15 @@ class Prediction(NamedTuple):
 
 
 def encode_model(
-    tensors: Tensors, model_name: str, spec: TileSpec, has_default_split: bool = False
+    tensors: Tensors,
+    model_name: str,
+    spec: TileSpec,
+    has_default_split: bool = False,
+    splits: tuple[SplitRecord, ...] = (),
 ) -> bytes:
     """Return the safetensors file of Trainer.export_tensors. Equal inputs give equal bytes."""
     metadata = msgspec.json.encode(
-        ModelMetadata(FORMAT_VERSION, model_name, spec, has_default_split)
+        ModelMetadata(FORMAT_VERSION, model_name, spec, has_default_split, splits)
     )
     return safetensors.numpy.save(tensors, {METADATA_KEY: metadata.decode()})
 

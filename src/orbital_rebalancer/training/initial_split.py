@@ -1,15 +1,21 @@
 """Keeps the training images of training.initial_model out of the held-out splits."""
 
+import dataclasses
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.datasets.splits import SplitRecord
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
-from orbital_rebalancer.training.export import read_metadata
+from orbital_rebalancer.training.export import ModelMetadata, read_metadata
 
 
 def adopt_initial_split(scenario: Scenario) -> Scenario:
@@ -20,11 +26,56 @@ def adopt_initial_split(scenario: Scenario) -> Scenario:
     return replace(scenario, data=replace(data, split_by_tile=True))
 
 
+def inherit_split_records(scenario: Scenario, dataset: Dataset) -> Dataset:
+    """Append the initial model's split records to those of dataset."""
+    records = dict.fromkeys(dataset.split_records + _read_split_records(scenario))
+    return dataclasses.replace(dataset, split_records=tuple(records))
+
+
+def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
+    """Raise InputError if dataset holds out a known training image of the initial model."""
+    if is_legacy_reading() or (metadata := _read_initial_metadata(scenario)) is None:
+        return
+    held_out_ids = np.frombuffer(dataset.held_out_ids, "<u8")
+    for record in metadata.splits or _infer_split_records(scenario, metadata, dataset):
+        training_ids = np.frombuffer(record.training_ids, "<u8", len(record.training_ids) // 8)
+        if overlap_count := np.isin(training_ids, held_out_ids).sum():
+            raise InputError(
+                "training.initial_model was trained on images that this run holds out "
+                f"({overlap_count} of {len(training_ids)} sampled training images), which would "
+                "inflate the accuracies. Use the unchanged data.source of that training with "
+                f"{record.settings}, or a data.source without its images."
+            )
+
+
+def _infer_split_records(
+    scenario: Scenario, metadata: ModelMetadata, dataset: Dataset
+) -> tuple[SplitRecord, ...]:
+    """Find the split of a file without records by the pixel statistics of its training images.
+
+    The candidates are this source with the file's tiles, and data.split_seed or its default.
+    """
+    spec = metadata.spec
+    if spec.class_names != dataset.spec.class_names:
+        return ()
+    data = replace(scenario.data, tile_size=spec.tile_size, bands=spec.bands)
+    data = replace(data, split_by_tile=data.has_custom_tiles and not metadata.has_default_split)
+    for seed in dict.fromkeys((data.split_seed, DataSettings().split_seed)):
+        with suppress(InputError):  # Another source may lack the file's bands.
+            candidate = load_dataset(replace(scenario, data=replace(data, split_seed=seed)))
+            statistics = candidate.spec.pixel_mean, candidate.spec.pixel_scale
+            if statistics == (spec.pixel_mean, spec.pixel_scale):
+                return candidate.split_records
+    return ()
+
+
 def list_initial_split_notices(scenario: Scenario) -> list[str]:
     """Return a notice if the initial model has the split of its own tile_size and bands."""
     if (spec := _read_split_spec(scenario)) is None:
         return []
     if not _has_same_tiles(spec, scenario.data):
+        if _read_split_records(scenario):  # require_disjoint_splits has checked them.
+            return []
         return [
             "training.initial_model may have the split of its own data.tile_size and data.bands. "
             "If it was trained on this run's held-out images, that inflates the accuracies."
@@ -39,13 +90,23 @@ def list_initial_split_notices(scenario: Scenario) -> list[str]:
 
 def _read_split_spec(scenario: Scenario) -> TileSpec | None:
     """Return the initial model's spec, if its tile_size or bands determined its split."""
+    if (metadata := _read_initial_metadata(scenario)) is None or metadata.has_default_split:
+        return None
+    spec = metadata.spec
+    data = replace(scenario.data, tile_size=spec.tile_size, bands=spec.bands)
+    return spec if data.has_custom_tiles else None
+
+
+def _read_split_records(scenario: Scenario) -> tuple[SplitRecord, ...]:
+    metadata = _read_initial_metadata(scenario)
+    return metadata.splits if metadata else ()
+
+
+def _read_initial_metadata(scenario: Scenario) -> ModelMetadata | None:
     if (path := get_input_paths(scenario).get("training.initial_model")) is None:
         return None
     with suppress(OSError, ValueError, SafetensorError):  # load_initial_model reports these.
-        if (metadata := read_metadata(Path(path))) and not metadata.has_default_split:
-            spec = metadata.spec
-            data = replace(scenario.data, tile_size=spec.tile_size, bands=spec.bands)
-            return spec if data.has_custom_tiles else None
+        return read_metadata(Path(path))
     return None
 
 
