@@ -24,7 +24,7 @@ from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.convergence import find_target_round
 from orbital_rebalancer.training.recipes import list_recipes
-from orbital_rebalancer.training.trainer import build_trainer
+from orbital_rebalancer.training.trainer import build_trainer, compute_balanced_accuracy
 from orbital_rebalancer.training.trial import Trial, render_tile_pool
 
 GROUND_SETTINGS = {
@@ -60,7 +60,7 @@ def iterate_accuracies(scenario: Scenario, pool: ByteArray, sample_count: int) -
         result = trial.run_round(recipe, held_counts, sample_count)
         is_due = trial.round_count % EVALUATION_INTERVAL == 0
         if is_due or accuracy >= scenario.training.target_accuracy:
-            accuracy = float(result.recalls.mean())
+            accuracy = compute_balanced_accuracy(result.recalls)
         yield accuracy
 
 

@@ -19,7 +19,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.sampler import compute_expected_samples
-from orbital_rebalancer.training.trainer import Trainer
+from orbital_rebalancer.training.trainer import Trainer, compute_balanced_accuracy
 from orbital_rebalancer.training.trial import Trial
 
 JOB_DEVIATION, ALGORITHM_DEVIATION, SHAPE_DEVIATION = 2.0, 0.5, 0.4
@@ -74,7 +74,9 @@ def run_trial(
     while len(accuracies) < spec.max_round_count:
         recalls = trial.run_round(spec.recipe, held_counts, spec.sample_total).recalls
         has_recall = recalls.min() >= (training.target_class_recall or 0)
-        accuracies.append(min(float(recalls.mean()), 1.0 if has_recall else just_below_target))
+        accuracies.append(
+            min(compute_balanced_accuracy(recalls), 1.0 if has_recall else just_below_target)
+        )
         if count_rounds_to_target(accuracies[-STREAK_LENGTH:], training.target_accuracy):
             return TrialResult(spec, accuracies, len(accuracies))
     return TrialResult(spec, accuracies, None)

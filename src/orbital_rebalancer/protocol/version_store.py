@@ -35,6 +35,7 @@ from orbital_rebalancer.training.server_state import (
     get_published_parameters,
     initialize_state,
 )
+from orbital_rebalancer.training.trainer import compute_balanced_accuracy
 
 
 class VersionStore(ModelServer):
@@ -95,7 +96,7 @@ class VersionStore(ModelServer):
             version=version,
             files=(yield from self._store_version(version, update_file, state_file.result())),
             recalls=recalls,
-            accuracy=float(recalls.mean()),
+            accuracy=compute_balanced_accuracy(recalls),
             **msgspec.structs.asdict(outcome),
         )
 

@@ -1,6 +1,7 @@
 """The initial parameters, evaluation and export of any model."""
 
 from dataclasses import replace
+from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +18,8 @@ from orbital_rebalancer.training.packing import CHUNK_LENGTH, precompute_keys
 
 EVALUATION_BATCH_SIZE = 32
 MIN_FLOPS_PER_WORKER = 1e11
+MAX_RECALL_DENOMINATOR = 2**26
+"""A float64 identifies a fraction with a denominator up to this."""
 
 
 class Trainer:
@@ -92,6 +95,12 @@ class Trainer:
         """Return a copy of the parameters as named tensors."""
         self.model.parameters[:] = parameters
         return self.model.export_tensors()
+
+
+def compute_balanced_accuracy(recalls: FloatArray) -> float:
+    """Return the exact mean of recalls, rounded once. A float sum can fall just below a target."""
+    fractions = [Fraction(x).limit_denominator(MAX_RECALL_DENOMINATOR) for x in recalls.tolist()]
+    return float(sum(fractions) / len(fractions))
 
 
 def build_trainer(scenario: Scenario, spec: TileSpec, is_legacy: bool = False) -> Trainer:
