@@ -14,6 +14,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.decoding import decode_image, read_image
+from orbital_rebalancer.datasets.images import load_tiles
 from orbital_rebalancer.datasets.layout import find_classes
 from orbital_rebalancer.datasets.source_image import SourceImage, select_bands
 from orbital_rebalancer.scenario.loader import format_scenario
@@ -219,6 +220,40 @@ def test_visible_bands_beside_an_empty_or_absent_infrared_band_are_used(build_sc
     dataset = load_dataset(build_scenario(source=tmp_path / "images", bands=[0, 1, 2]))
     splits = dataset.training_labels, dataset.validation.labels, dataset.test.labels
     assert sum(map(len, splits)) == 80
+
+
+def write_band_images(directory, band_counts):
+    """Write 20 images of two classes, with band_counts in turn."""
+    paths = []
+    for index, band_count in enumerate(np.resize(band_counts, 20).tolist()):
+        pixels = np.random.default_rng(index).integers(1, 3000, (20, 20, band_count), np.uint16)
+        paths.append(write_raster(directory / "AB"[index // 10] / f"{index:02}.tif", pixels))
+    return paths
+
+
+@pytest.mark.parametrize(
+    ("band_counts", "bands"),
+    [((13, 12), [3, 7, 11]), ((3, 13), [0, 1, 2]), ((4, 8), [3]), ((1, 2), [0])],
+)
+def test_selected_bands_need_equal_band_counts(build_scenario, tmp_path, band_counts, bands):
+    write_band_images(tmp_path / "images", band_counts)
+    scenario = build_scenario(source=tmp_path / "images", bands=bands)
+    message = rf"01\.tif has {band_counts[1]} bands, but .*00\.tif has {band_counts[0]}"
+    with pytest.raises(InputError, match=message):
+        load_dataset(scenario)
+    with select_readers(is_legacy=True):  # A stored run resumes, with the same model metadata.
+        assert not load_dataset(scenario).spec.source_band_count
+
+
+@pytest.mark.parametrize(("training_count", "band_count"), [(13, 12), (13, 3), (3, 13)])
+def test_prediction_needs_the_band_count_of_the_training_data(
+    build_scenario, tmp_path, training_count, band_count
+):
+    paths = write_band_images(tmp_path / "images", [training_count])
+    spec = load_dataset(build_scenario(source=tmp_path / "images", bands=[2, 1, 0])).spec
+    assert load_tiles(paths, spec).any()
+    with pytest.raises(InputError, match=f"{band_count} bands, but .* data has {training_count}"):
+        load_tiles(write_band_images(tmp_path / "other", [band_count]), spec)
 
 
 def test_only_a_tagged_tiff_is_inverted_and_then_on_every_page():

@@ -26,6 +26,7 @@ from orbital_rebalancer.datasets.images import (
     load_images,
     measure_levels,
     require_common_scale,
+    require_source_bands,
     scale_images,
     stack_images,
 )
@@ -43,7 +44,7 @@ from orbital_rebalancer.datasets.splits import (
 )
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 10
+FORMAT_VERSION = 11
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -155,7 +156,7 @@ def _decode_dataset(payload: memoryview) -> Dataset:
 
 
 def _build_cache_record(data: DataSettings) -> bytes:
-    images, labels, class_names, bands, notices, hashes, image_ids, scaling = (
+    images, labels, class_names, bands, notices, hashes, image_ids, scaling, source_band_count = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
     split = split_images(hashes, labels, class_names)
@@ -171,7 +172,7 @@ def _build_cache_record(data: DataSettings) -> bytes:
     spec = TileSpec(
         class_names, data.tile_size, images.shape[3], means, scales, bands, source_ranges
     )
-    spec = msgspec.structs.replace(spec, **unit)
+    spec = msgspec.structs.replace(spec, source_band_count=source_band_count, **unit)
     held_out = [crop_center_tiles(images[indices], spec) for indices in split[1:3]]
     content = {
         "spec": spec,
@@ -208,6 +209,7 @@ class _Source(NamedTuple):
     image_ids: list[int]
     """Hashes that do not depend on the split, the bands or, for files, the tile size."""
     scaling: str = ""
+    source_band_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -247,6 +249,11 @@ def _read_source(data: DataSettings) -> _Source:
     images = [image for image in images if image.missing_share < 1]
     require_common_scale(images)
     class_names = _list_classes(data.source, label_names, notices)
+    band_count: int | msgspec.UnsetType = msgspec.UNSET
+    if bands is not None and not is_legacy_reading():
+        band_count = images[0].source_band_count
+        require_source_bands(images, band_count, images[0].name)
+        band_count = max(image.source_band_count for image in images)  # for any order of the files
     name, widest, *_ = max(images, key=lambda image: image.pixels.shape[2])
     stacked = stack_images(images, widest.shape[2], widest.dtype == np.uint8, name)
     class_indices = {name: index for index, name in enumerate(class_names)}
@@ -255,7 +262,15 @@ def _read_source(data: DataSettings) -> _Source:
         hashes = hash_images(stacked, data.split_seed)
     image_ids = image_ids or hash_images(stacked, IMAGE_ID_SEED)
     return _Source(
-        stacked, labels, class_names, bands, tuple(notices), hashes, image_ids, images[0].scaling
+        stacked,
+        labels,
+        class_names,
+        bands,
+        tuple(notices),
+        hashes,
+        image_ids,
+        images[0].scaling,
+        band_count,
     )
 
 

@@ -19,6 +19,7 @@ from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.datasets.source_image import (
     Pixels,
     SourceImage,
+    count_source_bands,
     describe_scaling,
     select_bands,
 )
@@ -29,6 +30,7 @@ _LISTED_ERROR_COUNT = 10
 _MAX_SCALE_RATIO = 100  # between images in the same unit
 _MAX_BRIGHTNESS_RATIO = 20  # of an image's median to the top of the training range
 _DARKEST_PERCENT = 0.5  # of the training images
+_VISIBLE_BAND_COUNTS = {1, 3, 4}  # grayscale, RGB and RGB+NIR, whose bands 0 to 2 correspond
 _ALPHA_SAMPLE_COUNT = 32
 _MIN_GRADED_SHARE = 0.25
 """An opacity band has its lowest or highest value everywhere except along edges."""
@@ -51,6 +53,7 @@ class LoadedImage(NamedTuple):
     is_float: bool
     scaling: str
     bit_depth: int | None
+    source_band_count: int
 
 
 def get_image_size(tile_size: int) -> int:
@@ -126,6 +129,7 @@ def load_images(
             pixels.dtype.kind == "f",
             scaling,
             image.bit_depth,
+            count_source_bands(image, bands),
         )
 
     results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)
@@ -154,6 +158,18 @@ def stack_images(
             )
         stacked[index] = image
     return stacked
+
+
+def require_source_bands(images: Sequence[LoadedImage], band_count: int, reference: str) -> None:
+    """Raise InputError unless a band index has one meaning in images and in reference."""
+    for image in images:
+        counts = {image.source_band_count, band_count}
+        if len(counts) > 1 and not counts <= _VISIBLE_BAND_COUNTS:
+            raise InputError(
+                f"{image.name} has {image.source_band_count} bands, but {reference} has "
+                f"{band_count}, so data.bands may select different bands in them. Convert the "
+                "images to one band order with `gdal_translate -b`"
+            )
 
 
 def require_common_scale(images: Sequence[LoadedImage]) -> None:
@@ -240,6 +256,8 @@ def load_tiles(paths: Sequence[Path], spec: TileSpec) -> ByteArray:
     loaded = load_images(readers, get_image_size(spec.tile_size), spec.bands)
     if empty_names := [image.name for image in loaded if image.missing_share == 1]:
         raise InputError(f"every pixel is no-data in {summarize_names(empty_names)}")
+    if spec.source_band_count is not msgspec.UNSET:
+        require_source_bands(loaded, spec.source_band_count, "the model's training data")
     images = stack_images(
         loaded,
         spec.band_count,

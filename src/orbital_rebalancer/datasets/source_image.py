@@ -137,8 +137,13 @@ def _is_alpha_dropped(image: SourceImage, bands: Sequence[int] | None) -> bool:
     return image.has_alpha and (bands is None or max(bands) != image.pixels.shape[2] - 1)
 
 
+def count_source_bands(image: SourceImage, bands: Sequence[int] | None) -> int:
+    """Return the number of bands that bands selects from, without a dropped alpha band."""
+    return int(image.pixels.shape[2] - _is_alpha_dropped(image, bands))
+
+
 def _get_band_selection(image: SourceImage, bands: Sequence[int] | None) -> slice | list[int]:
-    band_count = image.pixels.shape[2] - _is_alpha_dropped(image, bands)
+    band_count = count_source_bands(image, bands)
     if bands is None:
         return slice(band_count)
     selection = [0] * len(bands) if band_count == 1 and max(bands) < 3 else list(bands)

@@ -30,6 +30,8 @@ class TileSpec(msgspec.Struct, frozen=True):
     """The scales and offsets that the images declare. Unset for 8-bit sources."""
     source_levels: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
     """The result of measure_levels. Unset for 8-bit sources. Models of 0.3.0 lack both."""
+    source_band_count: int | msgspec.UnsetType = msgspec.UNSET
+    """The number of bands that bands selects from. Unset without bands, and in models of 0.3.0."""
 
     @property
     def class_count(self) -> int:
