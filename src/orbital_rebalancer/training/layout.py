@@ -115,6 +115,12 @@ class ParameterLayout:
     """The forward pass's share of sample_flops."""
     loaded_names: tuple[str, ...] = ()
     """The matrices that the factory does not draw from the seed. Whitening keeps them."""
+    detached_offsets: tuple[int, ...] = ()
+    """Of the tensors outside the traced autograd graph. They decay only if they get a gradient."""
+
+    def has_gradient(self, span: slice, gradient: Float32Array) -> bool:
+        """Whether the tensor at span is in the autograd graph, or is not 0 in gradient."""
+        return span.start not in self.detached_offsets or bool(gradient[span].any())
 
     @property
     def forward_flops(self) -> float:

@@ -81,7 +81,8 @@ def _apply_optimizer(
     for part in layout.trainable:
         shrinkage = scheduled_rate * recipe.weight_decay * isinstance(part, Matrix)
         for span in part.ranges:
-            np.subtract(proposed_step[span], shrinkage * previous[span], out=step[span])
+            decrease = shrinkage * previous[span] if layout.has_gradient(span, mean.change) else 0
+            np.subtract(proposed_step[span], decrease, out=step[span])
     parameters += step
 
     reserved = {name: value for name, value in optimizer_state.items() if name in RESERVED_NAMES}

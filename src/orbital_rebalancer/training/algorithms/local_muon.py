@@ -67,8 +67,11 @@ class LocalMuon(ClientAlgorithm):
             momentum += (1 - recipe.local_momentum) * (step - momentum)
             step += recipe.local_momentum * (momentum - step)
             for matrix in self.layout.matrices:
+                skipped = [s for s in matrix.ranges if not self.layout.has_gradient(s, step)]
                 direction = self._compute_direction(matrix, matrix.read(step), inverses)
                 matrix.write(step, direction + LOCAL_WEIGHT_DECAY * matrix.read(parameters))
+                for span in skipped:
+                    step[span] = 0
             for vector in self.layout.vectors:
                 norm = recipe.vector_ratio * math.sqrt(vector.size)
                 vector.write(step, _scale_norm(vector.read(step), norm))

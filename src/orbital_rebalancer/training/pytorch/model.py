@@ -65,7 +65,7 @@ class TorchModel:
         """name is the value of training.model, for error messages.
 
         With is_legacy, the flat vector lacks the buffers that only trained weights change, as it
-        did before format version 4. They keep their initial values.
+        did before format version 4. They keep their initial values, and every matrix decays.
         """
         _limit_threads()
         self.spec, self._factory = spec, factory
@@ -98,6 +98,7 @@ class TorchModel:
                 layout,
                 has_batch_statistics=has_batch_statistics,
                 is_pretrained=self._loaded.is_pretrained,
+                detached_offsets=() if is_legacy else layout.detached_offsets,
                 loaded_names=tuple(
                     name.removesuffix(".weight") for name in self._loaded.matrix_names
                 ),

@@ -86,6 +86,11 @@ def trace_layout(
         vectors=tuple(segments[name] for name in unassigned),
         buffers=tuple(segments[name] for name, _ in module.named_buffers() if name in segments),
         forward_share=max(forward_flops / max(flops, 1), 1 / 3),
+        detached_offsets=tuple(
+            offsets[name]
+            for name, tensor in tensors.items()
+            if tensor.requires_grad and tensor.numel() and not use_counts[id(tensor)]
+        ),
     )
     return layout, observed_layers
 
