@@ -7,6 +7,11 @@ import pytest
 from cli_runner import QUICK_OPTIONS
 
 import orbital_rebalancer as orbital
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.writer import write_report
+from orbital_rebalancer.runs.resume import resume_run
 
 POLICY = """
 import os, signal, threading
@@ -64,6 +69,32 @@ def test_keep_runs_repeats_a_pruned_cell_and_keeps_foreign_files(scenario, tmp_p
     assert run_cell(scenario, keep_runs=True)["model_sha256"] == first["model_sha256"]
     assert orbital.check(directory).passed
     assert (directory / "notes.txt").read_text() == "kept"
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_resumed_run_is_not_reported_and_is_archived_and_repeated(
+    scenario, tmp_path, is_interrupted
+):
+    def run_sweep():
+        orbital.sweep(scenario, {"training.horizon_s": [2]}, output="grid", keep_runs=True)
+
+    run_sweep()
+    (rounds_path,) = tmp_path.glob("grid/runs/*/rounds.csv")
+    expected_rounds, directory = rounds_path.read_text(), rounds_path.parent
+    resume_run(directory)  # The run has finished, so this changes nothing.
+    run_sweep()
+    assert not (tmp_path / "grid/previous-1").exists()
+    resume_run(directory, overrides=["training.horizon_s=1000"])
+    resumed_rounds = rounds_path.read_text()
+    if is_interrupted:
+        (directory / "summary.json").unlink()
+    assert "Some runs are unfinished" in write_report(tmp_path / "grid").read_text()
+    with lock_file(RunDirectory(directory).lock), pytest.raises(InputError, match="in use"):
+        run_sweep()
+    run_sweep()
+    assert rounds_path.read_text() == expected_rounds != resumed_rounds
+    archived_path = tmp_path / "grid/previous-1/runs" / directory.name / "rounds.csv"
+    assert archived_path.read_text() == resumed_rounds
 
 
 def test_cell_with_an_unscheduled_fault_is_repeated(scenario, tmp_path):

@@ -7,6 +7,7 @@ from typing import Any
 
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.experiments.archive import archive_results, lock_grid
 from orbital_rebalancer.experiments.read_files import (
     are_files_unchanged,
@@ -35,10 +36,18 @@ def read_cell_record(directory: Path) -> dict[str, Any] | None:
     return read_json(directory / RESULT_FILE) if (directory / RESULT_FILE).exists() else None
 
 
+def is_cell_resumed(directory: Path) -> bool:
+    """Whether `resume` has reopened a kept run, so that result.json no longer describes it."""
+    run = RunDirectory(directory)
+    if not run.commit_log.exists() or "check" not in (record := read_cell_record(directory) or {}):
+        return False
+    return not run.summary.exists() or read_json(run.summary) != record["summary"]
+
+
 def is_cell_outdated(scenario: Scenario, directory: Path) -> bool:
-    """Whether directory has a run that read a file or variable which has changed since."""
+    """Whether directory has a run that was resumed, or whose files or variables have changed."""
     record = read_cell_record(directory) or {}
-    return not (
+    return is_cell_resumed(directory) or not (
         is_environment_unchanged(record.get("environment", {}))
         and are_files_unchanged(record.get("read_files", {}), record.get("roots", ()), scenario)
     )
@@ -90,6 +99,7 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
             raise InputError("an input file or the code changed while the grid ran.")
         if not keep_run and record["check"]["verdict"] == "passed":
             _prune_run(attempt_directory)
+        write_json(attempt_directory / RESULT_FILE, record)
         if is_repeat:
             # The log marks a kept run, so it moves last.
             log_path = RunDirectory(attempt_directory).commit_log
@@ -101,7 +111,7 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
                 else:
                     path.replace(target)
             attempt_directory.rmdir()
-        write_json(directory / RESULT_FILE, record)
+            sync_path(directory)
 
 
 def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:

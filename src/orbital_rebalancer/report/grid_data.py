@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
-from orbital_rebalancer.experiments.grid import Cell, read_cell_result
+from orbital_rebalancer.experiments.cells import is_cell_resumed
+from orbital_rebalancer.experiments.grid import Cell, CellResult, read_cell_result
 from orbital_rebalancer.experiments.grid_table import Row, build_result_row, format_axis_value
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.outputs import ERROR_FILE, read_json
@@ -50,6 +51,8 @@ def read_grid_runs(directory: Path, cells: Iterable[dict[str, Any]]) -> list[Gri
         result = read_cell_result(Cell(labels, Scenario()), directory / "runs" / cell["run_id"])
         if result.status == "pending" and (result.directory / ERROR_FILE).exists():
             result = replace(result, status="failed")
+        if result.status in PLOTTED_STATUSES and is_cell_resumed(result.directory):
+            result = CellResult(result.cell, result.directory, "pending", {})
         row = build_result_row(result)
         times_s = accuracies = np.empty(0)
         scenario = predicted_s = None
