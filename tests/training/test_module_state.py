@@ -443,3 +443,39 @@ def test_class_rows_are_matched_after_an_uninformative_probe(
     for name, stored in safetensors.numpy.load_file(path).items():
         expected = stored[[2, 0, 1]] if name.startswith("4.") else stored
         np.testing.assert_array_equal(tensors[name], expected)
+
+
+def build_backbone():
+    return nn.Sequential(nn.Flatten(), nn.Linear(128, 8), nn.BatchNorm1d(8))
+
+
+@pytest.mark.parametrize("shares_layers", [True, False])
+def test_tensors_that_factory_calls_share_keep_their_values(register_factory, shares_layers):
+    backbone = build_backbone()
+    expected = {name: tensor.clone() for name, tensor in backbone.state_dict().items()}
+
+    def build_classifier():
+        layers = backbone if shares_layers else build_backbone()
+        if not shares_layers:
+            layers.load_state_dict(backbone.state_dict(), assign=True)
+        return nn.Sequential(layers, nn.LazyLinear(3))
+
+    register_factory(build_classifier)
+    for _ in range(2):  # The second job of a process must not start from the first one's result.
+        fleet = Fleet(MODEL_NAME)
+        fleet.model.parameters[:] = fleet.state["parameters"]
+        tensors = fleet.model.export_tensors()
+        assert all(np.array_equal(tensors[f"0.{name}"], expected[name]) for name in expected)
+        fleet.run_round(FEDAVG)
+
+
+def test_shared_layer_that_is_called_through_another_reference_is_refused(register_factory):
+    backbone = build_backbone()
+
+    class Classifier(nn.Sequential):
+        def forward(self, images):
+            return self[1](backbone(images))
+
+    register_factory(lambda: Classifier(backbone, nn.Linear(8, 3)))
+    with pytest.raises(InputError, match="inside the factory"):
+        Fleet(MODEL_NAME)

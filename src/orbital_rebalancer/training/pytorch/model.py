@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import replace
 from typing import Any
 
@@ -39,6 +39,7 @@ from orbital_rebalancer.training.pytorch.probing import (
     run_evaluation,
     seed_torch,
 )
+from orbital_rebalancer.training.pytorch.shared_tensors import copy_module, have_shared_tensors
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
@@ -73,6 +74,7 @@ class TorchModel:
         self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
         self._step_index = 0
         self._accepts_channels_last = False
+        self._copies_modules = False if is_legacy else None  # _build_module resolves None
         self.loss = 0.0
         self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
@@ -285,12 +287,17 @@ class TorchModel:
             raise UnsupportedModelError(
                 f"{error}. A factory may require only {', '.join(FACTORY_ARGUMENTS)}."
             ) from error
-        with seed_torch(seed), torch.no_grad():
+        with seed_torch(seed), torch.no_grad(), ExitStack() as stack:
             module = self._factory(**arguments)
             if not isinstance(module, torch.nn.Module):
                 raise UnsupportedModelError(
                     f"the factory returned {type(module).__name__}, expected a torch.nn.Module."
                 )
+            if self._copies_modules is None:
+                with seed_torch(seed):
+                    self._copies_modules = have_shared_tensors(module, self._factory(**arguments))
+            if self._copies_modules:
+                module = stack.enter_context(copy_module(module))
             _limit_threads()
             checks.check_parameter_types(module)
             module.register_forward_hook(_extract_logits)
