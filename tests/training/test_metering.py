@@ -3,8 +3,9 @@
 import sys
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
-from round_support import Fleet
+from round_support import SPEC, Fleet
 
 from orbital_rebalancer import Algorithm
 from orbital_rebalancer.base.errors import InputError
@@ -49,6 +50,18 @@ def pass_altered_tiles_to_the_model(task):
 def test_second_gradient_from_a_tile_is_refused_by_name(build_user_recipe, extra_work):
     with pytest.raises(InputError, match=r"'metered:algorithm' computes a second gradient.*P3"):
         Fleet().run_round(build_user_recipe(extra_work))
+
+
+@pytest.mark.parametrize("orientation", range(1, 8))
+def test_tile_may_be_flipped_or_rotated_into_another_tile(build_user_recipe, orientation):
+    def transform_first_tile(task):
+        tile = SPEC.list_orientations(SPEC.to_images(task.tiles[:1])[0])[[orientation]]
+        task.model.compute_gradient(tile, task.labels[:1], task.logit_offsets)
+        task.order = task.order[task.order > 0]
+
+    fleet = Fleet(sample_counts=np.array([[64, 0, 0]]))
+    fleet.tiles[0] = np.tile(SPEC.list_orientations(SPEC.to_images(fleet.tiles[0])[0]), (8, 1))
+    fleet.run_round(build_user_recipe(transform_first_tile))
 
 
 def test_undeclared_forward_passes_are_charged(build_user_recipe):

@@ -6,13 +6,13 @@ Forward passes are charged, and a second gradient from one tile in a round is re
 from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any, cast
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import ByteArray, Float32Array
+from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.algorithms.interface import ClientAlgorithm, LocalTask
@@ -31,7 +31,7 @@ class MeteredModel:
 
     def __init__(self, model: Model, tiles: ByteArray, algorithm_name: str) -> None:
         self._model, self._algorithm_name = model, algorithm_name
-        self._unused_counts = Counter(_hash_tiles(tiles))
+        self._unused_counts = Counter(_hash_tiles(tiles, model.spec))
         self._remaining_count = len(tiles)
         self.forward_count = 0
         self.parameters = model.parameters.copy()
@@ -64,7 +64,7 @@ class MeteredModel:
         return self._model.compute_logits(tiles)
 
     def compute_gradient(self, tiles: ByteArray, *arguments: Any, **keywords: Any) -> Float32Array:
-        hashes = [value for value in _hash_tiles(tiles) if value in self._unused_counts]
+        hashes = [value for value in _hash_tiles(tiles, self.spec) if value in self._unused_counts]
         self._unused_counts.subtract(hashes)
         self._remaining_count -= len(tiles)
         if self._remaining_count < 0 or any(self._unused_counts[value] < 0 for value in hashes):
@@ -84,8 +84,17 @@ def _copy_tensors(tensors: Tensors) -> Tensors:
     return {name: np.array(tensor) for name, tensor in tensors.items()}
 
 
-def _hash_tiles(tiles: ByteArray) -> list[int]:
-    return [xxh3_64_intdigest(tile.tobytes()) for tile in tiles]
+def _hash_tiles(tiles: ByteArray, spec: TileSpec) -> list[int]:
+    """Flips and rotations keep a hash, because they can turn one tile of a sample into another."""
+    return [
+        min(xxh3_64_intdigest(row.tobytes()) for row in tile.take(_list_permutations(spec)))
+        for tile in tiles
+    ]
+
+
+@lru_cache(maxsize=2)
+def _list_permutations(spec: TileSpec) -> IntArray:
+    return spec.list_orientations(spec.to_images(np.arange(spec.pixel_byte_count)[None])[0])
 
 
 class _ConstantModel:
