@@ -272,3 +272,16 @@ def test_images_with_an_empty_infrared_band_are_distinct(build_scenario, tmp_pat
     dataset = load_dataset(build_scenario(source=tmp_path / "images", bands=bands))
     splits = dataset.training_labels, dataset.validation.labels, dataset.test.labels
     assert list(map(len, splits)) == [14, 2, 4]
+
+
+@pytest.mark.parametrize("mode", ["RGB", "RGBA", "L"])
+def test_png_with_a_zeroed_tail_is_refused(mode):
+    pixels = np.random.default_rng(0).normal(100, 8, (64, 64, 3)).astype(np.uint8)
+    Image.fromarray(pixels).convert(mode).save(file := io.BytesIO(), "PNG")
+    content = file.getvalue()
+    corrupt = content[: len(content) * 3 // 4].ljust(len(content), b"\0")
+    assert decode_image(content + bytes(100)).pixels.any()
+    with pytest.raises(ValueError, match=r"corrupt PNG.*checksum"):
+        decode_image(corrupt)
+    with select_readers(is_legacy=True):
+        assert decode_image(corrupt).pixels.any()

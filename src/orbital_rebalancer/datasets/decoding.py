@@ -120,6 +120,11 @@ def _decode_with_pillow(
         except UnidentifiedImageError as error:
             raise ValueError("not a recognized image format") from error
         check_image_shape((image.height, image.width, 1), 1)
+        if image.format == "PNG" and not is_legacy_reading():
+            try:  # Image.load ignores the checksums of the pixel data.
+                Image.open(io.BytesIO(content), formats=["PNG"]).verify()
+            except (OSError, SyntaxError) as error:
+                raise ValueError(f"corrupt PNG: {error}") from error
         decoded = read_samples(image, content)
         return decoded._replace(orientation=_read_exif_orientation(image))
 
