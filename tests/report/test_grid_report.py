@@ -2,6 +2,7 @@ import json
 import shutil
 
 import pandas
+import pytest
 from cli_runner import QUICK_OPTIONS, run_command
 
 from orbital_rebalancer.report.writer import write_report
@@ -40,3 +41,9 @@ def test_sweep_has_a_figure_per_varied_key(tmp_path):
         "costs.svg",
         "costs-energy.svg",
     }
+
+
+@pytest.mark.parametrize("axis", ["target_accuracy=0.2,0.3", "target_class_recall=0.01,0.02"])
+def test_sweep_over_targets_has_no_winner(tmp_path, axis):
+    run_command("sweep", *QUICK_OPTIONS, "--vary", f"training.{axis}", "--output", tmp_path)
+    assert "The settings have different targets." in write_report(tmp_path).read_text()

@@ -26,6 +26,9 @@ class Ranking(NamedTuple):
     explanation: str
 
 
+DIFFERENT_TARGETS_RANKING = Ranking([], "No winner.", "The settings have different targets.")
+
+
 def rank_comparison(rows: Sequence[Row]) -> Ranking:
     """Rank the policies of a comparison's runs at the lowest target that all of them have."""
     names = dict.fromkeys(row["policy"] for row in rows)
@@ -34,7 +37,7 @@ def rank_comparison(rows: Sequence[Row]) -> Ranking:
         settings = {name: [row for row in runs if row["policy"] == name] for name in names}
         if all(settings.values()):
             return rank_settings(settings)
-    return Ranking([], "No winner.", "The settings have different targets.")
+    return DIFFERENT_TARGETS_RANKING
 
 
 def rank_sweep(rows: Sequence[Row], axes: Sequence[str]) -> dict[str, Ranking]:

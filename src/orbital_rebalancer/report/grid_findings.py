@@ -4,7 +4,12 @@ from collections.abc import Sequence
 from statistics import fmean, geometric_mean
 
 from orbital_rebalancer.experiments.grid_table import count_statuses
-from orbital_rebalancer.experiments.ranking import rank_comparison, rank_settings, rank_sweep
+from orbital_rebalancer.experiments.ranking import (
+    DIFFERENT_TARGETS_RANKING,
+    rank_comparison,
+    rank_settings,
+    rank_sweep,
+)
 from orbital_rebalancer.report.content import (
     SYNTHETIC_CAVEAT,
     Badge,
@@ -54,7 +59,10 @@ def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
         rankings = {"": rank_comparison(rows)}
     else:
         settings = {name: [run.row for run in group] for name, group in groups.items()}
-        rankings = rank_sweep(rows, axes) or {f"Best {', '.join(axes)}": rank_settings(settings)}
+        trainings = [run.scenario.training for run in runs if run.scenario]
+        targets = {(each.target_accuracy, each.target_class_recall or 0) for each in trainings}
+        ranking = DIFFERENT_TARGETS_RANKING if len(targets) > 1 else rank_settings(settings)
+        rankings = rank_sweep(rows, axes) or {f"Best {', '.join(axes)}": ranking}
     findings = [
         Finding(label or "Soonest to target", ranking.headline, ranking.explanation)
         for label, ranking in rankings.items()
