@@ -2,6 +2,7 @@ import shutil
 
 import pandas
 import psutil
+import pytest
 from cli_runner import QUICK_OPTIONS, is_alive, run_json_command, start_command, wait_until
 
 from orbital_rebalancer.runs.status import read_status
@@ -62,3 +63,17 @@ def test_failed_run_is_reported_and_does_not_stop_the_sweep(tmp_path):
     failed, reached = run_json_command(*arguments, exit_status=1, cwd=tmp_path)["runs"]
     assert (failed["status"], reached["status"]) == ("failed", "reached")
     assert "typo" in failed["reason"]
+
+
+@pytest.mark.parametrize(
+    ("command", "name"),
+    [
+        ("compare --set planner.policy=full --policies none --seeds 0", "planner.policy"),
+        ("compare --seed 7 --seeds 0 --policies none", "seed"),
+        ("compare --policies fedavg --algorithms shampoo --seeds 0", "fedavg"),
+        ("sweep --set training.batch_size=8 --vary training.batch_size=64", "training.batch_size"),
+    ],
+)
+def test_option_that_every_run_replaces_is_refused(tmp_path, command, name):
+    output = run_json_command(*command.split(), *QUICK_OPTIONS, exit_status=2, cwd=tmp_path)
+    assert f"{name} has no effect" in output["error"]

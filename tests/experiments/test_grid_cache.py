@@ -123,3 +123,12 @@ def test_diverged_variant_counts_with_the_time_at_which_it_stopped(tmp_path):
     assert (run["status"], run["outcome"], run["verdict"]) == ("missed", "diverged", "passed")
     assert "max_contact_wait_s" not in run["reason"]
     assert ratio["mission_time_s"] == pytest.approx(run["mission_time_s"])
+
+
+def test_timestamp_axis_gives_the_runs_of_a_datetime_axis(scenario):
+    dates = pandas.date_range("2027-01-01", periods=1)
+    first, second = (
+        orbital.sweep(scenario, {"constellation.start_time": axis}, output="grid").summary["runs"]
+        for axis in (dates, dates.to_pydatetime())
+    )
+    assert first == second

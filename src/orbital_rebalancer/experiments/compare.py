@@ -85,7 +85,9 @@ def run_comparison(
                 )
                 for seed in seed_values
             ]
-    directory, results = run_grid("comparison", cells, options or GridOptions(), TABLE_NAMES)
+    directory, results = run_grid(
+        "comparison", scenario, cells, options or GridOptions(), TABLE_NAMES
+    )
     rows = [build_result_row(result) for result in results]
     ratios = [
         row
@@ -180,6 +182,9 @@ def _list_settings(
             raise InputError(f"{option} {', '.join(values)}: a name appears twice.")
     if not algorithms:
         return {name: _apply_name(scenario, name) for name in names or DEFAULT_POLICIES}
+    for name in names:
+        if _is_algorithm_name(name) and name not in scenario.variants:
+            raise InputError(f"policies: {name} has no effect, because algorithms replaces it.")
     bases = {f"{name}+": _apply_name(scenario, name) for name in names} or {"": scenario}
     return {
         prefix + algorithm: apply_overrides(base, {"training.algorithm": algorithm})
@@ -188,8 +193,12 @@ def _list_settings(
     }
 
 
+def _is_algorithm_name(name: str) -> bool:
+    return name in ("auto", *ALGORITHMS)
+
+
 def _apply_name(scenario: Scenario, name: str) -> Scenario:
-    key = "training.algorithm" if name in ("auto", *ALGORITHMS) else "planner.policy"
+    key = "training.algorithm" if _is_algorithm_name(name) else "planner.policy"
     try:
         return apply_overrides(scenario, scenario.variants.get(name, {key: name}))
     except InputError as error:

@@ -49,6 +49,7 @@ from orbital_rebalancer.runs.outputs import (
     write_json,
 )
 from orbital_rebalancer.runs.unused_keys import require_used_keys
+from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 
 MAX_CELL_COUNT = 100_000
@@ -97,7 +98,11 @@ class GridOptions:
 
 
 def run_grid(
-    kind: str, cells: Sequence[Cell], options: GridOptions, table_names: Sequence[str]
+    kind: str,
+    scenario: Scenario,
+    cells: Sequence[Cell],
+    options: GridOptions,
+    table_names: Sequence[str],
 ) -> tuple[Path, list[CellResult]]:
     """Run the unfinished cells of this shard. Return the directory and every cell's result."""
     if not 0 <= options.shard_index < options.shard_count:
@@ -106,6 +111,7 @@ def run_grid(
         run_ids = list(map(Fingerprinter().compute_fingerprint, (cell.scenario for cell in cells)))
     keys = [*options.overridden_keys, *cells[0].labels]
     require_used_keys(keys, (cell.scenario for cell in cells))
+    _require_applied_overrides(options.overridden_keys, scenario, cells)
     directory = options.output_directory or _get_default_directory(kind, run_ids)
     try:
         _require_own_directory(directory, kind)
@@ -144,6 +150,17 @@ def run_grid(
                 forget_infeasible_cell(result.directory)
     _execute_pending(results, job_count, options)
     return directory, results
+
+
+def _require_applied_overrides(
+    names: Sequence[str], scenario: Scenario, cells: Sequence[Cell]
+) -> None:
+    """Raise InputError if no cell has the value that scenario has for one of the keys in names."""
+    for name, value in get_values(scenario).items():
+        if name == "constellation.start_time" and name not in cells[0].labels:
+            continue  # A seed adds its delay to this value.
+        if name in names and all(get_values(cell.scenario)[name] != value for cell in cells):
+            raise InputError(f"{name} has no effect, because the grid replaces it in every run.")
 
 
 def _execute_pending(results: list[CellResult], job_count: int, options: GridOptions) -> None:

@@ -77,7 +77,9 @@ def run_sweep(
                     setting, setting.seed if seed is None else seed, vary_start_time
                 )
             cells.append(Cell(labels | {"seed": seeded.seed}, seeded))
-    directory, results = run_grid("sweep", cells, options or GridOptions(), [RESULTS_FILE])
+    directory, results = run_grid(
+        "sweep", scenario, cells, options or GridOptions(), [RESULTS_FILE]
+    )
     rows = [build_result_row(result) for result in results]
     with lock_grid(directory):
         archive_results(directory, [RESULTS_FILE])
@@ -117,6 +119,8 @@ def _list_axis_values(name: str, axis: Any) -> list[Any]:
 
 def _encode_label(name: str, value: Any) -> Any:
     resolved = parse_overrides({name: value})[name]
+    if hasattr(value, "to_pydatetime"):  # msgspec cannot encode a pandas Timestamp.
+        value = value.to_pydatetime()
     encoded = map_value_paths(name, resolved, encode_path)
     return value if encoded == resolved else encoded
 
