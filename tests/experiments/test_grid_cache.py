@@ -1,17 +1,21 @@
 """A grid reuses a result only while it is valid, and loses none."""
 
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pandas
 import pytest
-from cli_runner import QUICK_OPTIONS
+from cli_runner import QUICK_OPTIONS, wait_until
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.file_lock import lock_file
+from orbital_rebalancer.base.file_lock import is_locked, lock_file
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.writer import write_report
 from orbital_rebalancer.runs.resume import resume_run
+from orbital_rebalancer.runs.status import get_cell_lock_path
 
 POLICY = """
 import os, signal, threading
@@ -132,3 +136,39 @@ def test_timestamp_axis_gives_the_runs_of_a_datetime_axis(scenario):
         for axis in (dates, dates.to_pydatetime())
     )
     assert first == second
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_run_without_a_result_is_archived_if_finished_or_extended(
+    scenario, tmp_path, is_finished, is_extended
+):
+    run_sweep = partial(
+        orbital.sweep, scenario, {"training.horizon_s": [2]}, output="grid", keep_runs=True
+    )
+    directory = tmp_path / "grid/runs" / run_sweep().summary["runs"][0]["run_id"]
+    (directory / "result.json").unlink()
+    if is_extended:
+        resume_run(directory, overrides=["training.horizon_s=1000"])
+    if not is_finished:
+        (directory / "summary.json").unlink()
+    expected_models = [(directory / "model.safetensors").read_bytes()] * (
+        is_finished or is_extended
+    )
+    assert run_sweep().status_counts == {"missed": 1}
+    paths = tmp_path.glob("grid/previous-*/runs/*/model.safetensors")
+    assert [path.read_bytes() for path in paths] == expected_models
+
+
+def test_cell_waits_for_a_running_resume(scenario, tmp_path):
+    directory = tmp_path / "grid/runs" / run_cell(scenario)["run_id"]
+    run = RunDirectory(directory)
+    (directory / "result.json").unlink()
+    summary_path = run.summary.rename(tmp_path / "summary.json")
+    with ThreadPoolExecutor(1) as executor, lock_file(run.lock):
+        future = executor.submit(run_cell, scenario)
+        wait_until(lambda: future.done() or is_locked(get_cell_lock_path(directory)))
+        time.sleep(1)  # A cell that ignores run.lock deletes the directory within this time.
+        summary_path.rename(run.summary)
+    future.result()
+    assert (tmp_path / "grid/previous-1/runs" / directory.name / "model.safetensors").exists()

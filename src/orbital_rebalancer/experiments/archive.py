@@ -6,10 +6,8 @@ from collections.abc import Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
-from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.file_lock import is_locked, lock_file
+from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import sync_path
-from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.output_files import has_user_content
 from orbital_rebalancer.runs.outputs import MANIFEST_FILE
 from orbital_rebalancer.runs.status import get_cell_lock_path
@@ -37,9 +35,6 @@ def archive_results(
     tables = [path for name in table_names if (path := directory / name).exists()]
     if not (outdated_runs or (tables and loses_rows) or any(map(has_user_content, tables))):
         return
-    for path in outdated_runs:
-        if is_locked(RunDirectory(path).lock):
-            raise InputError(f"{path} must be repeated, but is in use by `resume` or `check`.")
     for number in itertools.count(1):
         with suppress(FileExistsError):
             (archive := directory / f"previous-{number}").mkdir()

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from orbital_rebalancer.runs.fingerprint import Fingerprinter
 from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.runs.status import get_cell_lock_path
+from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 
 KEPT_SUFFIXES = (".csv", ".json", ".toml", ".safetensors")
@@ -86,8 +88,10 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
     with lock_file(get_cell_lock_path(directory)):
         if is_cell_current(scenario, directory, keep_run):
             return
-        with lock_grid(directory.parents[1]):
-            if is_cell_outdated(scenario, directory):
+        lock_path = RunDirectory(directory).lock  # A running `resume` holds it.
+        run_lock = lock_file(lock_path) if lock_path.exists() else nullcontext()
+        with run_lock, lock_grid(directory.parents[1]):
+            if is_cell_outdated(scenario, directory) or _has_unrecorded_work(scenario, directory):
                 archive_results(directory.parents[1], (), [directory])
         is_repeat = (directory / RESULT_FILE).exists()
         attempt_directory = directory.with_name(f".{directory.name}") if is_repeat else directory
@@ -114,6 +118,14 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
             sync_path(directory)
 
 
+def _has_unrecorded_work(scenario: Scenario, directory: Path) -> bool:
+    """Whether a run without result.json has finished, or has other settings from `resume --set`."""
+    run = RunDirectory(directory)
+    if (directory / RESULT_FILE).exists() or not run.scenario.exists():
+        return False
+    return run.summary.exists() or run.scenario.read_bytes() != format_scenario(scenario).encode()
+
+
 def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
     """The imports are local because only a worker needs the cluster and the checker."""
     from orbital_rebalancer.runs.check import build_check_report
@@ -131,6 +143,7 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
     if check["violations"]:
         status = "violated"
     elif fault_count := summary["unscheduled_fault_count"]:
+        RunDirectory(directory).summary.unlink()  # The next attempt would archive a finished run.
         raise DisturbedRunError(f"the run had unscheduled_fault_count = {fault_count}")
     return {
         "format_version": FORMAT_VERSION,

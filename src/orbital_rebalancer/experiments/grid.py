@@ -17,6 +17,7 @@ from typing import Any
 from xxhash import xxh3_64_hexdigest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.base.parallel import get_core_count
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.experiments.archive import archive_results, get_grid_lock_path, lock_grid
@@ -134,6 +135,9 @@ def run_grid(
             if result.status in ("pending", "infeasible")
             and is_cell_outdated(result.cell.scenario, result.directory)
         ]
+        for path in outdated_runs:
+            if is_locked(RunDirectory(path).lock):
+                raise InputError(f"{path} must be repeated, but is in use by `resume` or `check`.")
         loses_rows = not _read_run_ids(directory).issubset(run_ids)
         archive_results(directory, table_names, list(dict.fromkeys(outdated_runs)), loses_rows)
         manifest = [
