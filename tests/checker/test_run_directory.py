@@ -9,6 +9,7 @@ from typing import get_args
 
 import pytest
 from checker.recording import get_codes, split_hosts
+from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import inventory
@@ -18,6 +19,8 @@ from orbital_rebalancer.records.history import AnyEvent, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import TilesRemoved
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
+from orbital_rebalancer.scenario.loader import format_scenario
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.storage.disk import DirectoryDisk
 from orbital_rebalancer.storage.journal import Journal
 
@@ -69,6 +72,31 @@ def test_observed_entries_must_be_in_the_log(directory, tmp_path):
     for bad_rows in ([], [{"index": 0}], [{"index": "first"}]):
         with pytest.raises(InputError, match=r"observed\.jsonl"):
             check_rows(*bad_rows)
+
+
+@pytest.mark.parametrize(
+    ("standby_count", "is_finished", "index", "is_violation"),
+    [
+        (2, False, 10**6, False),
+        (2, False, 0, True),
+        (2, True, 10**6, True),
+        (0, False, 10**6, True),
+    ],
+)
+def test_entries_after_the_copy_of_a_stopped_host_are_unverified(
+    directory, tmp_path, standby_count, is_finished, index, is_violation
+):
+    scenario = read_stored_scenario(directory.scenario)
+    cluster = replace(scenario.cluster, etcd_endpoints=("alpha:1",), standby_count=standby_count)
+    directory.scenario.write_text(format_scenario(replace(scenario, cluster=cluster)))
+    directory.summary.unlink(missing_ok=True)
+    if is_finished:
+        directory.summary.write_text("{}")
+    row = {"index": index, "term": 1, "sha256": ""}
+    (path := tmp_path / "observed.jsonl").write_text(json.dumps(row))
+    result = check_run(directory.root, path)
+    assert ("appended-entry-lost" in get_codes(result)) == is_violation
+    assert result.promises["P2"] == ("violated" if is_violation else "incomplete")
 
 
 def test_deleted_history_fails(directory):

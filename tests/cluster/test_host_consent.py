@@ -1,8 +1,10 @@
 """The other hosts neither apply limits that host 0 refuses, nor let it finish without a model."""
 
+import contextlib
 import shutil
 import signal
 
+import psutil
 import pytest
 from cli_runner import run_json_command, wait_until
 from cluster_support import GATE_EPOCH, HOST_COUNT, stop_launchers
@@ -17,6 +19,16 @@ SETTINGS = {
     "data.tiles_per_satellite": 100,
     "training.target_accuracy": 0.99,
     "training.horizon_s": 300,
+}
+DRAINING_SETTINGS = SETTINGS | {
+    "constellation.period_s": 100,
+    "planner.policy": "none",
+    "training.aggregator": "orbit",
+    "training.horizon_s": 130,
+    "energy.idle_w": 36,
+    "energy.initial_wh": 60,
+    "energy.reserve_wh": 20,
+    "energy.compute_w": 3000,
 }
 SHORT_WAIT = "--set=cluster.stall_timeout_s=3", "--set=cluster.failure_timeout_s=0.2"
 TAKEOVER_MODULE = """
@@ -123,17 +135,7 @@ def test_later_horizon_is_validated_with_the_gauges_of_other_hosts(
 ):
     """Only sat4, on host 1, has less income than idle load."""
     (tmp_path / "overrides.csv").write_text("satellite,allowance_wh_per_orbit\nsat4,0\n")
-    settings = SETTINGS | {
-        "constellation.overrides": tmp_path / "overrides.csv",
-        "constellation.period_s": 100,
-        "planner.policy": "none",
-        "training.aggregator": "orbit",
-        "training.horizon_s": 130,
-        "energy.idle_w": 36,
-        "energy.initial_wh": 60,
-        "energy.reserve_wh": 20,
-        "energy.compute_w": 3000,
-    }
+    settings = DRAINING_SETTINGS | {"constellation.overrides": tmp_path / "overrides.csv"}
     directories = run_until_exit(start_host, settings, 3)
     histories = {path: path.read_bytes() for path in directories[0].glob("history/host-1-*")}
     for path in histories:  # as if host 0 had been down
@@ -199,3 +201,81 @@ def test_restoring_models_leaves_the_summary_unchanged(start_host, resume_hosts)
     summary = run_json_command("status", directories[0])
     for key in ("restoration_s", "restoration_energy_wh", "energy_wh", "silent_satellites"):
         assert summary[key] == expected[key]
+
+
+def test_fetching_a_model_adds_no_epoch_after_a_lease(start_host, resume_hosts):
+    settings = SETTINGS | {"training.aggregator": "orbit", "training.horizon_s": 130}
+    directories = run_until_exit(start_host, settings, 3)
+    expected = run_json_command("status", directories[0])
+    model_path = min(directories[0].glob("models/*"))
+    for path in [*filter(model_path.samefile, directories[0].glob("tensors/*")), model_path]:
+        path.unlink()
+    resume_hosts(directories, [], (3, 0, 0))
+    assert model_path.exists()
+    summary = run_json_command("status", directories[0])
+    for key in ("epoch_count", "mission_time_s", "energy_wh", "reason"):
+        assert summary[key] == expected[key]
+
+
+def test_finish_needs_the_limits_under_which_the_others_continued(start_host, resume_hosts):
+    settings = SETTINGS | {"training.horizon_s": 3000, "training.energy_budget_wh": 1e5}
+    directories = run_until_interrupt(start_host, settings)
+    settings |= {"cluster.failure_timeout_s": 1, "training.energy_budget_wh": 1e6}
+    others = [start_host(index, settings, is_gated=True) for index in (1, 2)]
+    others[1].move_gate(GATE_EPOCH + 1)
+    others[0].advance_to_epoch(GATE_EPOCH + 1)
+    stop_launchers(others, signal.SIGINT)
+    resume_hosts(directories[1:], ["--finish"], (0, 0))
+    (error,) = resume_hosts(directories[:1], ["--finish"], [2])
+    assert "has continued under training.energy_budget_wh = 1000000" in error
+    resume_hosts(directories[:1], ["--finish", "--set=training.energy_budget_wh=1e6"], [3])
+    assert orbital.check(directories[0]).violations == []
+
+
+def send_signals(processes, signal_number):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def test_paused_host_zero_needs_the_limits_under_which_the_others_finished(
+    start_host, resume_hosts
+):
+    settings = SETTINGS | {"cluster.failure_timeout_s": 1, "training.energy_budget_wh": 1e5}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    launchers[0].advance_to_epoch(1)
+    processes = launchers[0].list_processes()
+    send_signals(processes, signal.SIGSTOP)
+    stop_launchers(launchers[1:], signal.SIGKILL)
+    option = "--set=training.energy_budget_wh=1e6"
+    resume_hosts([launcher.directory for launcher in launchers[1:]], [option], (0, 0))
+    launchers[0].release()
+    send_signals(processes, signal.SIGCONT)
+    launchers[0].wait(exit_status=2)
+    assert "has finished under training.energy_budget_wh = 1000000" in launchers[0].read_stderr()
+    resume_hosts([launchers[0].directory], [option], [3])
+
+
+def test_gauges_are_published_again_after_the_log_is_archived(
+    start_host, start_launcher, resume_hosts, tmp_path
+):
+    (tmp_path / "overrides.csv").write_text("satellite,allowance_wh_per_orbit\nsat4,0\n")
+    settings = DRAINING_SETTINGS | {"constellation.overrides": tmp_path / "overrides.csv"}
+    settings |= {"cluster.failure_timeout_s": 1}
+    launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
+    wait_until((launchers[0].directory / "progress.json").exists)
+    launchers[0].stop(signal.SIGKILL)
+    for launcher in launchers[1:]:
+        launcher.release()
+    for launcher in launchers[1:]:
+        launcher.wait()
+    option = "--set=training.horizon_s=200"
+    others = [
+        start_launcher(each.directory, "resume", each.directory, option, environment=ENVIRONMENT)
+        for each in launchers[1:]
+    ]
+    wait_until(lambda: all("Waiting for host 0" in each.read_stderr() for each in others))
+    resume_hosts([launchers[0].directory], [], [3])
+    resume_hosts([launchers[0].directory], [option, "--set=cluster.stall_timeout_s=60"], [3])
+    for launcher in others:
+        launcher.wait()

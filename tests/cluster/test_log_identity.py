@@ -1,6 +1,7 @@
 """A host uses only its own job's log, in the etcd of the other hosts, and provisions only once."""
 
 import contextlib
+import inspect
 import json
 import shutil
 import signal
@@ -9,6 +10,7 @@ from functools import partial
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
 from cluster_support import HOST_COUNT, get_outcome, list_events, stop_launchers
+from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
 from etcd_support import SECRET
 
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
@@ -222,12 +224,54 @@ def test_another_jobs_log_is_refused_and_keeps_its_files(start_host, etcd_access
     wait_for_exits(launchers, 3, 0, 0)
 
 
+def remove_location(directory):
+    """As in format version 1."""
+    identity = json.loads((directory / "run.json").read_text())
+    del identity["directory"], identity["machine_hash"]
+    (directory / "run.json").write_text(json.dumps(identity))
+
+
+def test_copy_of_a_host_without_a_location_keeps_the_log(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGKILL)
+    remove_location(launchers[0].directory)
+    copy = shutil.copytree(launchers[0].directory, tmp_path / "copy")
+    resume_host(copy, "--finish").wait(exit_status=3)
+    assert count_log_entries(*etcd_access).get(tmp_path.name)
+
+
+def test_finished_host_ignores_a_later_job_of_the_same_name(start_host):
+    wait_for_exits(launchers := start_hosts(start_host, SETTINGS), 0, 0, 0)
+    finished = [each.directory.rename(f"{each.directory}-finished") for each in launchers]
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    shutil.rmtree(launchers[1].directory)
+    finished[1].rename(launchers[1].directory)
+    assert start_host(1, SETTINGS).wait()["reason"] == "host 0 has the results"
+
+
+def test_launch_joins_an_open_job_after_its_own_finish(start_host, resume_host, reference):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGKILL)
+    resume_host(launchers[1].directory, "--finish").wait()
+    summary, *_ = wait_for_exits(start_hosts(start_host, SETTINGS), 0, 0, 0)
+    assert summary["model_sha256"] == reference["model_sha256"]
+
+
+@pytest.mark.parametrize("has_location", [True, False])
 def test_copy_of_a_run_leaves_the_original_its_log(
-    start_run, etcd_settings, resume_host, tmp_path, reference
+    start_run, etcd_settings, resume_host, tmp_path, reference, has_location
 ):
     original = start_run(etcd_settings, environment=ENVIRONMENT, is_gated=True)
     original.wait_for_middle_epoch()
     original.stop(signal.SIGKILL)
+    if not has_location:
+        remove_location(original.directory)
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     (secret_path := tmp_path / "secret").write_text(SECRET)
     run_command("resume", copy, "--finish", "--secret-file", secret_path, exit_status=3)
@@ -384,3 +428,23 @@ def test_resume_fetches_the_models_that_exceeded_the_handover(start_host, resume
     assert run_json_command("check", directory)["verdict"] == "passed"
     assert get_outcome(summary) == get_outcome(late_summary)
     assert len(list(directory.glob("models/*"))) == summary["model_version"]
+
+
+def test_host_that_waited_for_the_log_takes_its_model_layout(
+    start_host, resume_host, tmp_path, monkeypatch
+):
+    """As a host that replaced one of release 0.3.0, each host has only history of format 4."""
+    pytest.importorskip("torch")
+    (tmp_path / "user_models.py").write_text(inspect.getsource(build_tracking_module))
+    (patch_path := tmp_path / "sitecustomize.py").write_text(LEGACY_LAYOUT_PATCH)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    settings = SHORT_JOB | {"training.model": "user_models:build_tracking_module"}
+    settings |= {"training.target_accuracy": 0.99, "training.algorithm": "fedavg"}
+    wait_for_exits(launchers := start_hosts(start_host, settings), 3, 0, 0)
+    patch_path.unlink()
+    option = "--set=training.horizon_s=300"
+    others = [resume_host(launcher.directory, option) for launcher in launchers[1:]]
+    for launcher in others:
+        wait_for_stage(launcher, WAITING_STAGE)
+    wait_for_exits([resume_host(launchers[0].directory, option), *others], 3, 0, 0)
+    assert run_json_command("check", launchers[0].directory)["verdict"] == "passed"

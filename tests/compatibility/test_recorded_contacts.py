@@ -79,6 +79,12 @@ def test_stored_run_keeps_the_layout_and_metadata_of_its_model(project, monkeypa
     assert restored.trainer.parameter_count == inputs.trainer.parameter_count - spec.class_count
 
 
+LEGACY_LAYOUT_PATCH = """
+from orbital_rebalancer.runs.inputs import Inputs
+Inputs.__init__.__defaults__ = (True,)  # has_legacy_layout
+"""
+
+
 def build_tracking_module(class_count, band_count, tile_size):
     """Its buffer does not change under the initial weights."""
     import torch
@@ -99,10 +105,7 @@ def test_host_without_the_old_history_takes_the_layout_from_the_log(project, mon
     pytest.importorskip("torch")
     (project / "user_models.py").write_text(inspect.getsource(build_tracking_module))
     (release := project / "release").mkdir()
-    (release / "sitecustomize.py").write_text(
-        "from orbital_rebalancer.runs.inputs import Inputs\n"
-        "Inputs.__init__.__defaults__ = (True,)  # has_legacy_layout\n"
-    )
+    (release / "sitecustomize.py").write_text(LEGACY_LAYOUT_PATCH)
     (project / "scenario.toml").write_text(
         "constellation = {planes = 1, satellites_per_plane = 4, altitude_km = 8000}\n"
         "links.max_range_km = 30000\n"

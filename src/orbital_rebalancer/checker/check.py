@@ -121,8 +121,11 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         findings.add_violation("log-malformed", f"log entry {index} does not match its checksum")
 
     if observed_path is not None:
+        # A standby on another host may have gone on after host 0 saved its copy of the log.
+        has_standbys = bool(scenario.cluster.etcd_endpoints and scenario.cluster.standby_count)
+        may_be_prefix = has_standbys and summary is None
         with run_files.open_log(directory, lambda index: None) as (entries, _):
-            check_observed_entries(observed_path, entries, findings)
+            check_observed_entries(observed_path, entries, findings, may_be_prefix)
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
         with run_files.open_log(directory, report_damage) as (entries, terms):
             read_file = partial(run_files.read_tensor_file, directory)

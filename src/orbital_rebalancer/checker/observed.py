@@ -20,8 +20,13 @@ class _Observation(msgspec.Struct):
     sha256: str | None = None
 
 
-def check_observed_entries(path: Path, entries: Iterable[Entry], findings: Findings) -> None:
-    """Report each entry in the JSON lines of path that entries lacks."""
+def check_observed_entries(
+    path: Path, entries: Iterable[Entry], findings: Findings, may_be_prefix: bool = False
+) -> None:
+    """Report each entry in the JSON lines of path that entries lacks.
+
+    With may_be_prefix, an entry after the last of entries is unverified: etcd may hold it.
+    """
     with translate_errors(path):
         rows = msgspec.json.Decoder(_Observation).decode_lines(path.read_bytes())
     rows = [row for row in rows if row.index is not None]
@@ -31,5 +36,6 @@ def check_observed_entries(path: Path, entries: Iterable[Entry], findings: Findi
     for row in rows:
         if (row.index, row.term, row.sha256) not in kept:
             message = f"the log lacks entry {row.index} of term {row.term}, which {path} observed"
-            findings.add_violation("appended-entry-lost", message)
+            is_after_prefix = may_be_prefix and (row.index or 0) >= len(kept)
+            findings.add_missing_evidence("appended-entry-lost", message, is_after_prefix)
     findings.counts["observed_entry_count"] = len(rows)

@@ -54,6 +54,8 @@ class GroundLog:
         self.open_plans: list[tuple[Plan, bytes]] = []
         """The committed plans without a commit, and their ids."""
         self.finish: Finish | None = None
+        self.suspended_finish: Finish | None = None
+        """The Finish that the head has revoked only to copy model files."""
         self.begun_epoch = 0
         """Of this term's last attempt."""
         self._charged_until_s = -1.0
@@ -82,6 +84,8 @@ class GroundLog:
     def _apply_link(self, record: LogRecord, digest: bytes) -> None:
         self.head, self.head_hash, prefix = record, digest, digest[:HASH_PREFIX_BYTES]
         self.digests.add(digest)
+        is_suspension = isinstance(record, Continuation) and not record.polls_satellites
+        self.suspended_finish = self.finish if is_suspension else None
         if isinstance(record, Commit | Lease):
             lease_s = record.time_s if isinstance(record, Lease) else -1.0
             self._charged_until_s = max(self._charged_until_s, self.journal.deadline_s, lease_s)
@@ -96,10 +100,7 @@ class GroundLog:
         elif isinstance(record, Continuation):
             spent_wh = max(self.committed.spent_wh, record.debited_wh - self.committed.reserved_wh)
             self.finish, self.committed = None, replace(self.committed, spent_wh=spent_wh)
-            if record.polls_satellites:
-                self.stopping.poll_satellites()
-            else:
-                self.stopping.cancel_polls()
+            self.stopping.poll_satellites()
         elif isinstance(record, Genesis):
             if record.job_id != self._config.genesis.job_id:
                 raise InputError("the commit log belongs to another scenario or data set")

@@ -110,6 +110,9 @@ class Leader:
             )
         elif self._log.finish is None:
             yield from self.server.recover_state()
+            finish = self._log.suspended_finish
+            if finish and finish.limits == get_stopping_limits(self._config.scenario.training):
+                yield from self._append_finish((finish.status, finish.reason))
         service = TimeService(self._config, self._term, self._log)
         while self._log.finish is None:
             try:

@@ -136,10 +136,6 @@ class StoppingRule:
         """Await a report from every satellite, since any may have lost tiles after its last."""
         self._unreported = np.ones_like(self._unreported)
 
-    def cancel_polls(self) -> None:
-        """Await no report, not even from the satellites that were absent at the last Finish."""
-        self._unreported = np.zeros_like(self._unreported)
-
     def find_stop(self, read_clock_s: Callable[[], float]) -> Stop | None:
         """Return why no epoch follows the last commit, or None if one does."""
         committed = self._committed

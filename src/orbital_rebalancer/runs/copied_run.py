@@ -30,19 +30,22 @@ def separate_from_original(log: StoppedLog) -> StoppedLog:
 
     A directory of `run` that has been copied or moved gets a log of its own. The hosts of `launch`
     share theirs, so a copy is refused while its original exists. If the original may be on another
-    machine, the directory uses the log but never deletes it.
+    machine, the directory uses the log but never deletes it. Format version 1 records no location,
+    so any such directory may be a copy.
     """
     identity = read_identity(log.directory)
-    if not log.scenario.cluster.etcd_endpoints or identity.directory is None:
+    if not log.scenario.cluster.etcd_endpoints:
         return log
-    original = RunDirectory(Path(decode_path(identity.directory)))
+    original = RunDirectory(Path(decode_path(identity.directory))) if identity.directory else None
     with contextlib.suppress(OSError):
-        if original.root.samefile(log.directory.root):
+        if original and original.root.samefile(log.directory.root):
             is_same_machine = identity.machine_hash in (None, read_machine_hash())
             return dataclasses.replace(log, is_shared=identity.is_relocated or not is_same_machine)
     if not identity.options.hosts:
         return log.fork_log(secrets.token_hex(8))
     log = dataclasses.replace(log, is_shared=True)
+    if original is None:
+        return log
     try:
         original_identity = read_identity(original)
     except (InputError, OSError, msgspec.DecodeError):

@@ -1,10 +1,12 @@
 """Decides whether a host other than 0 joins a job that had finished when the host started."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.records.log import Continuation, Genesis, decode_log_record
+from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.log_guard import build_violation
 from orbital_rebalancer.runs.stopped_log import (
     POLL_INTERVAL_S,
@@ -15,14 +17,26 @@ from orbital_rebalancer.runtime.cluster import has_executed_plans, mark_provisio
 from orbital_rebalancer.runtime.log_state import LogState
 
 
+def continues_job(job_id: str, payloads: Iterable[bytes]) -> bool:
+    """Return whether payloads reopen job_id. A later job may have reused the log's name."""
+    records = map(decode_log_record, payloads)
+    genesis = next(records, None)
+    is_same_job = isinstance(genesis, Genesis) and genesis.job_id == job_id
+    return is_same_job and any(isinstance(record, Continuation) for record in records)
+
+
 def wait_for_open_job(
-    log: StoppedLog, verify_log: Callable[[], None], is_resumed: bool, has_new_limits: bool
+    log: StoppedLog,
+    verify_log: Callable[[], None],
+    is_resumed: bool,
+    has_new_limits: bool,
+    gauges: dict[int, Gauge],
 ) -> bool:
     """Return False if the job is over, and True once this host has a log to join, or a new job.
 
     Only host 0 can reopen a job, or declare an archived log's name free for a new one. So a
     host without satellites never takes an archived log for a job that has yet to begin.
-    verify_log is called again after a wait.
+    verify_log is called again after a wait. With has_new_limits, gauges are published for host 0.
     """
     directory, settings = log.directory, log.scenario.cluster
     has_satellites = directory.satellites.exists()
@@ -36,7 +50,10 @@ def wait_for_open_job(
         # Either the log is lost, or this host missed the end and etcd has been replaced since.
         return has_journals and not (state.has_entries or has_finished(state))
 
-    if not (has_finished(state := log.read_state()) or is_log_absent(state)):
+    state = log.read_state()
+    if has_new_limits:
+        log.publish_gauges(gauges)
+    if not (has_finished(state) or is_log_absent(state)):
         return True
     if has_finished(state) and has_satellites and not (is_resumed or has_new_limits):
         return False
@@ -67,5 +84,7 @@ def wait_for_open_job(
             previous_state, state = state, log.read_state()
             if state != previous_state:
                 changed_s = time.monotonic()
+                if has_new_limits:  # Archiving the log has deleted its metadata.
+                    log.publish_gauges(gauges)
     verify_log()
     return True

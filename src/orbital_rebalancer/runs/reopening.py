@@ -131,7 +131,9 @@ def validate_late_host_zero(job: Job, log: StoppedLog, can_reopen: bool) -> None
     """Raise InputError if host 0 missed a change of limits, and neither repeats nor extends it."""
     if log.deployment.host_index > 0 or log.directory.summary.exists():
         return
-    limits = log.read_finish_limits()
+    limits, verb = log.read_finish_limits(), "finished"
+    if limits is None and not can_reopen:
+        limits, verb = log.read_leader_limits(), "continued"
     if limits is None or limits == get_stopping_limits(job.scenario.training):
         return
     finished, accepted = _convert_limits_to_settings(limits), read_accepted_settings(log.directory)
@@ -145,7 +147,7 @@ def validate_late_host_zero(job: Job, log: StoppedLog, can_reopen: bool) -> None
             if value != settings[key]
         )
         raise InputError(
-            f"the job {log.deployment.run_name!r} has finished under {differences}. Run `resume` "
+            f"the job {log.deployment.run_name!r} has {verb} under {differences}. Run `resume` "
             "with the --set options of the other hosts."
         )
     _validate_extension(job, log, limits)

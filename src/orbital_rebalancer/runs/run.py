@@ -40,7 +40,7 @@ from orbital_rebalancer.runs.identity import (
     read_identity,
 )
 from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runs.late_host import wait_for_open_job
+from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import (
@@ -181,16 +181,15 @@ def launch_host(
             log.verify_log(job.job_id)
 
         verify_log()
+        if options.host_index > 0 and mode != "finish":
+            has_new_limits = has_started and has_changed_limits(job, log)
+            gauges = read_gauges(directory.root, job.world.satellite_count)
+            if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits, gauges):
+                _hand_over_after_restart(job, log)
+                return _publish_host_summary(directory, options.host_index)
         if needs_legacy_layout(inputs, log):
             inputs = dataclasses.replace(inputs, has_legacy_layout=True)
             job = build_job(inputs, job.job_id, _load_profile(inputs, directory))
-        if options.host_index > 0 and mode != "finish":
-            has_new_limits = has_started and has_changed_limits(job, log)
-            if has_new_limits:
-                log.publish_gauges(read_gauges(directory.root, job.world.satellite_count))
-            if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits):
-                _hand_over_after_restart(job, log)
-                return _publish_host_summary(directory, options.host_index)
         summary = read_json(directory.summary) if directory.summary.exists() else None
         if options.host_index > 0 and mode == "finish":
             log.require_entries()
@@ -224,7 +223,9 @@ def launch_host(
                 log.hand_over_tensors()
                 _hand_over_after_restart(job, log)
         if options.host_index > 0:
-            return _publish_host_summary(directory, options.host_index)
+            return _publish_host_summary(directory, options.host_index, mode == "finish")
+        if mode != "finish":  # The other hosts may have changed the limits during a pause.
+            validate_late_host_zero(job, log, can_reopen=False)
         return _write_summary(job, log, provisioning_wall_s)
 
 
@@ -241,6 +242,9 @@ def _has_been_reopened(
     with contextlib.suppress(InfeasibleError), _open_deployment(job, options, secret) as deployment:
         path = directory.commit_log
         state = query_log_state(job.scenario, deployment, path, SNAPSHOT_TIMEOUT_S)
+        if state.is_open and not read_json(directory.summary).get("is_finish_requested"):
+            log = StoppedLog(job.scenario, deployment, directory, range(0))
+            return log.inspect_payloads(partial(continues_job, job.job_id))
         return state.is_open or state.restored_entry_count > 0
     return False  # etcd may have been stopped after the job
 
@@ -391,8 +395,12 @@ def _write_summary(
     return summary
 
 
-def _publish_host_summary(directory: RunDirectory, host_index: int) -> dict[str, Any]:
+def _publish_host_summary(
+    directory: RunDirectory, host_index: int, is_finish_requested: bool = False
+) -> dict[str, Any]:
     summary = {"host_index": host_index, "reason": "host 0 has the results"}
+    if is_finish_requested:
+        summary["is_finish_requested"] = True
     _publish_summary(directory, summary)
     return summary
 
