@@ -24,7 +24,7 @@ from orbital_rebalancer.protocol.admission import EMPTY_ACCOUNT, apply_gauge
 from orbital_rebalancer.protocol.effects import run_effects
 from orbital_rebalancer.protocol.orbit import courier, orbit_leader
 from orbital_rebalancer.protocol.orbit.bundles import Replication
-from orbital_rebalancer.protocol.orbit.calls import Parcel, Wake
+from orbital_rebalancer.protocol.orbit.calls import Parcel, Transmit, Wake
 from orbital_rebalancer.protocol.orbit.role import OrbitRole, RoleState
 from orbital_rebalancer.protocol.orbit.time_service import TimeService
 from orbital_rebalancer.records.codec import build_decoder, encode
@@ -119,6 +119,31 @@ def test_old_disk_during_a_failover_does_not_reuse_the_interval_of_an_uplink(tmp
     cluster.restart_job()
     run_until(cluster)
     assert "link-overlap" not in get_violation_codes(cluster)
+
+
+@pytest.mark.parametrize(("ends_s", "expected_ready_s"), [([30.0], 10.0), ([20.0, 30.0], 30.0)])
+def test_repeated_hop_restarts_parcels_if_the_mailbox_also_lacks_an_earlier_hop(
+    job, monkeypatch, ends_s, expected_ready_s
+):
+    @wrap_function(monkeypatch, OrbitRole, "handle_call")
+    def record_transmission(original, self, call, *arguments):
+        if isinstance(call, Transmit):
+            transmissions.append((self, call, self._courier.find_parcel(call.key)))
+        return original(self, call, *arguments)
+
+    def read_account(time_s):
+        yield from ()
+        starts_s = {f"send other at {end_s}": end_s - 1 for end_s in ends_s}
+        return replace(EMPTY_ACCOUNT, clock_s=30.0, load_starts_s=starts_s)
+
+    transmissions = []
+    run_until(build_cluster(job), lambda: transmissions)
+    role, call, parcel = transmissions[0]
+    mailbox = role._courier.mailbox
+    mailbox.clock_s, mailbox.outbox = 10.0, [replace(parcel, ready_s=10.0)]
+    monkeypatch.setattr(role._member, "read_account", read_account)
+    assert list(role.handle_call(replace(call, key="other"), 1, 0, 30.0)) == []
+    assert mailbox.outbox[0].ready_s == expected_ready_s
 
 
 def test_dismissal_that_overtakes_the_state_prevents_a_takeover(job, monkeypatch):

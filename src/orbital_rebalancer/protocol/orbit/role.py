@@ -115,7 +115,10 @@ class OrbitRole:
         if time_s < account.clock_s:  # a new time service could not poll this satellite
             return replace(self._build_status(), clock_s=account.clock_s, is_refused=True)
         is_repeated_hop = not isinstance(call, Wake) and call.segments and account.clock_s == time_s
-        if courier.time_s < account.clock_s and not is_repeated_hop:
+        if courier.time_s < account.clock_s and not (
+            is_repeated_hop
+            and all(end_s == time_s for _, end_s in self._list_unsaved_hops(account))
+        ):
             courier.restart_parcels(account.clock_s)  # the mailbox lacks a hop that was debited
             if courier.has_budget and not (yield from self._drop_spent_state(account, time_s)):
                 return Status(is_durable=False)
@@ -152,6 +155,12 @@ class OrbitRole:
         self._encode_parts(has_replica_changed=isinstance(call, Wake) or bool(fragments))
         return replace(self._build_status(), is_durable=(yield SaveParts(self._parts, time_s)))
 
+    def _list_unsaved_hops(self, account: Account) -> list[tuple[str, float]]:
+        """Return the name and end of each debited hop that follows the mailbox's clock."""
+        hops = (key.partition(" at ") for key in account.load_starts_s)
+        clock_s = self._courier.time_s
+        return [(name, float(end)) for name, _, end in hops if end and float(end) > clock_s]
+
     def _drop_spent_state(self, account: Account, time_s: float) -> Effects[bool]:
         """Durably drop what an unsaved hop may have passed on, since a budget covers it once.
 
@@ -159,10 +168,7 @@ class OrbitRole:
         lease may have passed to another satellite.
         """
         courier, mailbox = self._courier, self._state.mailbox
-        hops = (key.partition(" at ") for key in account.load_starts_s)
-        unsaved = [
-            (name, float(end)) for name, _, end in hops if end and float(end) > courier.time_s
-        ]
+        unsaved = self._list_unsaved_hops(account)
         outbox = {f"send {parcel.key}": parcel for parcel in mailbox.outbox}
         name, end_s = unsaved[0] if len(unsaved) == 1 else ("", 0.0)
         if end_s != account.clock_s or not (name in outbox or name.startswith("receive")):
