@@ -9,7 +9,7 @@ from functools import partial
 
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
-from cluster_support import HOST_COUNT, get_outcome, list_events, stop_launchers
+from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome, list_events, stop_launchers
 from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
 from etcd_support import SECRET
 
@@ -448,3 +448,47 @@ def test_host_that_waited_for_the_log_takes_its_model_layout(
         wait_for_stage(launcher, WAITING_STAGE)
     wait_for_exits([resume_host(launchers[0].directory, option), *others], 3, 0, 0)
     assert run_json_command("check", launchers[0].directory)["verdict"] == "passed"
+
+
+def test_old_copy_of_host_zero_cannot_restore_a_shorter_log(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    backup = shutil.copytree(directory := launchers[0].directory, tmp_path / "backup")
+    wait_for_exits(start_hosts(start_host, SETTINGS), 0, 0, 0)
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    for options in ["--finish"], []:
+        (refused := resume_host(directory, *options)).wait(exit_status=1)
+        assert "the job finished with" in refused.read_stderr()
+        assert not count_log_entries(*etcd_access).get(tmp_path.name)
+    assert not (directory / "summary.json").exists()
+
+
+def test_finished_job_is_extended_after_a_longer_job_of_its_name(start_host, resume_host):
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    finished = [each.directory.rename(f"{each.directory}-finished") for each in launchers]
+    wait_for_exits(start_hosts(start_host, SETTINGS), 0, 0, 0)
+    for launcher, path in zip(launchers, finished, strict=True):
+        shutil.rmtree(launcher.directory)
+        path.rename(launcher.directory)
+    resumed = [resume_host(each.directory, "--set=training.horizon_s=160") for each in launchers]
+    wait_for_exits(resumed, 3, 0, 0)
+
+
+def test_finish_on_a_restored_host_zero_is_no_violation(start_host, resume_host, tmp_path):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    backup = shutil.copytree(directory := launchers[0].directory, tmp_path / "backup")
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].advance_to_epoch(GATE_EPOCH + 3)
+    stop_launchers(launchers, signal.SIGINT)
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    wait_for_exits([resume_host(each.directory, "--finish") for each in launchers[1:]], 0, 0)
+    resume_host(directory, "--finish").wait(exit_status=3)
+    assert json.loads((directory / "summary.json").read_text())["missing_tile_counts"]
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []

@@ -118,11 +118,11 @@ class Custody:
         if inventory and self._shows_damage(inventory) and not self._follows_gap:
             absent = TileSet(inventory.ranges).find_present(absent)
         if not self._is_damaged and (absent := self._missing.find_absent(absent)):
+            is_in_gap = self._follows_gap or self._history.has_gap(self._satellite, LAST_EPOCH)
             self._findings.add_missing_evidence(
                 "final-store-incomplete",
                 f"the final store of satellite {self._satellite} lacks {format_tiles(absent)}",
-                self._has_faults
-                and (self._follows_gap or self._history.has_gap(self._satellite, LAST_EPOCH)),
+                self._follows_lost_file or (self._has_faults and is_in_gap),
             )
 
     def _format_message(self, epoch: int, phrase: str, ranges: Ranges) -> str:

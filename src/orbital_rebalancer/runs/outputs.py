@@ -72,6 +72,13 @@ def require_writable_directory(directory: Path) -> None:
         )
 
 
+def require_writable_stores(satellites_directory: Path) -> None:
+    """Raise InputError if every store is read-only. A single such store is a disk fault."""
+    stores = list(satellites_directory.glob("[0-9]*"))
+    if stores and not any(os.access(store, os.W_OK) for store in stores):
+        raise InputError(f"the directories in {satellites_directory} are not writable.")
+
+
 def find_existing_ancestor(path: Path) -> Path:
     """Return path or its nearest parent that exists."""
     return next(parent for parent in (path.absolute(), *path.absolute().parents) if parent.exists())

@@ -48,6 +48,7 @@ from orbital_rebalancer.runs.outputs import (
     read_json,
     require_empty_directory,
     require_writable_directory,
+    require_writable_stores,
     write_json,
 )
 from orbital_rebalancer.runs.recorded_inputs import needs_legacy_layout, restore_recorded_inputs
@@ -168,6 +169,8 @@ def launch_host(
         deployment = stack.enter_context(_open_deployment(job, options, secret))
         topology = stack.enter_context(contextlib.closing(bind_host(job, deployment, fingerprint)))
         stack.enter_context(_lock_directory(directory))
+        if mode != "finish":
+            require_writable_stores(directory.satellites)
         satellites = topology.get_satellites(options.host_index)
         log = StoppedLog(job.scenario, deployment, directory, satellites)
         if has_started:

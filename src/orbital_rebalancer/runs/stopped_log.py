@@ -211,6 +211,12 @@ class StoppedLog:
                         f"etcd has no log {self.deployment.run_name!r}, and the other hosts may "
                         f"have committed more than {self.directory.commit_log} holds"
                     )
+                archived_length = log.read_archived_length(copy)
+                if len(self.deployment.hosts) > 1 and copy.get_length() < archived_length:
+                    raise build_violation(
+                        f"{self.directory.commit_log} has {copy.get_length()} entries, but the job "
+                        f"finished with {archived_length} in another directory of host 0"
+                    )
                 log.restore_log(copy)
 
         if self._has_copy():

@@ -176,8 +176,9 @@ class EtcdLog:
 
     def archive_log(self) -> None:
         """Delete a finished log that has been copied. A marker tells hosts that return later."""
+        marker = _build_archive_marker(self) or self._read_archive_marker()
         with suppress(LogUnwritableError):  # above the quota, etcd accepts only the deletion
-            self._client.call("Put", rpc.PutRequest(key=self._archived_key))
+            self._client.call("Put", rpc.PutRequest(key=self._archived_key, value=marker))
         self.delete_log()
 
     def restore_log(self, source: CommitLog) -> None:
@@ -187,7 +188,8 @@ class EtcdLog:
             condition = _compare_absent(self._term_key)
             self._client.call("Txn", rpc.TxnRequest(compare=[condition], success=operations))
 
-        write_operations(_build_put(self._archived_key, b""))  # The other hosts wait meanwhile.
+        marker = _build_archive_marker(source)
+        write_operations(_build_put(self._archived_key, marker))  # The other hosts wait meanwhile.
         prefix = self._root + b"provisioned/"
         if key_values := self._client.call("Range", _build_prefix_request(prefix)).kvs:
             indices = [int(key_value.key.removeprefix(prefix)) for key_value in key_values]
@@ -214,6 +216,16 @@ class EtcdLog:
             _build_put(self._length_key, b"%d" % source.get_length()),
             _build_delete(self._archived_key, b""),
         )
+
+    def read_archived_length(self, copy: CommitLog) -> int:
+        """Return the length at which the log of copy was archived, or 0 if that is unknown."""
+        length, _, origin = self._read_archive_marker().partition(b" ")
+        is_same_log = origin and origin == _build_archive_marker(copy).partition(b" ")[2]
+        return int(length) if is_same_log else 0
+
+    def _read_archive_marker(self) -> bytes:
+        key_values = self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).kvs
+        return bytes(key_values[0].value) if key_values else b""
 
     def count_stored_entries(self) -> int:
         """Return the number of entries, including those of an unfinished restore_log."""
@@ -409,6 +421,12 @@ def free_space(endpoints: Sequence[str], credentials: Credentials | None) -> Non
         response = client.call("Range", rpc.RangeRequest(key=_LOGS_PREFIX))
         _compact_history(client, response.header.revision)
         client.clear_quota_alarm(must_shrink=True)
+
+
+def _build_archive_marker(log: CommitLog) -> bytes:
+    """Return the length, and the first leader's random id, since a later job may reuse the name."""
+    terms = log.read_terms()
+    return f"{log.get_length()} {terms[0].leader_id}".encode() if terms else b""
 
 
 def _compact_history(client: EtcdClient, revision: int) -> None:

@@ -1,0 +1,12 @@
+# `check` said `violated` after `resume --finish` on a restored host 0
+
+**Found by** the independent test of the operator's tools. The same backup gave `incomplete` after a plain `resume`.
+
+**Cause.** The checker knew that a whole history file of host 0 was lost, but applied that only to a satellite's next start.
+`--finish` starts no satellite, so the loss was judged at the final store.
+
+**Fix.** The final store is judged by the same rule (`checker/custody.py`). The tiles still count as missing.
+
+**Cost.** None.
+
+**Test.** `test_finish_on_a_restored_host_zero_is_no_violation` in `tests/cluster/test_log_identity.py`.

@@ -1,0 +1,18 @@
+# An old directory of host 0 restored a shorter log, and published its model
+
+**Found by** the independent test of the operator's tools. Host 0 returned after its replacement had finished the job.
+`resume --finish` there published version 4 of 81, and `launch` left the old entries in etcd.
+
+**Cause.** Host 0 restores its copy of the log if etcd marks the log as archived. The marker was empty, so any copy passed.
+
+**Fix.** The marker holds the log's length and the random id of its first leader. On several hosts, a shorter copy of that log exits 1
+before anything is written (`runs/stopped_log.py`).
+
+**Rejected.** The length alone would refuse to extend a job after a longer one had reused its name.
+
+**Left.** The markers of 0.3.0 are empty. A backup of a run on one host holds the whole job, and may still continue.
+
+**Cost.** One more scan of the log's manifests when it is archived.
+
+**Tests.** `test_old_copy_of_host_zero_cannot_restore_a_shorter_log` and `test_finished_job_is_extended_after_a_longer_job_of_its_name` in
+`tests/cluster/test_log_identity.py`.
