@@ -107,11 +107,10 @@ class EnergyCheck:
         cells = (plans[is_logged], debits["satellite"][is_logged])
         np.minimum.at(self.admissions, cells, debits["admission"][is_logged])
         findings.counts["debit_count"] = len(debits)
-        end_s = traffic.hops["end_s"].max(initial=log.time_s)
-        sunlight = world.sunlight[world.sunlight["start_s"] < end_s]
+        self._end_s = traffic.hops["end_s"].max(initial=log.time_s)
+        sunlight = world.sunlight
         gains_w = (world.sunlit_income_w - world.eclipse_income_w)[sunlight["satellite"]]
-        ends_s = np.minimum(sunlight["end_s"], end_s)
-        sunlit_rows = np.column_stack((sunlight["start_s"], ends_s, -gains_w))
+        sunlit_rows = np.column_stack((sunlight["start_s"], sunlight["end_s"], -gains_w))
         self._sunlit = _group_rows(sunlight["satellite"], sunlit_rows, log.satellite_count)
         radios = [(parcel, parcel.source, world.transmit_w) for parcel in bundles.parcels]
         radios += [(item, item.target, world.receive_w) for item in bundles.received_parcels]
@@ -223,9 +222,12 @@ class EnergyCheck:
         debits, claims = np.concatenate((plan_loads, bundle_loads)), self._list_claims(events)
         actions = np.concatenate((actions, self._parcel_loads[satellite]))
         logged = np.column_stack((self._logged_times_s, self._logged_wh[:, satellite]))
-        loads = np.concatenate((debits, self._sunlit[satellite]))
         claims = np.concatenate((logged, claims))
         queries_s = np.append(claims[:, 0], mission_time_s)
+        end_s = max(debits[:, 1].max(initial=self._end_s), queries_s.max())
+        sunlit = self._sunlit[satellite][self._sunlit[satellite][:, 0] < end_s]
+        sunlit[:, 1] = sunlit[:, 1].clip(max=end_s)
+        loads = np.concatenate((debits, sunlit))
         times_s, levels_wh = self._compute_levels(satellite, loads, queries_s)
         for code, time_s, phrase in chain(
             _check_coverage(debits, actions),
