@@ -157,3 +157,11 @@ def test_tiles_leave_link_time_for_the_standbys(monkeypatch):
     lag_s = measure_replication_lag_s()
     monkeypatch.setattr(redistribution, "BUNDLE_DUTY", 0.0)
     assert 1.5 * lag_s < measure_replication_lag_s()
+
+
+@pytest.mark.parametrize("long_passes", [[], [(1, GROUND, 40_000, 41_000)]], ids=["none", "late"])
+def test_fragments_fit_short_passes_beside_long_crosslinks(long_passes):
+    crosslinks = [(0, target, 0, 50_000) for target in (1, 2, 3)]
+    passes = [(1, GROUND, start_s, start_s + 20) for start_s in range(100, 1000, 100)]
+    world = build_world(*crosslinks, *passes, *long_passes)
+    assert route_bundle(world, RouteRequest(0, GROUND, 0.0, 6000.0)).arrival_s == 415

@@ -29,17 +29,34 @@ Route = list[tuple[int, float]]
 
 
 def route_bundle(world: World, request: RouteRequest) -> Routing:
+    """Halve the fragments while they have no route, or wait over an orbit for longer contacts."""
+    if not request.is_divisible:
+        return _route_fragments(world, request, 1)
+    if not (first_route := find_route(world, request, 1.0, {})):
+        return Routing()
+    rows = world.contacts.rows[[contact for contact, _ in first_route]]
+    capacity_bits = ((rows["end_s"] - rows["start_s"]) * rows["rate_bps"]).min()
+    latest_s = first_route[-1][1] + world.energy.period_s.max()
+    fragment_count = _count_fragments(world, request, first_route)
+    best = _route_fragments(world, request, fragment_count)
+    while fragment_count < MAX_FRAGMENT_COUNT and best.arrival_s > latest_s:
+        if best.routes and request.bits / fragment_count <= capacity_bits:
+            break
+        fragment_count = min(2 * fragment_count, MAX_FRAGMENT_COUNT)
+        routing = _route_fragments(world, request, fragment_count)
+        best = routing if routing.arrival_s < best.arrival_s else best
+    return best
+
+
+def _route_fragments(world: World, request: RouteRequest, fragment_count: int) -> Routing:
     """Route the fragments one after another, each around the links that the earlier ones use."""
     free_s = {key: time_s for key, time_s in request.free_s.items() if time_s > request.ready_s}
-    fragment_count = _count_fragments(world, request) if request.is_divisible else 1
     routes = []
     for _ in range(fragment_count):
         if not (route := _choose_route(world, request, request.bits / fragment_count, free_s)):
             return Routing()
         free_s.update(route)
         routes.append(route)
-    if not routes:
-        return Routing()
     contacts, ends_s = map(np.array, zip(*(hop for route in routes for hop in route), strict=True))
     rows, hops = world.contacts.rows[contacts], np.zeros(len(contacts), HOP)
     hops["source"], hops["target"] = rows["source"], rows["target"]
@@ -80,10 +97,8 @@ def find_last_departures_s(world: World) -> FloatArray:
         np.maximum.at(departures_s, rows["source"][is_later], ends_s[is_later])
 
 
-def _count_fragments(world: World, request: RouteRequest) -> int:
-    """Return 0 if not even one bit has a route."""
-    if not (route := find_route(world, request, 1.0, {})):
-        return 0
+def _count_fragments(world: World, request: RouteRequest, route: Route) -> int:
+    """route is that of a single bit."""
     indices = world.contacts.get_overlapping(request.ready_s, route[-1][1])
     rows = world.contacts.rows
     contact_s = float(np.median(rows["end_s"][indices] - rows["start_s"][indices]))
