@@ -310,3 +310,31 @@ def test_leader_leaves_a_group_that_never_reaches_a_station_again(tmp_path):
     settings |= {"training.samples_per_round": 16, "constellation.period_s": 200}
     cluster = run_planned_job(build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **settings))
     assert max(list_version_times_s(cluster)) > 200
+
+
+def list_outages(kind, starts_s):
+    return [build_fault(kind, (0,), start_s, start_s + 0.5) for start_s in starts_s]
+
+
+@pytest.mark.parametrize("kind", ["pause", "crash"])
+def test_standby_replaces_an_intermittent_leader(tmp_path, kind):
+    cluster = run_job(build_mesh_job(tmp_path), list_outages(kind, range(15, 120, 3)), (1,))
+    assert (1, "takeover") in list_successions(cluster)
+    assert max(list_version_times_s(cluster)) > 100
+    assert get_violation_codes(cluster) == set()
+
+
+@pytest.mark.parametrize("budget_wh", [None, 100])
+@pytest.mark.parametrize("kind", ["pause", "crash"])
+def test_intermittent_leader_without_standbys_hands_over(tmp_path, kind, budget_wh):
+    job = build_mesh_job(tmp_path, **{"training.energy_budget_wh": budget_wh} if budget_wh else {})
+    cluster = run_planned_job(job, list_outages(kind, range(15, 120, 3)))
+    assert list_holders(cluster) == [0]
+    assert list_successions(cluster)[-1][1] == "handover"
+    assert max(list_version_times_s(cluster)) > 100
+
+
+def test_leader_that_completes_rounds_between_its_outages_keeps_the_lease(tmp_path):
+    job = build_mesh_job(tmp_path, **{"training.horizon_s": 200})
+    cluster = run_planned_job(job, list_outages("pause", range(15, 180, 35)))
+    assert list_successions(cluster) == [(0, "lease")] + 5 * [(0, "restart")]

@@ -56,6 +56,8 @@ from orbital_rebalancer.records.tensor_files import convert_update_to_tensors, e
 
 CONCESSION_DELAY_S = 15.0
 """An outranked leader gives the ground this long to commit its fork, and then steps down."""
+MAX_INTERRUPTION_COUNT = 3
+"""At this Tenure.interruption_count, a standby or else a neighbor replaces the leader."""
 
 
 class OrbitLeader:
@@ -108,6 +110,10 @@ class OrbitLeader:
         yield from outbox.dismiss_standbys(replica.state.epoch)
         return False
 
+    def _is_intermittent(self) -> bool:
+        interruption_count = self._tenure.interruption_count + self._replica.has_open_plan
+        return interruption_count >= MAX_INTERRUPTION_COUNT
+
     def _awaits_limit(self) -> bool:
         return self._allowance.limit_wh < self._tenure.required_wh <= self._allowance.max_limit_wh
 
@@ -138,7 +144,8 @@ class OrbitLeader:
             call.epoch,
         )
         account = yield from self._member.read_account(time_s)
-        if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
+        is_replaced = time_s > tenure.takeover_s or (tenure.standbys and self._is_intermittent())
+        if is_replaced or account.lease > replica.notice.lease:
             if self._budget_wh:
                 self._charge_lost_plans(plan)
                 yield from self._outbox.confirm_stop(knows_total=True)
@@ -221,6 +228,7 @@ class OrbitLeader:
         """Bring the chain to the present, if another satellite led or this one was down."""
         if was_interrupted := self._replica.has_open_plan:
             yield from self._close_open_plan()
+            self._tenure.interruption_count += self._tenure.cause is None
         state, cause, self._tenure.cause = self._replica.state, self._tenure.cause, None
         if cause or was_interrupted or state.time_s < self._time_s:
             succession = Succession(
@@ -249,7 +257,11 @@ class OrbitLeader:
         replica, scenario = self._replica, self._config.scenario
         spent_wh = self._allowance.spent_wh if self._budget_wh else replica.state.spent_wh
         state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
-        snapshot = replace(self._build_snapshot(state), follows_outage=self._follows_outage)
+        snapshot = replace(
+            self._build_snapshot(state),
+            follows_outage=self._follows_outage,
+            is_leader_intermittent=self._is_intermittent(),
+        )
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         if (schedule := result.schedule) is None:
             reason = result.reason
@@ -344,7 +356,7 @@ class OrbitLeader:
             result = yield from self._server.take_step(
                 schedule.get_recipe(), update_sum, outcome.list_contributions()
             )
-            commit = replace(commit, round=result)
+            commit, tenure.interruption_count = replace(commit, round=result), 0
             if takeovers_s:
                 self.last_sum = encode_tensors(convert_update_to_tensors(update_sum))
         wall_s = config.read_clock_s() - started_clock_s

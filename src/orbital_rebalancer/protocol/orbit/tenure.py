@@ -74,6 +74,8 @@ class Tenure(msgspec.Struct, kw_only=True):
     required_wh: float = 0.0
     """The limit that the next plan or the final report waits for."""
     lease_return: LeaseReturn | None = None
+    interruption_count: int = 0
+    """The epochs since its last round that its own outages have interrupted."""
 
 
 class LeaderOutbox:
