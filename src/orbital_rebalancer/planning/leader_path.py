@@ -38,7 +38,7 @@ STRAGGLER_RATE_RATIO = 4.0
 """A straggler's fastest link is this many times slower than its component's geometric mean."""
 
 MIN_LIGHT_S = 0.025
-"""Shorter light times, such as all within low Earth orbit, count as equal."""
+"""Shorter light times count as equal, so that no distance in low Earth orbit makes a straggler."""
 
 
 class Isolation(msgspec.Struct, frozen=True):
