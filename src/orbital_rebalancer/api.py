@@ -18,6 +18,8 @@ from orbital_rebalancer.experiments.compare import run_comparison
 from orbital_rebalancer.experiments.grid import GridOptions
 from orbital_rebalancer.experiments.sweep import run_sweep
 from orbital_rebalancer.experiments.worker import TaskName, execute_task
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.logged_progress import update_progress
 from orbital_rebalancer.runs.outputs import choose_run_directory, require_empty_directory
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.status import read_progress, require_run_directory
@@ -238,17 +240,21 @@ def _execute_run(
 
     summary = execute_task(task_name, [scenario], directory, report_progress, **options)
     if on_progress is not None:  # progress.json is written when an epoch starts.
-        on_progress(
-            {name: summary[name] for name in ("mission_time_s", "round_count", "moved_tile_count")}
-            | {
-                "model_version": summary["model_version"],
-                "leader": None,
-                "epoch": summary["epoch_count"],
-                "accuracy": summary["validation_accuracy"],
-                "silent_count": len(summary["silent_satellites"]),
-                "missing_tile_count": sum(summary["missing_tile_counts"].values()),
-            }
-        )
+        final = {
+            name: summary[name] for name in ("mission_time_s", "round_count", "moved_tile_count")
+        } | {
+            "model_version": summary["model_version"],
+            "leader": None,
+            "epoch": summary["epoch_count"],
+            "accuracy": summary["validation_accuracy"],
+            "silent_count": len(summary["silent_satellites"]),
+            "missing_tile_count": sum(summary["missing_tile_counts"].values()),
+        }
+        run_directory = RunDirectory(directory)
+        if not summary["reached_target"] and run_directory.commit_log.exists():
+            # The summary may describe the best version. is_running reads only the newest one.
+            final = update_progress(run_directory, final, is_running=True)
+        on_progress(final)
     return RunResult(
         directory.absolute(), summary["reached_target"], summary["mission_time_s"], summary
     )

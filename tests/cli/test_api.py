@@ -125,3 +125,17 @@ def test_sweep_axes_are_case_insensitive(tmp_path):
         orbital.sweep(scenario, {"Seed": [1]}, [2], output=tmp_path)
     with pytest.raises(orbital.InputError, match="appears twice"):
         orbital.sweep(scenario, {"Seed": [1], "seed": [2]}, output=tmp_path)
+
+
+def test_last_progress_update_after_a_plateau_has_the_newest_version(tmp_path):
+    overrides = ["training.algorithm=fedavg", "training.learning_rate=1e-9", "planner.policy=none"]
+    overrides += [*QUICK_OPTIONS[1::2], "training.aggregator=ground", "planner.pilot=false"]
+    overrides += ["training.samples_per_round=32"]
+    updates = []
+    result = orbital.run(
+        orbital.load_scenario(None, overrides), tmp_path, on_progress=updates.append
+    )
+    newest = result.rounds.iloc[-1]
+    assert result.summary["model_version"] < newest["model_version"]
+    assert updates[-1]["model_version"] == newest["model_version"]
+    assert updates[-1]["accuracy"] == pytest.approx(newest["validation_accuracy"])
