@@ -24,7 +24,7 @@ from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
 from orbital_rebalancer.planning.scheduling.epoch import TransferReservation, draft_round
 from orbital_rebalancer.planning.scheduling.links import label_components
-from orbital_rebalancer.planning.scheduling.waiting import get_max_wait
+from orbital_rebalancer.planning.scheduling.waiting import can_downlink_update, get_max_wait
 from orbital_rebalancer.planning.search import Search
 from orbital_rebalancer.planning.snapshots import delay_snapshot, estimate_arrival
 from orbital_rebalancer.planning.supply import explain_supply
@@ -142,10 +142,15 @@ class Strategy:
             search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
             decision = self._constrain_search(snapshot, state, search)
         outlasts_pass = decision.outcome.round_s > self._scenario.training.contact_wait_s
+        can_downlink = can_downlink_update(
+            self._world, self.get_option(decision.action).demand.cost
+        )
+        outlasts_pass |= not can_downlink
         if outlasts_pass and True in search.models and not decision.action.is_in_orbit:
             in_orbit = self._constrain_search(snapshot, state, Search({True: search.models[True]}))
             orbit_s = in_orbit.outcome.expected_s * math.exp(search.lease_cost)
-            if orbit_s < self._predict_scheduled_time(search.models[False], decision):
+            ground_s = self._predict_scheduled_time(search.models[False], decision)
+            if orbit_s < (ground_s if can_downlink else math.inf):
                 return in_orbit
         return decision
 

@@ -72,6 +72,14 @@ def _get_feasibility_span(training: TrainingSettings) -> float:
     return max(training.horizon_s, MAX_WAIT_S)
 
 
+def can_downlink_update(world: World, cost: RoundCost) -> bool:
+    """Return False if no contact of a table can carry an update, which needs a single hop."""
+    if world.contacts.is_computed:
+        return True
+    rows = world.contacts.rows[world.contacts.rows["target"] >= world.satellite_count]
+    return bool(((rows["end_s"] - rows["start_s"]) * rows["rate_bps"] >= cost.update_bits).any())
+
+
 def require_ground_capacity(scenario: Scenario, world: World, cost: RoundCost) -> None:
     """Raise InfeasibleError if the uplinks or the server cannot serve a round in time."""
     ground, max_wait_s = scenario.ground, get_max_wait(scenario.training, world, None)
