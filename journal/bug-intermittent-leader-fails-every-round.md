@@ -10,8 +10,11 @@ An interruption also cancels a planned handover.
 **Fix.** `Tenure.interruption_count` counts the interrupted epochs since the last round. At three, a leader with standbys gives up its role, as
 if it had returned too late. One without standbys plans an empty epoch of 1 ms, and hands over to its most charged neighbor. The job now takes 68 s.
 
-**Cost.** A change of leader after three such outages, even if no further one follows. The planner does not remember them, so a path can
+**Failed attempt.** That alone failed if the outages also interrupted the handover: the ground suspected the successor, and granted the next lease to
+the same leader. The handover's heartbeat now names the intermittent leader. If the state returns to it, it gives up its role after three further interruptions.
+
+**Cost.** A change of leader after three such outages, even if no further one follows. A revocation abandons the undelivered rounds.
+The planner does not remember them, so a path can
 return to that satellite, which then loses three more rounds. A leader that completes every third round keeps its role.
 
-**Test.** `test_standby_replaces_an_intermittent_leader` and `test_intermittent_leader_without_standbys_hands_over` in
-`tests/protocol/orbit/test_failed_leaders.py`.
+**Test.** The three `*intermittent_leader*` tests in `tests/protocol/orbit/test_failed_leaders.py`.

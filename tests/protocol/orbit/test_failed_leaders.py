@@ -338,3 +338,16 @@ def test_leader_that_completes_rounds_between_its_outages_keeps_the_lease(tmp_pa
     job = build_mesh_job(tmp_path, **{"training.horizon_s": 200})
     cluster = run_planned_job(job, list_outages("pause", range(15, 180, 35)))
     assert list_successions(cluster) == [(0, "lease")] + 5 * [(0, "restart")]
+
+
+@pytest.mark.parametrize("budget_wh", [None, 200])
+@pytest.mark.parametrize("pass_s", [1, 400], ids=["during_handover", "after_handover"])
+def test_ground_replaces_an_intermittent_leader_whose_handover_fails(tmp_path, pass_s, budget_wh):
+    rows = [f"sat{first},sat{second},0,9000,4e7" for first, second in combinations(range(4), 2)]
+    rows += ["gs0,sat2,0,5,1e9", f"gs1,sat2,{pass_s},9000,1e9"]
+    settings = write_rows(tmp_path, rows) | {"training.horizon_s": pass_s + 400}
+    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
+    job = build_mesh_job(tmp_path, **settings)
+    cluster = run_planned_job(job, list_outages("pause", range(4, 800, 3)))
+    assert list_records(cluster, Lease)[1].suspect == 0
+    assert max(list_version_times_s(cluster), default=0) > pass_s + 350

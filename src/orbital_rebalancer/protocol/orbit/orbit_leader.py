@@ -144,7 +144,9 @@ class OrbitLeader:
             call.epoch,
         )
         account = yield from self._member.read_account(time_s)
-        is_replaced = time_s > tenure.takeover_s or (tenure.standbys and self._is_intermittent())
+        is_replaced = time_s > tenure.takeover_s
+        if tenure.standbys or tenure.has_failed_handover:  # without standbys, the ground revokes
+            is_replaced |= self._is_intermittent()
         if is_replaced or account.lease > replica.notice.lease:
             if self._budget_wh:
                 self._charge_lost_plans(plan)
@@ -179,7 +181,9 @@ class OrbitLeader:
             return (yield from self._return_lease(tenure.stop))
         if (successor := replica.state.successor) is not None:
             is_satellite = successor < len(replica.state.silent)
-            if is_satellite and (yield from self._outbox.hand_over(successor)):
+            if is_satellite and (
+                yield from self._outbox.hand_over(successor, self._is_intermittent())
+            ):
                 self.handover = replica.state.epoch, successor
                 yield from self._outbox.dismiss_standbys(replica.state.epoch)
                 return False
@@ -356,7 +360,8 @@ class OrbitLeader:
             result = yield from self._server.take_step(
                 schedule.get_recipe(), update_sum, outcome.list_contributions()
             )
-            commit, tenure.interruption_count = replace(commit, round=result), 0
+            commit = replace(commit, round=result)
+            tenure.interruption_count, tenure.has_failed_handover = 0, False
             if takeovers_s:
                 self.last_sum = encode_tensors(convert_update_to_tensors(update_sum))
         wall_s = config.read_clock_s() - started_clock_s

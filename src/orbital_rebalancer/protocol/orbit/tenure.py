@@ -76,6 +76,8 @@ class Tenure(msgspec.Struct, kw_only=True):
     lease_return: LeaseReturn | None = None
     interruption_count: int = 0
     """The epochs since its last round that its own outages have interrupted."""
+    has_failed_handover: bool = False
+    """Whether its own handover has returned to it since its last round."""
 
 
 class LeaderOutbox:
@@ -296,8 +298,11 @@ class LeaderOutbox:
             downlink.checkpoint_s = self._courier.time_s
             downlink.checkpoint_size = len(report.tensors), routing.energy_wh / request.bits
 
-    def hand_over(self, successor: int) -> Effects[bool]:
-        """Send the whole state to successor, and return whether it has a route."""
+    def hand_over(self, successor: int, is_intermittent: bool) -> Effects[bool]:
+        """Send the whole state to successor, and return whether it has a route.
+
+        With is_intermittent, the ground suspects this satellite if successor never reports.
+        """
         replica, tenure = self._replica, self._tenure
         bundle = Replication(
             lease=self._lease,
@@ -312,7 +317,8 @@ class LeaderOutbox:
             and self.allowance.can_afford(routing.energy_wh + self.allowance.estimate_reserve_wh())
         ):
             return False
-        yield from self.send_heartbeat(successor, routing.arrival_s)
+        leader = self._courier.node if is_intermittent else successor
+        yield from self.send_heartbeat(leader, routing.arrival_s)
         bundle = replace(bundle, energy_wh=tenure.bundle_energy_wh + routing.energy_wh)
         return self._post_bundle(successor, bundle, routing) < math.inf
 
