@@ -111,8 +111,7 @@ class OrbitLeader:
         return False
 
     def _is_intermittent(self) -> bool:
-        interruption_count = self._tenure.interruption_count + self._replica.has_open_plan
-        return interruption_count >= MAX_INTERRUPTION_COUNT
+        return self._tenure.interruption_count >= MAX_INTERRUPTION_COUNT
 
     def _awaits_limit(self) -> bool:
         return self._allowance.limit_wh < self._tenure.required_wh <= self._allowance.max_limit_wh
@@ -232,7 +231,6 @@ class OrbitLeader:
         """Bring the chain to the present, if another satellite led or this one was down."""
         if was_interrupted := self._replica.has_open_plan:
             yield from self._close_open_plan()
-            self._tenure.interruption_count += self._tenure.cause is None
         state, cause, self._tenure.cause = self._replica.state, self._tenure.cause, None
         if cause or was_interrupted or state.time_s < self._time_s:
             succession = Succession(
@@ -345,6 +343,7 @@ class OrbitLeader:
         )
         if not (yield AdvanceTime(schedule.deadline_s)):
             yield AskService(DeadlineRequest())
+            tenure.interruption_count += 1
             return None
         shortfalls_wh = {key: report.shortfall_wh for key, report in outcome.total.reports.items()}
         if shortfalls_wh or not missed_hops:
