@@ -162,3 +162,10 @@ def test_ambiguous_class_levels_are_refused(patterns):
 def test_a_class_name_that_is_not_utf_8_is_refused():
     with pytest.raises(InputError, match=r"'for\\udceat' is not UTF-8"):
         label_directories(["for\udceat", "mer"])
+
+
+def test_class_depth_skips_the_subdirectories_of_unlabelled_images():
+    directories = ["train/Forest", "train/River", "unlabeled/scene_1", "unlabeled/scene_2"]
+    names = [f"{directory}/0.png" for directory in directories]
+    labels = find_classes(Path("source"), names, [], class_depth=2)
+    assert set(labels.values()) == {"Forest", "River"}

@@ -12,6 +12,7 @@ from cli_runner import QUICK_OPTIONS, wait_until
 import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.file_lock import is_locked, lock_file
+from orbital_rebalancer.experiments import grid
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.writer import write_report
 from orbital_rebalancer.runs.resume import resume_run
@@ -172,3 +173,15 @@ def test_cell_waits_for_a_running_resume(scenario, tmp_path):
         summary_path.rename(run.summary)
     future.result()
     assert (tmp_path / "grid/previous-1/runs" / directory.name / "model.safetensors").exists()
+
+
+def test_run_that_is_resumed_while_its_grid_runs_is_refused(scenario, monkeypatch):
+    execute_pending = grid._execute_pending
+
+    def execute_and_resume(results, *arguments):
+        execute_pending(results, *arguments)
+        resume_run(results[0].directory, overrides=["training.horizon_s=1000"])
+
+    monkeypatch.setattr(grid, "_execute_pending", execute_and_resume)
+    with pytest.raises(InputError, match="resumed while its grid was running"):
+        orbital.sweep(scenario, {"training.horizon_s": [2]}, output="grid", keep_runs=True)

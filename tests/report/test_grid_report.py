@@ -47,3 +47,14 @@ def test_sweep_has_a_figure_per_varied_key(tmp_path):
 def test_sweep_over_targets_has_no_winner(tmp_path, axis):
     run_command("sweep", *QUICK_OPTIONS, "--vary", f"training.{axis}", "--output", tmp_path)
     assert "The settings have different targets." in write_report(tmp_path).read_text()
+
+
+def test_comparison_of_recall_targets_has_no_winner(tmp_path):
+    (path := tmp_path / "scenario.toml").write_text(
+        "variants.low.training.target_class_recall = 0.01\n"
+        "variants.high.training.target_class_recall = 0.02\n"
+    )
+    options = "--policies", "low,high", "--seeds", "1"
+    process = run_command("compare", path, *QUICK_OPTIONS, *options, "--output", tmp_path / "grid")
+    assert "different targets" in process.stdout
+    assert "The settings have different targets." in write_report(tmp_path / "grid").read_text()

@@ -479,3 +479,35 @@ def test_shared_layer_that_is_called_through_another_reference_is_refused(regist
     register_factory(lambda: Classifier(backbone, nn.Linear(8, 3)))
     with pytest.raises(InputError, match="inside the factory"):
         Fleet(MODEL_NAME)
+
+
+@pytest.mark.parametrize("shares_layers", [True, False])
+def test_closures_of_a_module_with_shared_tensors_refer_to_the_trained_module(
+    register_factory, shares_layers
+):
+    backbone, offset = build_backbone(), torch.ones(1)
+
+    class Classifier(nn.Sequential):
+        def __init__(self):
+            super().__init__(backbone if shares_layers else build_backbone(), nn.Linear(8, 3))
+            self.register_buffer("offset", offset)
+            self.adapter = nn.Parameter(torch.zeros(8, 3))
+            self[1].register_forward_hook(
+                lambda _, inputs, output: output + inputs[0] @ self.adapter
+            )
+
+    register_factory(Classifier)
+    fleet = Fleet(MODEL_NAME)
+    fleet.run_round(FEDAVG)
+    fleet.model.parameters[:] = fleet.state["parameters"]
+    assert fleet.model.export_tensors()["adapter"].any()
+
+
+def test_shared_layer_whose_closure_refers_to_it_is_refused(register_factory):
+    backbone = build_backbone()
+    backbone.register_forward_hook(
+        lambda _, inputs, output: nn.functional.dropout(output, 0.5, backbone.training)
+    )
+    register_factory(lambda: nn.Sequential(backbone, nn.Linear(8, 3)))
+    with pytest.raises(InputError, match="inside the factory"):
+        Fleet(MODEL_NAME)

@@ -156,8 +156,8 @@ def _merge_depth_labels(
     """Merge the splits above class_depth as inference does, and skip unlabelled images."""
     splits: dict[str, dict[str, str]] = defaultdict(dict)
     for image, name in labels.items():
-        if not _UNLABELLED_NAME.fullmatch(_fold_class_name(name)):
-            parents = PurePosixPath(image).parts[: class_depth - 1]
+        parents = PurePosixPath(image).parts[: class_depth - 1]
+        if not any(map(_UNLABELLED_NAME.fullmatch, map(_fold_class_name, (*parents, name)))):
             splits["/".join(filter(_is_split_name, parents)) or "."][image] = name
     merged = _merge_split_labels(splits, remarks)
     for split, split_labels in splits.items():

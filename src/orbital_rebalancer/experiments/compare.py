@@ -95,7 +95,7 @@ def run_comparison(
         for row in compute_ratios(results, names, accuracy)
         if accuracy != _get_lowest_target(results, row["policy"])
     ]
-    ranking = rank_comparison(rows)
+    ranking = rank_comparison(rows, [cell.scenario.training for cell in cells])
     comparison = {
         "format_version": FORMAT_VERSION,
         "directory": directory,

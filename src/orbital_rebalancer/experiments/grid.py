@@ -26,6 +26,7 @@ from orbital_rebalancer.experiments.cells import (
     forget_infeasible_cell,
     is_cell_current,
     is_cell_outdated,
+    is_cell_resumed,
     read_cell_record,
     write_infeasible_cell,
 )
@@ -153,6 +154,12 @@ def run_grid(
             elif result.status == "pending":
                 forget_infeasible_cell(result.directory)
     _execute_pending(results, job_count, options)
+    for result in results:
+        if result.status != "pending" and is_cell_resumed(result.directory):
+            raise InputError(
+                f"{result.directory} was resumed while its grid was running. Repeat the command "
+                "to archive that run and run its cell again."
+            )
     return directory, results
 
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from orbital_rebalancer.experiments.grid_table import Row, format_axis_value
 from orbital_rebalancer.experiments.statistics import CONFIDENCE, compute_geometric_mean
+from orbital_rebalancer.scenario.schema import TrainingSettings
 
 COUNTED_STATUSES = ("reached", "missed", "infeasible")
 CONTENDER_AXES = ("planner.policy", "training.algorithm", "training.aggregator")
@@ -29,8 +30,13 @@ class Ranking(NamedTuple):
 DIFFERENT_TARGETS_RANKING = Ranking([], "No winner.", "The settings have different targets.")
 
 
-def rank_comparison(rows: Sequence[Row]) -> Ranking:
-    """Rank the policies of a comparison's runs at the lowest target that all of them have."""
+def rank_comparison(rows: Sequence[Row], trainings: Sequence[TrainingSettings] = ()) -> Ranking:
+    """Rank the policies of a comparison's runs at the lowest target that all of them have.
+
+    trainings holds the settings of the runs, which must have one target_class_recall.
+    """
+    if len({training.target_class_recall or 0 for training in trainings}) > 1:
+        return DIFFERENT_TARGETS_RANKING
     names = dict.fromkeys(row["policy"] for row in rows)
     for target in sorted({row["target_accuracy"] for row in rows}):
         runs = [row for row in rows if row["target_accuracy"] == target]

@@ -55,11 +55,11 @@ def list_findings(runs: Sequence[GridRun], kind: str) -> list[Finding]:
     axes = list_axes(runs)
     groups = group_runs(runs, axes)
     rows = [run.row for run in runs]
+    trainings = [run.scenario.training for run in runs if run.scenario]
     if kind == "comparison":
-        rankings = {"": rank_comparison(rows)}
+        rankings = {"": rank_comparison(rows, trainings)}
     else:
         settings = {name: [run.row for run in group] for name, group in groups.items()}
-        trainings = [run.scenario.training for run in runs if run.scenario]
         targets = {(each.target_accuracy, each.target_class_recall or 0) for each in trainings}
         ranking = DIFFERENT_TARGETS_RANKING if len(targets) > 1 else rank_settings(settings)
         rankings = rank_sweep(rows, axes) or {f"Best {', '.join(axes)}": ranking}

@@ -39,7 +39,10 @@ from orbital_rebalancer.training.pytorch.probing import (
     run_evaluation,
     seed_torch,
 )
-from orbital_rebalancer.training.pytorch.shared_tensors import copy_module, have_shared_tensors
+from orbital_rebalancer.training.pytorch.shared_tensors import (
+    copy_shared_members,
+    find_shared_addresses,
+)
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
@@ -74,7 +77,7 @@ class TorchModel:
         self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
         self._step_index = 0
         self._accepts_channels_last = False
-        self._copies_modules = False if is_legacy else None  # _build_module resolves None
+        self._shared_addresses = set[int]() if is_legacy else None  # _build_module resolves None
         self.loss = 0.0
         self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
@@ -293,11 +296,13 @@ class TorchModel:
                 raise UnsupportedModelError(
                     f"the factory returned {type(module).__name__}, expected a torch.nn.Module."
                 )
-            if self._copies_modules is None:
+            if self._shared_addresses is None:
                 with seed_torch(seed):
-                    self._copies_modules = have_shared_tensors(module, self._factory(**arguments))
-            if self._copies_modules:
-                module = stack.enter_context(copy_module(module))
+                    self._shared_addresses = find_shared_addresses(
+                        module, self._factory(**arguments)
+                    )
+            if self._shared_addresses:
+                stack.enter_context(copy_shared_members(module, self._shared_addresses))
             _limit_threads()
             checks.check_parameter_types(module)
             module.register_forward_hook(_extract_logits)
