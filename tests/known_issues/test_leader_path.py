@@ -3,8 +3,8 @@
 from itertools import combinations
 
 from known_issues.support import guard_setup, mark_known_issue
-from orbit_support import build_mesh_job, list_records, list_version_times_s
-from protocol.orbit.test_failed_leaders import list_outages, run_planned_job, write_rows
+from orbit_support import build_fault, build_mesh_job, list_records, list_version_times_s
+from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 from orbital_rebalancer.records.log import Commit
 
@@ -23,11 +23,9 @@ def test_leader_leaves_a_group_whose_only_downlink_follows_the_horizon(tmp_path)
     assert max(list_version_times_s(cluster)) > 200
 
 
-@mark_known_issue("each completed round resets Tenure.interruption_count")
-def test_leader_that_loses_most_but_not_all_rounds_is_replaced(tmp_path):
+@mark_known_issue("nothing counts a leader's interrupted epochs")
+def test_intermittent_leader_is_replaced(tmp_path):
+    faults = [build_fault("pause", (0,), start_s, start_s + 0.5) for start_s in range(15, 120, 3)]
     with guard_setup():
-        job = build_mesh_job(tmp_path, **{"training.horizon_s": 300})
-        cluster = run_planned_job(job, list_outages("pause", range(15, 300, 16)))
-        commits = [commit for commit in list_records(cluster, Commit) if commit.leader is not None]
-        assert sum(commit.round is None for commit in commits) >= 3
-    assert sum(commit.round is None for commit in commits) < len(commits) / 3
+        cluster = run_planned_job(build_mesh_job(tmp_path), faults)
+    assert max(list_version_times_s(cluster), default=0) > 100

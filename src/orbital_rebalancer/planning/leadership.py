@@ -185,21 +185,18 @@ class LeaderPlanner:
             return self._world.satellite_count
         due_s, successor = path.get_next_handover(snapshot.leader, snapshot.time_s)
         if successor is None or deadline_s + min(round_s, path.slot_s) / 2 < due_s:
-            return self.relieve_leader(snapshot, deadline_s)
+            return self._relieve_drained_leader(snapshot, deadline_s)
         # State that misses its contact may travel for an orbit, so it gets twice its link time.
         end_s = max(due_s + path.slot_s / 2, deadline_s + 2 * self._state_bits / self._mesh_bps)
         later = msgspec.structs.replace(snapshot, time_s=end_s)
         (labels,) = build_timeline(self._world, later, 0.0, 1).labels
         return successor if labels[successor] == labels[snapshot.leader] else None
 
-    def relieve_leader(self, snapshot: PlannerInput, deadline_s: float) -> int | None:
-        """Return the neighbor with the most energy, if the leader is intermittent or drained.
-
-        A drained leader can just pay for a handover.
-        """
+    def _relieve_drained_leader(self, snapshot: PlannerInput, deadline_s: float) -> int | None:
+        """Return the neighbor with the most energy, if the leader can just pay for a handover."""
         handover_wh = STATE_MODEL_COUNT * self._budget.leaf_wh[snapshot.leader]
         spare_wh = self._budget.compute_spare_energy(snapshot, snapshot.time_s)
-        if spare_wh[snapshot.leader] > handover_wh and not snapshot.is_leader_intermittent:
+        if spare_wh[snapshot.leader] > handover_wh:
             return None
         links = get_links(self._world, deadline_s, deadline_s, snapshot.failed_links)
         is_open = links.end_s > deadline_s + links.compute_durations(self._state_bits)

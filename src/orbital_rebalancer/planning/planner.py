@@ -12,7 +12,6 @@ from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
-from orbital_rebalancer.planning.leader_path import LeaderPath
 from orbital_rebalancer.planning.leadership import (
     build_lease_schedule,
     needs_restoration,
@@ -148,10 +147,6 @@ class Planner:
         require_feasibility(self.world, snapshot)
         require_training_speed(self._training, self.world)
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
-        if snapshot.is_leader_intermittent:  # an outage in a longer epoch would cancel the handover
-            successor = strategy.leaders.relieve_leader(snapshot, start_s)
-            if successor is not None:
-                return build_lease_schedule(snapshot, LeaderPath((start_s,), (successor,)), 0.0)
         strategy.review_decision(snapshot, state)
         option = strategy.get_option(state.decision.action)
         needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)

@@ -59,8 +59,6 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Per satellite, whether it has contributed to a round since it last lost tiles."""
     follows_outage: bool = False
     """Whether leader has just restarted or replaced another. It may have missed a contact."""
-    is_leader_intermittent: bool = False
-    """Whether outages of leader have interrupted several epochs since its last round."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):

@@ -56,8 +56,6 @@ from orbital_rebalancer.records.tensor_files import convert_update_to_tensors, e
 
 CONCESSION_DELAY_S = 15.0
 """An outranked leader gives the ground this long to commit its fork, and then steps down."""
-MAX_INTERRUPTION_COUNT = 3
-"""At this Tenure.interruption_count, a standby or else a neighbor replaces the leader."""
 
 
 class OrbitLeader:
@@ -110,9 +108,6 @@ class OrbitLeader:
         yield from outbox.dismiss_standbys(replica.state.epoch)
         return False
 
-    def _is_intermittent(self) -> bool:
-        return self._tenure.interruption_count >= MAX_INTERRUPTION_COUNT
-
     def _awaits_limit(self) -> bool:
         return self._allowance.limit_wh < self._tenure.required_wh <= self._allowance.max_limit_wh
 
@@ -143,10 +138,7 @@ class OrbitLeader:
             call.epoch,
         )
         account = yield from self._member.read_account(time_s)
-        is_replaced = time_s > tenure.takeover_s
-        if tenure.standbys or tenure.has_failed_handover:  # without standbys, the ground revokes
-            is_replaced |= self._is_intermittent()
-        if is_replaced or account.lease > replica.notice.lease:
+        if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
             if self._budget_wh:
                 self._charge_lost_plans(plan)
                 yield from self._outbox.confirm_stop(knows_total=True)
@@ -180,9 +172,7 @@ class OrbitLeader:
             return (yield from self._return_lease(tenure.stop))
         if (successor := replica.state.successor) is not None:
             is_satellite = successor < len(replica.state.silent)
-            if is_satellite and (
-                yield from self._outbox.hand_over(successor, self._is_intermittent())
-            ):
+            if is_satellite and (yield from self._outbox.hand_over(successor)):
                 self.handover = replica.state.epoch, successor
                 yield from self._outbox.dismiss_standbys(replica.state.epoch)
                 return False
@@ -259,11 +249,7 @@ class OrbitLeader:
         replica, scenario = self._replica, self._config.scenario
         spent_wh = self._allowance.spent_wh if self._budget_wh else replica.state.spent_wh
         state = replace_fields(replica.state, epoch=epoch - 1, spent_wh=spent_wh)
-        snapshot = replace(
-            self._build_snapshot(state),
-            follows_outage=self._follows_outage,
-            is_leader_intermittent=self._is_intermittent(),
-        )
+        snapshot = replace(self._build_snapshot(state), follows_outage=self._follows_outage)
         result: PlanResult = yield AskService(PlanRequest(snapshot))
         if (schedule := result.schedule) is None:
             reason = result.reason
@@ -343,7 +329,6 @@ class OrbitLeader:
         )
         if not (yield AdvanceTime(schedule.deadline_s)):
             yield AskService(DeadlineRequest())
-            tenure.interruption_count += 1
             return None
         shortfalls_wh = {key: report.shortfall_wh for key, report in outcome.total.reports.items()}
         if shortfalls_wh or not missed_hops:
@@ -360,7 +345,6 @@ class OrbitLeader:
                 schedule.get_recipe(), update_sum, outcome.list_contributions()
             )
             commit = replace(commit, round=result)
-            tenure.interruption_count, tenure.has_failed_handover = 0, False
             if takeovers_s:
                 self.last_sum = encode_tensors(convert_update_to_tensors(update_sum))
         wall_s = config.read_clock_s() - started_clock_s

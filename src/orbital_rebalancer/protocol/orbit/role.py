@@ -398,7 +398,6 @@ class OrbitRole:
             self._waiting, time_s = [], self._courier.time_s
             state.tenure = Tenure(due_s=time_s, cause="handover", downlink=bundle.downlink)
             state.tenure.bundle_energy_wh = bundle.energy_wh
-            state.tenure.has_failed_handover = bundle.epoch == state.handover[0]
         for bundle in sorted(self._waiting, key=lambda waiting: waiting.epoch):
             if self._replica and not state.tenure and bundle.parent_hash == self._replica.head_hash:
                 state.epoch, state.takeover_s = bundle.epoch, bundle.takeover_s

@@ -74,10 +74,6 @@ class Tenure(msgspec.Struct, kw_only=True):
     required_wh: float = 0.0
     """The limit that the next plan or the final report waits for."""
     lease_return: LeaseReturn | None = None
-    interruption_count: int = 0
-    """The epochs since its last round that its own outages have interrupted."""
-    has_failed_handover: bool = False
-    """Whether its own handover has returned to it since its last round."""
 
 
 class LeaderOutbox:
@@ -298,11 +294,8 @@ class LeaderOutbox:
             downlink.checkpoint_s = self._courier.time_s
             downlink.checkpoint_size = len(report.tensors), routing.energy_wh / request.bits
 
-    def hand_over(self, successor: int, is_intermittent: bool) -> Effects[bool]:
-        """Send the whole state to successor, and return whether it has a route.
-
-        With is_intermittent, the ground suspects this satellite if successor never reports.
-        """
+    def hand_over(self, successor: int) -> Effects[bool]:
+        """Send the whole state to successor, and return whether it has a route."""
         replica, tenure = self._replica, self._tenure
         bundle = Replication(
             lease=self._lease,
@@ -317,8 +310,7 @@ class LeaderOutbox:
             and self.allowance.can_afford(routing.energy_wh + self.allowance.estimate_reserve_wh())
         ):
             return False
-        leader = self._courier.node if is_intermittent else successor
-        yield from self.send_heartbeat(leader, routing.arrival_s)
+        yield from self.send_heartbeat(successor, routing.arrival_s)
         bundle = replace(bundle, energy_wh=tenure.bundle_energy_wh + routing.energy_wh)
         return self._post_bundle(successor, bundle, routing) < math.inf
 
