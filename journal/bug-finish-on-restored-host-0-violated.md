@@ -7,6 +7,9 @@
 
 **Fix.** The final store is judged by the same rule (`checker/custody.py`). The tiles still count as missing.
 
+**Open.** If that `--finish` runs before those of the other hosts, it is refused after it has copied the log. No file then shows the lost start,
+and `check` says `violated` until the job is finished in the documented order. `tests/known_issues/test_host_limits.py` has an expected failure.
+
 **Cost.** None.
 
 **Test.** `test_finish_on_a_restored_host_zero_is_no_violation` in `tests/cluster/test_log_identity.py`.

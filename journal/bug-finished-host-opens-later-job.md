@@ -5,9 +5,11 @@
 **Cause.** Any open log of that name counted as the reopened job.
 
 **Fix.** The log must have this job's id and a `Continuation` (`runs/late_host.py`). A host whose summary came from its own
-`resume --finish` has seen no end, so it records that and still joins any open log.
+`resume --finish` has seen no end, so it records the random id of the log's first leader, and joins only that log.
 
-**Rejected.** Comparing the first leader's random id would be exact, but host 0 may archive the log before another host can read it.
+**Failed attempt.** Such a host first joined any open log, which left the bug after `--finish`.
+
+**Rejected.** Comparing that id on every host would be exact, but host 0 may archive the log before another host can read it.
 
 **Left.** A later repetition that has itself been reopened is still mistaken for the job.
 

@@ -4,8 +4,10 @@
 
 **Cause.** `check` reads the copy that host 0 saved at its stop, and took it for the whole log.
 
-**Fix.** In an unfinished run with standbys on etcd, an observed entry after the copy's end is unverified, and the verdict is
+**Fix.** In an unfinished run with standbys on several hosts, an observed entry after the copy's end is unverified, and the verdict is
 `incomplete`. An entry that differs within the copy, or that a finished run lacks, is still a violation.
+
+**Failed attempt.** The first version omitted the number of hosts, and so excused a real loss on one host.
 
 **Rejected.** Reading etcd in the checker, which shares no storage code with the product.
 

@@ -10,6 +10,9 @@ before anything is written (`runs/stopped_log.py`).
 
 **Rejected.** The length alone would refuse to extend a job after a longer one had reused its name.
 
+**Failed attempt.** The first version still accepted the marker of a later job of that name, which the independent test of the fixes used to publish version 4
+again. It also left no way to continue a backup of all hosts, so `free-etcd --delete` now removes a marker.
+
 **Left.** The markers of 0.3.0 are empty. A backup of a run on one host holds the whole job, and may still continue.
 
 **Cost.** One more scan of the log's manifests when it is archived.

@@ -6,6 +6,8 @@
 
 **Fix.** A launcher exits 2 if none of its stores is writable (`runs/outputs.py`). Refusing a single such store would turn one failed disk into a failed job.
 
+**Failed attempt.** Testing only the directories missed read-only journals.
+
 **Cost.** None.
 
 **Test.** `tests/runs/test_read_only_stores.py`.

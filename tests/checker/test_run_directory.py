@@ -74,18 +74,30 @@ def test_observed_entries_must_be_in_the_log(directory, tmp_path):
             check_rows(*bad_rows)
 
 
+def write_two_histories(directory, run):
+    get_history_path(directory).unlink()
+    split_hosts(run)
+    for host_index, events in enumerate(run.files):
+        with closing(HistoryWriter(directory.history / f"host-{host_index}-1.jsonl")) as writer:
+            for event in events:
+                writer.record(event)
+
+
 @pytest.mark.parametrize(
-    ("standby_count", "is_finished", "index", "is_violation"),
+    ("host_count", "standby_count", "is_finished", "index", "is_violation"),
     [
-        (2, False, 10**6, False),
-        (2, False, 0, True),
-        (2, True, 10**6, True),
-        (0, False, 10**6, True),
+        (2, 2, False, 10**6, False),
+        (2, 2, False, 0, True),
+        (2, 2, True, 10**6, True),
+        (2, 0, False, 10**6, True),
+        (1, 2, False, 10**6, True),
     ],
 )
 def test_entries_after_the_copy_of_a_stopped_host_are_unverified(
-    directory, tmp_path, standby_count, is_finished, index, is_violation
+    directory, run, tmp_path, host_count, standby_count, is_finished, index, is_violation
 ):
+    if host_count > 1:
+        write_two_histories(directory, run)
     scenario = read_stored_scenario(directory.scenario)
     cluster = replace(scenario.cluster, etcd_endpoints=("alpha:1",), standby_count=standby_count)
     directory.scenario.write_text(format_scenario(replace(scenario, cluster=cluster)))
@@ -171,12 +183,7 @@ def test_live_run_is_refused(directory):
     [(None, "passed"), ("journal", "passed"), ("damage", "incomplete"), ("removal", "violated")],
 )
 def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, verdict):
-    get_history_path(directory).unlink()
-    split_hosts(run)
-    for host_index, events in enumerate(run.files):
-        with closing(HistoryWriter(directory.history / f"host-{host_index}-1.jsonl")) as writer:
-            for event in events:
-                writer.record(event)
+    write_two_histories(directory, run)
     if change == "journal":  # the checksums still identify every tile
         (directory.get_satellite_directory(12) / "journal-v1").unlink()
     elif change == "damage":

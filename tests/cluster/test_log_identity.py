@@ -243,8 +243,56 @@ def test_copy_of_a_host_without_a_location_keeps_the_log(
     assert count_log_entries(*etcd_access).get(tmp_path.name)
 
 
-def test_finished_host_ignores_a_later_job_of_the_same_name(start_host):
-    wait_for_exits(launchers := start_hosts(start_host, SETTINGS), 0, 0, 0)
+def finish_early(start_host, resume_host, host_zero_name="host-0"):
+    """End a job with --finish, after moving host 0 to host_zero_name."""
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    wait_for_exits([resume_host(each.directory, "--finish") for each in launchers[1:]], 0, 0)
+    directory = launchers[0].directory.rename(launchers[0].directory.with_name(host_zero_name))
+    resume_host(directory, "--finish").wait(exit_status=3)
+    return launchers
+
+
+def test_empty_host_zero_extends_a_job_that_was_finished_early(start_host, resume_host):
+    launchers = finish_early(start_host, resume_host, "moved")  # The log then stays in etcd.
+    replacement = start_host(0, SETTINGS | {"training.horizon_s": 10001})
+    others = [
+        resume_host(each.directory, "--set=training.horizon_s=10001") for each in launchers[1:]
+    ]
+    summary, *_ = wait_for_exits([replacement, *others], 4, 0, 0)
+    assert summary["reached_target"]
+
+
+def test_backup_of_all_hosts_continues_after_its_name_is_deleted(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    def extend_job(horizon_s, *exit_statuses):
+        option, hosts = f"--set=training.horizon_s={horizon_s}", launchers[: len(exit_statuses)]
+        wait_for_exits([resume_host(each.directory, option) for each in hosts], *exit_statuses)
+
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    backups = [shutil.copytree(each.directory, f"{each.directory}-backup") for each in launchers]
+    extend_job(200, 3, 0, 0)
+    for launcher, backup in zip(launchers, backups, strict=True):
+        shutil.rmtree(launcher.directory)
+        shutil.move(backup, launcher.directory)
+    extend_job(180, 1)
+    (secret_path := tmp_path / "secret").write_text(SECRET)
+    options = "--delete", tmp_path.name, "--secret-file", secret_path
+    run_command("free-etcd", ",".join(etcd_access[0]), *options)
+    extend_job(180, 3, 0, 0)
+    assert run_json_command("check", launchers[0].directory)["verdict"] == "passed"
+
+
+@pytest.mark.parametrize("is_finished_early", [False, True])
+def test_finished_host_ignores_a_later_job_of_the_same_name(
+    start_host, resume_host, is_finished_early
+):
+    if is_finished_early:
+        launchers = finish_early(start_host, resume_host)
+    else:
+        wait_for_exits(launchers := start_hosts(start_host, SETTINGS), 0, 0, 0)
     finished = [each.directory.rename(f"{each.directory}-finished") for each in launchers]
     launchers = start_hosts(start_host, SETTINGS, is_gated=True)
     launchers[0].wait_for_middle_epoch()
@@ -450,19 +498,26 @@ def test_host_that_waited_for_the_log_takes_its_model_layout(
     assert run_json_command("check", launchers[0].directory)["verdict"] == "passed"
 
 
+@pytest.mark.parametrize("has_later_job", [False, True])
 def test_old_copy_of_host_zero_cannot_restore_a_shorter_log(
-    start_host, resume_host, etcd_access, tmp_path
+    start_host, resume_host, etcd_access, tmp_path, has_later_job
 ):
     launchers = start_hosts(start_host, SETTINGS, is_gated=True)
     launchers[0].wait_for_middle_epoch()
     stop_launchers(launchers, signal.SIGINT)
     backup = shutil.copytree(directory := launchers[0].directory, tmp_path / "backup")
     wait_for_exits(start_hosts(start_host, SETTINGS), 0, 0, 0)
+    if has_later_job:
+        for launcher in launchers:
+            shutil.rmtree(launcher.directory)
+        wait_for_exits(start_hosts(start_host, SHORT_JOB), 3, 0, 0)
     shutil.rmtree(directory)
     backup.rename(directory)
     for options in ["--finish"], []:
         (refused := resume_host(directory, *options)).wait(exit_status=1)
-        assert "the job finished with" in refused.read_stderr()
+        assert (
+            "may have committed" if has_later_job else "the job finished with"
+        ) in refused.read_stderr()
         assert not count_log_entries(*etcd_access).get(tmp_path.name)
     assert not (directory / "summary.json").exists()
 

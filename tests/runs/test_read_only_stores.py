@@ -1,5 +1,6 @@
 """`resume` does not spend the horizon on stores that it cannot write."""
 
+import pytest
 from cli_runner import run_command
 from runs.test_lifecycle import EXTENSION, run_to_horizon
 
@@ -13,11 +14,12 @@ os.access = lambda path, *arguments, **options: (
 """
 
 
-def test_resume_is_refused_only_if_no_store_is_writable(tmp_path, monkeypatch):
+@pytest.mark.parametrize("pattern", ["satellites/*", "satellites/*/*"])
+def test_resume_is_refused_only_if_no_store_is_writable(tmp_path, monkeypatch, pattern):
     run_to_horizon(directory := tmp_path / "run", {})
     expected = (directory / "summary.json").read_bytes()
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-    (tmp_path / "sitecustomize.py").write_text(ACCESS_PATCH.format(pattern="satellites/*"))
+    (tmp_path / "sitecustomize.py").write_text(ACCESS_PATCH.format(pattern=pattern))
     assert "not writable" in run_command("resume", directory, *EXTENSION, exit_status=2).stderr
     assert (directory / "summary.json").read_bytes() == expected
     (tmp_path / "sitecustomize.py").write_text(ACCESS_PATCH.format(pattern="run/satellites/0"))

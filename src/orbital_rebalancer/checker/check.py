@@ -120,12 +120,6 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     def report_damage(index: int) -> None:
         findings.add_violation("log-malformed", f"log entry {index} does not match its checksum")
 
-    if observed_path is not None:
-        # A standby on another host may have gone on after host 0 saved its copy of the log.
-        has_standbys = bool(scenario.cluster.etcd_endpoints and scenario.cluster.standby_count)
-        may_be_prefix = has_standbys and summary is None
-        with run_files.open_log(directory, lambda index: None) as (entries, _):
-            check_observed_entries(observed_path, entries, findings, may_be_prefix)
     with start_decoding(run_files.list_history_files(directory), findings) as history_files:
         with run_files.open_log(directory, report_damage) as (entries, terms):
             read_file = partial(run_files.read_tensor_file, directory)
@@ -138,6 +132,12 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
             findings.add_violation("appended-entry-lost", cause)
         ownership = Ownership(log, findings)
         history = History(history_files, log.satellite_count, findings)
+    if observed_path is not None:
+        # A standby on another host may have gone on after host 0 saved its copy of the log.
+        has_standbys = bool(scenario.cluster.etcd_endpoints and scenario.cluster.standby_count)
+        may_be_prefix = has_standbys and summary is None and not history.is_single_host
+        with run_files.open_log(directory, lambda index: None) as (entries, _):
+            check_observed_entries(observed_path, entries, findings, may_be_prefix)
     local_files, satellites = history.hosts.get(0), range(log.satellite_count)
     if local_files:
         start = local_files[0].start

@@ -86,6 +86,10 @@ def free_etcd_space(
         credentials = None if secret is None else derive_credentials(secret, Path(key_directory))
         try:
             entry_counts = count_log_entries(urls, credentials)
+            for run_name in delete or ():
+                with closing(EtcdLog(urls, run_name, credentials)) as log:
+                    if log.is_archived():
+                        entry_counts.setdefault(run_name, 0)
             if unknown := sorted(set(delete or ()) - entry_counts.keys()):
                 raise InputError(
                     f"--delete: etcd has no log {unknown}, only {sorted(entry_counts)}"
@@ -97,6 +101,8 @@ def free_etcd_space(
                     continue
                 with closing(EtcdLog(urls, run_name, credentials)) as log:
                     log.delete_log()
+                    if log.is_archived():
+                        log.clear_archive()
                 del entry_counts[run_name]
             free_space(urls, credentials)
         except LogUnavailableError as error:

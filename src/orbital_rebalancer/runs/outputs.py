@@ -15,6 +15,7 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import TEMPORARY_PATTERN, replace_file
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.store import JOURNAL_NAME
 
 DEFAULT_OUTPUT_ROOT = Path("runs")
 FORMAT_VERSION = 1
@@ -74,9 +75,13 @@ def require_writable_directory(directory: Path) -> None:
 
 def require_writable_stores(satellites_directory: Path) -> None:
     """Raise InputError if every store is read-only. A single such store is a disk fault."""
+
+    def is_writable(store: Path) -> bool:
+        return all(os.access(path, os.W_OK) for path in (store, *store.glob(JOURNAL_NAME)))
+
     stores = list(satellites_directory.glob("[0-9]*"))
-    if stores and not any(os.access(store, os.W_OK) for store in stores):
-        raise InputError(f"the directories in {satellites_directory} are not writable.")
+    if stores and not any(map(is_writable, stores)):
+        raise InputError(f"the stores in {satellites_directory} are not writable.")
 
 
 def find_existing_ancestor(path: Path) -> Path:

@@ -118,6 +118,8 @@ def prepare_replacement(job: Job, log: StoppedLog) -> bool:
     if log.deployment.host_index > 0 or log.directory.world.exists():
         return False
     limits = log.read_finish_limits()
+    if limits is None and len(log.deployment.hosts) > 1 and log.read_state().has_finished:
+        limits = log.read_leader_limits()  # The Finish of --finish has none.
     if limits is None:
         validate_against_leader_limits(job, log)
         return False

@@ -226,7 +226,8 @@ def launch_host(
                 log.hand_over_tensors()
                 _hand_over_after_restart(job, log)
         if options.host_index > 0:
-            return _publish_host_summary(directory, options.host_index, mode == "finish")
+            open_log_id = log.read_first_leader_id() if mode == "finish" else ""
+            return _publish_host_summary(directory, options.host_index, open_log_id)
         if mode != "finish":  # The other hosts may have changed the limits during a pause.
             validate_late_host_zero(job, log, can_reopen=False)
         return _write_summary(job, log, provisioning_wall_s)
@@ -245,10 +246,12 @@ def _has_been_reopened(
     with contextlib.suppress(InfeasibleError), _open_deployment(job, options, secret) as deployment:
         path = directory.commit_log
         state = query_log_state(job.scenario, deployment, path, SNAPSHOT_TIMEOUT_S)
-        if state.is_open and not read_json(directory.summary).get("is_finish_requested"):
-            log = StoppedLog(job.scenario, deployment, directory, range(0))
-            return log.inspect_payloads(partial(continues_job, job.job_id))
-        return state.is_open or state.restored_entry_count > 0
+        if not state.is_open:
+            return state.restored_entry_count > 0
+        log = StoppedLog(job.scenario, deployment, directory, range(0))
+        if open_log_id := read_json(directory.summary).get("open_log_id"):
+            return bool(log.read_first_leader_id() == open_log_id)
+        return log.inspect_payloads(partial(continues_job, job.job_id))
     return False  # etcd may have been stopped after the job
 
 
@@ -399,11 +402,12 @@ def _write_summary(
 
 
 def _publish_host_summary(
-    directory: RunDirectory, host_index: int, is_finish_requested: bool = False
+    directory: RunDirectory, host_index: int, open_log_id: str = ""
 ) -> dict[str, Any]:
+    """open_log_id is the first leader of a log that may still be open, as after --finish."""
     summary = {"host_index": host_index, "reason": "host 0 has the results"}
-    if is_finish_requested:
-        summary["is_finish_requested"] = True
+    if open_log_id:
+        summary["open_log_id"] = open_log_id
     _publish_summary(directory, summary)
     return summary
 

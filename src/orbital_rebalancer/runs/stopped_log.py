@@ -122,6 +122,16 @@ class StoppedLog:
     def read_state(self, timeout_s: float | None = None) -> LogState:
         return query_log_state(self.scenario, self.deployment, self.directory.commit_log, timeout_s)
 
+    def read_first_leader_id(self) -> str:
+        """Return the random id that tells this log from others of its name, if it has a term."""
+
+        def read_id() -> bytes:
+            log = self.deployment.open_log(self.scenario, self.directory.commit_log)
+            with contextlib.closing(log):
+                return next((term.leader_id for term in log.read_terms()), "").encode()
+
+        return call_in_child(read_id, self.scenario.cluster.failure_timeout_s).decode()
+
     def read_finish_limits(self) -> StoppingLimits | None:
         """Return the limits under which a leader has finished this job of several hosts, if any."""
 
@@ -206,16 +216,17 @@ class StoppedLog:
             with contextlib.closing(SqliteLog(self.directory.commit_log)) as copy:
                 if log.get_length() or not copy.get_length():
                     return
-                if not (is_current or log.is_archived()):
+                archived_length = log.read_archived_length(copy)
+                if archived_length is None and not is_current:
                     raise build_violation(
                         f"etcd has no log {self.deployment.run_name!r}, and the other hosts may "
                         f"have committed more than {self.directory.commit_log} holds"
                     )
-                archived_length = log.read_archived_length(copy)
-                if len(self.deployment.hosts) > 1 and copy.get_length() < archived_length:
+                if len(self.deployment.hosts) > 1 and copy.get_length() < (archived_length or 0):
                     raise build_violation(
                         f"{self.directory.commit_log} has {copy.get_length()} entries, but the job "
-                        f"finished with {archived_length} in another directory of host 0"
+                        f"finished with {archived_length} in another directory of host 0. To "
+                        "continue finished backups of all hosts, first run `free-etcd --delete`"
                     )
                 log.restore_log(copy)
 

@@ -217,11 +217,15 @@ class EtcdLog:
             _build_delete(self._archived_key, b""),
         )
 
-    def read_archived_length(self, copy: CommitLog) -> int:
-        """Return the length at which the log of copy was archived, or 0 if that is unknown."""
+    def read_archived_length(self, copy: CommitLog) -> int | None:
+        """Return the length at which the log of copy was archived, or None without its marker.
+
+        A marker of release 0.3.0 is empty, and gives 0.
+        """
         length, _, origin = self._read_archive_marker().partition(b" ")
-        is_same_log = origin and origin == _build_archive_marker(copy).partition(b" ")[2]
-        return int(length) if is_same_log else 0
+        if not origin:
+            return 0 if self.is_archived() else None
+        return int(length) if origin == _build_archive_marker(copy).partition(b" ")[2] else None
 
     def _read_archive_marker(self) -> bytes:
         key_values = self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).kvs
