@@ -1,19 +1,18 @@
-# A leader trained alone, and waited for a move that could not happen
+# Open: a leader trains alone, and waits for a move that does not happen
 
 ## Symptom
-The independent test of the clients found it. Under an energy budget in which `none` reaches the target in 6.3 s, `planned` stayed at an accuracy of 0.2 until the horizon.
+The independent test of the clients found it. Under an energy budget in which `none` reaches the target in 6.3 s, `planned` stays at an accuracy of 0.2 until the horizon.
 
 ## Cause
-The search combined a direct round in orbit, which only the leader trains in, with a move to the leader. Only members of a round's forest can send tiles, so no solve found a route for 53 s. Later solves requested tiles for every satellite, and scaling them to the budget rounded each route to 0.
-
-## Fix
-The search considers such a round only without a move. `planned` now takes 6.3 s too.
+The search combines a direct round in orbit, which only the leader trains in, with a move to the leader. No solve finds a route for 53 s. Later solves request tiles
+for every satellite, and `_fit_energy_budget` rounds each of those routes down to 0.
 
 ## Failed attempts
 The tester requested tiles for the leader alone. They arrived, but only after about a minute.
 
-## Cost
-The search has one fewer kind of action. `_fit_energy_budget` still rounds each route down, so a plan of small routes far above the budget moves nothing.
+The search then considered such a round only without a move, and the job took 6.3 s. That rested on the guess that a lone leader cannot receive tiles.
+The independent test of the fixes disproved it: with four slow satellites of eight, a job that had moved 384 tiles and taken 91 s now missed its
+target, without any budget. The change was undone.
 
 ## Test
-`tests/runs/test_direct_round_budget.py`. It omits the tester's seed 7, on which the budget is too small for `none` too.
+`tests/known_issues/test_direct_round_budget.py`, an expected failure. It omits the tester's seed 7, on which the budget is too small for `none` too.

@@ -72,6 +72,22 @@ def test_understated_figure_fails(forked_directory, tmp_path, key):
     assert get_codes(check_run(path.parent)) == {"summary-mismatch"}
 
 
+def test_reserve_margin_may_be_the_logged_one_after_a_lost_tail(forked_directory, tmp_path):
+    directory = RunDirectory(shutil.copytree(forked_directory, tmp_path / "run"))
+    (path,) = directory.history.glob("*.jsonl")
+    path.write_bytes(path.read_bytes().partition(b'{"event":"Debited"')[0])
+    summary = json.loads(directory.summary.read_text())
+    margin_wh = summarize_log(log_reader.LogReader(directory)).build_summary()[
+        "min_reserve_margin_wh"
+    ]
+    for error_wh in (0, -1, 1000):
+        directory.summary.write_text(
+            json.dumps(summary | {"min_reserve_margin_wh": margin_wh + error_wh})
+        )
+        messages = [violation.message for violation in check_run(directory.root).violations]
+        assert any("min_reserve_margin_wh" in message for message in messages) == bool(error_wh)
+
+
 def test_first_commit_of_a_rewound_plan_is_no_abandoned_round(forked_directory, monkeypatch):
     directory = RunDirectory(forked_directory)
     with open_log(directory) as (stored_entries, terms):

@@ -2,8 +2,11 @@
 
 from itertools import combinations
 
+import numpy as np
+import pytest
 from known_issues.support import guard_setup, mark_known_issue
 from orbit_support import build_fault, build_mesh_job, list_records, list_version_times_s
+from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 from orbital_rebalancer.records.log import Commit
@@ -29,3 +32,15 @@ def test_intermittent_leader_is_replaced(tmp_path):
     with guard_setup():
         cluster = run_planned_job(build_mesh_job(tmp_path), faults)
     assert max(list_version_times_s(cluster), default=0) > 100
+
+
+@mark_known_issue("the straggler rule reads only the rates of inbound links")
+@pytest.mark.parametrize(("outbound_bps", "light_s"), [(5e6, 0), (2e9, 5)])
+def test_slow_transmitter_or_distant_satellite_gets_no_lease(outbound_bps, light_s):
+    contacts = connect_pairs([*combinations(range(1, 6), 2), (6, 0)], rate_bps=2e9)
+    for other in range(1, 6):
+        contacts += [(0, other, 0, 1e4, outbound_bps, light_s), (other, 0, 0, 1e4, 2e9, light_s)]
+    settings = {"training.aggregator": "orbit", "training.algorithm": "kfac"}
+    settings |= {"training.target_accuracy": 0.6, "training.tiles_per_s": 50}
+    planner = build_planner(*build_table_world(6, contacts, settings), np.full((6, 10), 500))
+    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == 1

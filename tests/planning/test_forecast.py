@@ -180,21 +180,6 @@ def test_satellite_with_only_slow_crosslinks_gets_no_lease(sat0_bps, expected_le
     assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == expected_leader
 
 
-@pytest.mark.parametrize(
-    ("outbound_bps", "light_s", "expected_leader"), [(5e6, 0, 1), (2e9, 5, 1), (2e9, 0.02, 0)]
-)
-def test_slow_transmitter_or_distant_satellite_gets_no_lease(
-    outbound_bps, light_s, expected_leader
-):
-    contacts = connect_pairs([*combinations(range(1, 6), 2), (6, 0)], rate_bps=2e9)
-    for other in range(1, 6):
-        contacts += [(0, other, 0, 1e4, outbound_bps, light_s), (other, 0, 0, 1e4, 2e9, light_s)]
-    settings = {"training.aggregator": "orbit", "training.algorithm": "kfac"}
-    settings |= {"training.target_accuracy": 0.6, "training.tiles_per_s": 50}
-    planner = build_planner(*build_table_world(6, contacts, settings), np.full((6, 10), 500))
-    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == expected_leader
-
-
 def test_satellite_leads_if_no_pass_can_carry_an_update():
     contacts = connect_pairs([*combinations(range(4), 2)], 0, 5e4, 2e9)
     for start_s in range(0, 20_000, 40):

@@ -37,9 +37,6 @@ HISTORY_SLOT_COUNT = 32
 STRAGGLER_RATE_RATIO = 4.0
 """A straggler's fastest link is this many times slower than its component's geometric mean."""
 
-MIN_LIGHT_S = 0.025
-"""Shorter light times count as equal, so that no distance in low Earth orbit makes a straggler."""
-
 
 class Isolation(msgspec.Struct, frozen=True):
     """The state of planning.isolation."""
@@ -124,7 +121,6 @@ class PathModel:
     """Each satellite's subnet, or None if no tile may move."""
     job_bits: float = 0.0
     """The models and sums that cross the leader's links during a whole job."""
-    job_round_count: float = 0.0
     last_departures_s: FloatArray | float = np.inf
     """From then on, a satellite has no route to the ground, so its progress does not count."""
 
@@ -225,21 +221,13 @@ def compute_downlink_times(timeline: Timeline) -> FloatArray:
 
 def _compute_rate_limits(timeline: Timeline, model: PathModel) -> FloatArray:
     """Return the progress rates[slot, leader] that the leader's own links allow."""
-    outbound_bps, inbound_bps = (
-        timeline.graph.max(axis=axis).toarray().reshape(timeline.labels.shape) for axis in (0, 1)
-    )
-    limits = np.where(timeline.bounds_s[:-1, None] < model.last_departures_s, np.inf, 0.0)
-    sizes = timeline.sum_components(np.ones(timeline.labels.shape))
-    for rates, job_total in (
-        (np.minimum(outbound_bps, inbound_bps), model.job_bits),
-        (1 / (2 * timeline.light_s.clip(MIN_LIGHT_S)), model.job_round_count),
-    ):
-        log_rates = np.log(np.where(rates > 0, rates, 1.0))
-        means = timeline.sum_components(log_rates) / sizes
-        # model.progress_rates already includes the time on links of the median rate.
-        is_straggler = log_rates < means - np.log(STRAGGLER_RATE_RATIO)
-        limits = np.minimum(limits, np.where(is_straggler, rates / (job_total + 1e-18), np.inf))
-    return limits
+    fastest_bps = timeline.graph.max(axis=1).toarray().reshape(timeline.labels.shape)
+    log_rates = np.log(fastest_bps.clip(1))
+    means = timeline.sum_components(log_rates) / timeline.sum_components(np.ones_like(log_rates))
+    # model.progress_rates already includes the time on links of the median rate.
+    is_straggler = log_rates < means - np.log(STRAGGLER_RATE_RATIO)
+    limits = np.where(is_straggler, fastest_bps / (model.job_bits + 1e-18), np.inf)
+    return np.where(timeline.bounds_s[:-1, None] < model.last_departures_s, limits, 0.0)
 
 
 def _compute_presence(model: PathModel, counts: FloatArray) -> FloatArray:

@@ -277,7 +277,6 @@ class LeaderPlanner:
             tile_bits=8 * scenario.data.tile_bytes,
             state_bits=self._state_bits,
             job_bits=round_counts.min() * (demand.cost.broadcast_bits + demand.cost.update_bits),
-            job_round_count=round_counts.min(),
             last_departures_s=self._last_departures_s,
         )
 

@@ -66,8 +66,6 @@ class Search:
                 action = self._optimize_training(ideal._replace(target_name=None))
                 unmoved = best = min(unmoved, action, key=self.compute_cost)
         for ideal in self.ideal_actions:
-            if ideal.is_direct and ideal.is_in_orbit:
-                continue  # The forest of such a round has no satellite that could send tiles.
             if self.compute_cost(ideal) + TUNING.min_move_gain < self.compute_cost(best):
                 starts = [ideal._replace(target_name=name) for name in fixed_targets]
                 path = self.models[ideal.is_in_orbit].cohorts.path

@@ -25,8 +25,6 @@ class Timeline(NamedTuple):
     """Summed over the satellite's links from stations, to stations and from satellites."""
     graph: csr_array
     """The inter-satellite rates, as [target, source] with the vertex slot * N + satellite."""
-    light_s: FloatArray
-    """The shortest light time of the links from satellites, or infinity without one."""
 
     def sum_components(self, values: FloatArray) -> FloatArray:
         """Return, for each slot and satellite, the sum of values over its component."""
@@ -58,6 +56,4 @@ def build_timeline(
         )
     )
     labels = connected_components(graph, directed=False)[1].astype(np.int64).reshape(-1, count)
-    light_s = np.full(labels.shape, np.inf)
-    np.minimum.at(light_s.ravel(), edges[0], links.light_s[rows[is_mesh]].astype(float))
-    return Timeline(bounds_s, labels, uplink_bps, downlink_bps, mesh_bps, graph, light_s)
+    return Timeline(bounds_s, labels, uplink_bps, downlink_bps, mesh_bps, graph)

@@ -1,8 +1,9 @@
-"""A leader that trains alone has no satellite in its forest that could send it tiles."""
+"""Open bug: under a budget, a leader trains alone and waits for a move that does not happen."""
 
 from pathlib import Path
 
 import pytest
+from known_issues.support import mark_known_issue
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.scenario import loader
@@ -12,6 +13,7 @@ OVERRIDES = """data.tiles_per_satellite=600 data.skew=hot_spot data.tile_bytes=2
     training.energy_budget_wh=1 planner.pilot=false"""
 
 
+@mark_known_issue("the move is requested for every satellite, and scaled down to no tile")
 @pytest.mark.parametrize("seed", [0, 1])
 def test_planned_policy_reaches_the_target_within_a_sufficient_budget(tmp_path, seed):
     path = Path(loader.__file__).with_name("builtin.toml")
