@@ -425,3 +425,15 @@ def test_segment_whose_sync_has_failed_is_durable_once_it_is_indexed_in_place(se
     assert_holds(store, OWNED)
     disk.lose_power()
     assert_holds(open_store(disk), OWNED)
+
+
+def test_new_copy_survives_a_truncation_of_the_journal_during_its_sync(disk, tmp_path):
+    store, ranges = receive_tiles(disk), [(340, 341)]
+    data = (path := find_received_segment(tmp_path)).read_bytes()
+    path.write_bytes(bytes([data[0] ^ 1]) + data[1:])
+    assert store.read_tiles(ranges) is None
+    stage_ranges(store, 2, ranges)
+    os.truncate(tmp_path / JOURNAL_NAME, 0)
+    store.sync_tiles()
+    assert_holds(store, OWNED)
+    assert_holds(open_store(disk), OWNED)

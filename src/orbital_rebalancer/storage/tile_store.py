@@ -121,7 +121,12 @@ class TileStore:
         known = [record for key, record in self._index.segments.items() if key in present]
         if has_lost_segments := any(record.segment not in index.segments for record in known):
             unreleased = merge_ranges(index.ranges + self._index.ranges)
-            for record in known:
+            # A segment whose sync has revealed the damage still supersedes the known copies.
+            last_known = max(self._index.segments)
+            newer = [
+                index.segments[key] for key in index.segments if last_known < key and key in present
+            ]
+            for record in known + newer:
                 index.add_segment(record)
             index.remove_tiles(subtract_ranges(index.ranges, unreleased))
             index.salvaged |= self._index.salvaged
