@@ -23,8 +23,9 @@ were not free of faults. In that one job with slow downlinks, the production pla
 That was first done for all seeds, in the belief that the planner picks standbys that stay connected. The independent test of the fixes showed that it picks none in
 fleets this small, so all other seeds have their random standbys again.
 
-Seed 7000107 still needs 67 epochs. Its four forks use 24 of them in 90 s. Checkpoints then arrive at least 43 s, or four epochs,
-apart, and the job needs three more to end. No promise gives a bound in epochs, but the limit was not raised.
+Seed 7000107 then needed 67 epochs. Its four forks used 24 of them in 90 s. Checkpoints then arrived at least 43 s, or four epochs,
+apart, and the job needed three more to end. No promise gives a bound in epochs, but the limit was not raised.
+That seed has passed since later fixes, which may only have reordered its events. None of 3,160 seeds has exceeded the bound since.
 
 ## The racing restart
 

@@ -31,6 +31,8 @@ one seed, and gave 103.0 s against 102.7 s for `ocean` and `water_only` together
 fewer rounds on that seed, which hid the cost. The cost was not broken down. Two known parts are the sync of each debit, about 50 ms in an epoch of
 600 satellites, and reading received tiles back, about 5 µs each.
 
+On the later commit ebdc7c2, seed 0 of `examples/orbit.toml` reached its target in 1,161 s, and `water_only` in 1,199 s. Both passed `check`.
+
 ## Availability
 
 | Fix | Cost |

@@ -508,3 +508,8 @@ again on cf76f80, which speeds up large models. Each time, all 58 runs on one ma
 None had a violation or a missing tile, and the observer's record equalled the final log. The last row follows a fix to the
 planner. Only its first power loss hit a leading satellite, which led one side of the fork. On that commit, the check on one machine
 and 2,000 new simulator seeds passed too.
+
+## The check of 0.4.0
+
+On commit ebdc7c2, all 25 cases passed the audit on one machine, with 24 satellites and a leader in orbit. The check was not repeated on several machines.
+Of 10,000 new simulator seeds, two failed with [one cause](bug-journal-repair-removes-new-copy.md). After its fix, 4,000 storage seeds passed, those two among them.

@@ -6,7 +6,7 @@ from orbital_rebalancer.simulation.results import run_seed
 from orbital_rebalancer.simulation.strict_simulator import FIRST_STRICT_SEED
 
 
-@pytest.mark.parametrize("index", [*range(len(ORBIT_OVERRIDES)), 19])
+@pytest.mark.parametrize("index", [*range(len(ORBIT_OVERRIDES)), 19, 107])
 def test_strict_seed_passes(index):
     assert run_seed(FIRST_STRICT_SEED + index).failures == []
 
