@@ -5,11 +5,8 @@ lambda stayed on in evaluation, and an adapter in a forward hook was never train
 
 **Cause.** The whole module was copied. `copy.deepcopy` keeps functions, so their closures still read the original.
 
-**Fix.** Only the shared layers and tensors are copied, and the factory's own layers stay. A closure that holds a copied layer or
-parameter is refused (`training/pytorch/shared_tensors.py`).
+**Fix.** Nothing is copied. The entry above has the failed attempt to copy less.
 
-**Rejected.** Not copying constant buffers would have left the same mistake for a shared backbone.
+**Cost.** None for shared constants.
 
-**Cost.** None.
-
-**Tests.** The two tests of closures in `tests/training/test_module_state.py`.
+**Test.** `test_closures_of_a_module_with_shared_tensors_refer_to_the_trained_module` in `tests/training/test_module_state.py`.

@@ -11,3 +11,6 @@
 path depend on a limit that `resume` can extend. If no group had a downlink before the horizon, no path would make progress.
 
 **Test.** `tests/known_issues/test_leader_path.py`, an expected failure.
+
+**The same mistake elsewhere.** `can_downlink_update` counts passes after the horizon too. One such long pass makes `auto` choose the
+ground, which then commits no round. It is open for the same reason, and has an expected failure in that file.

@@ -5,7 +5,7 @@
 
 **Cause.** The summary takes the logged level of a satellite whose debits are missing. The checker still expected the margin of the remaining debits.
 
-**Fix.** After a gap in the history, the margin must lie between the logged and the debited one (`checker/summary.py`). Without a gap it must be exact.
+**Fix.** If a gap has left checks unverified, the margin must lie between the logged and the debited one (`checker/summary.py`). In a run that passes, it must be exact.
 
 **Cost.** After a gap, `check` misses an error within that range.
 

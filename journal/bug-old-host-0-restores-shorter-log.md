@@ -13,6 +13,9 @@ before anything is written (`runs/stopped_log.py`).
 **Failed attempt.** The first version still accepted the marker of a later job of that name, which the independent test of the fixes used to publish version 4
 again. It also left no way to continue a backup of all hosts, so `free-etcd --delete` now removes a marker.
 
+**Open.** A later job of the name replaces the marker. A finished backup of host 0 that predates an extension is then accepted, although the other
+hosts refuse it. One marker for each first leader should fix that, and was not tried. `tests/known_issues/test_host_limits.py` has an expected failure.
+
 **Left.** The markers of 0.3.0 are empty. A backup of a run on one host holds the whole job, and may still continue.
 
 **Cost.** One more scan of the log's manifests when it is archived.

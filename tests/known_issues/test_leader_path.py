@@ -44,3 +44,18 @@ def test_slow_transmitter_or_distant_satellite_gets_no_lease(outbound_bps, light
     settings |= {"training.target_accuracy": 0.6, "training.tiles_per_s": 50}
     planner = build_planner(*build_table_world(6, contacts, settings), np.full((6, 10), 500))
     assert planner.schedule_epoch(planner.build_initial_snapshot()).successor == 1
+
+
+@mark_known_issue("can_downlink_update counts passes after training.horizon_s")
+def test_satellite_leads_if_only_a_pass_after_the_horizon_can_carry_an_update():
+    contacts = connect_pairs([*combinations(range(4), 2)], 0, 5e4, 2e9)
+    for start_s, duration_s in [*((start_s, 20) for start_s in range(0, 20_000, 40)), (3e4, 600)]:
+        end_s = start_s + duration_s
+        contacts += [(4, 1, start_s, end_s, 1e6), (1, 4, start_s, end_s, 8e6)]
+    settings = {"training.aggregator": "auto", "training.max_contact_wait_s": 300}
+    settings |= {"training.algorithm": "auto", "training.min_participation": "auto"}
+    settings |= {"training.target_accuracy": 0.5, "training.tiles_per_s": 5}
+    settings |= {"training.samples_per_round": 64, "training.model": "mlp", "data.tile_size": 8}
+    settings |= {"training.horizon_s": 900}
+    planner = build_planner(*build_table_world(4, contacts, settings), np.full((4, 10), 30))
+    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor is not None

@@ -1,5 +1,6 @@
 """The evaluated, trained and exported model are one, whatever state a module keeps."""
 
+import copy
 import sys
 from functools import partial
 from types import SimpleNamespace
@@ -449,34 +450,20 @@ def build_backbone():
     return nn.Sequential(nn.Flatten(), nn.Linear(128, 8), nn.BatchNorm1d(8))
 
 
-@pytest.mark.parametrize("shares_layers", [True, False])
-def test_tensors_that_factory_calls_share_keep_their_values(register_factory, shares_layers):
-    backbone = build_backbone()
-    expected = {name: tensor.clone() for name, tensor in backbone.state_dict().items()}
+@pytest.mark.parametrize("kind", ["layers", "storage", "shallow_copy", "statistics", "parameters"])
+def test_training_is_refused_if_it_changes_tensors_that_factory_calls_share(register_factory, kind):
+    backbone = build_backbone().requires_grad_(kind != "statistics")
 
     def build_classifier():
-        layers = backbone if shares_layers else build_backbone()
-        if not shares_layers:
+        layers = {"shallow_copy": copy.copy(backbone), "parameters": backbone[:2]}.get(
+            kind, backbone
+        )
+        if kind == "storage":
+            layers = build_backbone()
             layers.load_state_dict(backbone.state_dict(), assign=True)
         return nn.Sequential(layers, nn.LazyLinear(3))
 
     register_factory(build_classifier)
-    for _ in range(2):  # The second job of a process must not start from the first one's result.
-        fleet = Fleet(MODEL_NAME)
-        fleet.model.parameters[:] = fleet.state["parameters"]
-        tensors = fleet.model.export_tensors()
-        assert all(np.array_equal(tensors[f"0.{name}"], expected[name]) for name in expected)
-        fleet.run_round(FEDAVG)
-
-
-def test_shared_layer_that_is_called_through_another_reference_is_refused(register_factory):
-    backbone = build_backbone()
-
-    class Classifier(nn.Sequential):
-        def forward(self, images):
-            return self[1](backbone(images))
-
-    register_factory(lambda: Classifier(backbone, nn.Linear(8, 3)))
     with pytest.raises(InputError, match="inside the factory"):
         Fleet(MODEL_NAME)
 
@@ -485,7 +472,7 @@ def test_shared_layer_that_is_called_through_another_reference_is_refused(regist
 def test_closures_of_a_module_with_shared_tensors_refer_to_the_trained_module(
     register_factory, shares_layers
 ):
-    backbone, offset = build_backbone(), torch.ones(1)
+    backbone, offset = build_backbone()[:2].requires_grad_(False), torch.ones(1)
 
     class Classifier(nn.Sequential):
         def __init__(self):
@@ -501,13 +488,3 @@ def test_closures_of_a_module_with_shared_tensors_refer_to_the_trained_module(
     fleet.run_round(FEDAVG)
     fleet.model.parameters[:] = fleet.state["parameters"]
     assert fleet.model.export_tensors()["adapter"].any()
-
-
-def test_shared_layer_whose_closure_refers_to_it_is_refused(register_factory):
-    backbone = build_backbone()
-    backbone.register_forward_hook(
-        lambda _, inputs, output: nn.functional.dropout(output, 0.5, backbone.training)
-    )
-    register_factory(lambda: nn.Sequential(backbone, nn.Linear(8, 3)))
-    with pytest.raises(InputError, match="inside the factory"):
-        Fleet(MODEL_NAME)

@@ -190,8 +190,8 @@ def check_summary(
     bounds = _bound_fault_counts(log, history, states, has_faults)
     bounds["restored_tile_count"] = restored_count, _count_moves(log, log.head.list_ancestors())[2]
     bounds["term_count"] = (findings.counts["term_count"],) * 2
-    if log.first_lease and history.has_gap_between(0, len(log.epochs)):
-        # The logged level replaces that of a satellite whose debits the gap has taken.
+    if log.first_lease and findings.unverified.total():
+        # The logged level replaces that of a satellite whose debits a gap has taken.
         margin_wh = expected.pop("min_reserve_margin_wh")
         bounds["min_reserve_margin_wh"] = (
             min(margin_wh, logged_wh) - ENERGY_TOLERANCE_WH,

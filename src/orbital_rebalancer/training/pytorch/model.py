@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from typing import Any
 
@@ -39,10 +39,7 @@ from orbital_rebalancer.training.pytorch.probing import (
     run_evaluation,
     seed_torch,
 )
-from orbital_rebalancer.training.pytorch.shared_tensors import (
-    copy_shared_members,
-    find_shared_addresses,
-)
+from orbital_rebalancer.training.pytorch.shared_tensors import list_shared_tensors
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
@@ -77,7 +74,6 @@ class TorchModel:
         self._scales = torch.tensor(spec.pixel_scale, dtype=torch.float32)[:, None, None]
         self._step_index = 0
         self._accepts_channels_last = False
-        self._shared_addresses = set[int]() if is_legacy else None  # _build_module resolves None
         self.loss = 0.0
         self.frozen_weights: tuple[Float32Array, ...] = ()
         self.errors: Float32Array = np.empty(0, np.float32)
@@ -89,6 +85,7 @@ class TorchModel:
             with AdvancingGenerators():
                 other_module = self._build_module(1)
             self._loaded = find_loaded_weights(self._module, other_module)
+            shared_names = [] if is_legacy else list_shared_tensors(self._module, other_module)
             del other_module
             self.weight_signatures = self._loaded.signatures
             names, late_names = self._find_mutable_buffers(images)
@@ -96,6 +93,11 @@ class TorchModel:
             self._constant_buffer_names = late_names if is_legacy else []
             self._statistics = RunningStatistics(self._module, self._buffer_names)
             tensors = self._select_tensors(self._module)
+            self._shared_mutable_names = [
+                name
+                for name in shared_names
+                if name in self._buffer_names or (name in tensors and tensors[name].requires_grad)
+            ]
             layout, self._observed_layers = trace_layout(self._module, tensors, images)
             has_batch_statistics = self._check_forward_passes(images)
             self._probe_evaluation(images)
@@ -134,6 +136,12 @@ class TorchModel:
         self._bind_tensors()
 
     def draw_parameters(self, rng: np.random.Generator) -> Float32Array:
+        if self._shared_mutable_names:  # Prediction loads every tensor, and so may share them.
+            raise InputError(
+                f"training.model: the factory's results share {self._shared_mutable_names[0]}, "
+                "so training would overwrite its initial value. Build, load or copy.deepcopy "
+                "that layer inside the factory."
+            )
         module = self._build_module(_draw_seed(rng))
         if is_very_deep(self.layout) and not self.layout.is_pretrained:
             equalize_normalized_layers(module, self._draw_probe_images(), self._loaded.matrix_names)
@@ -290,19 +298,12 @@ class TorchModel:
             raise UnsupportedModelError(
                 f"{error}. A factory may require only {', '.join(FACTORY_ARGUMENTS)}."
             ) from error
-        with seed_torch(seed), torch.no_grad(), ExitStack() as stack:
+        with seed_torch(seed), torch.no_grad():
             module = self._factory(**arguments)
             if not isinstance(module, torch.nn.Module):
                 raise UnsupportedModelError(
                     f"the factory returned {type(module).__name__}, expected a torch.nn.Module."
                 )
-            if self._shared_addresses is None:
-                with seed_torch(seed):
-                    self._shared_addresses = find_shared_addresses(
-                        module, self._factory(**arguments)
-                    )
-            if self._shared_addresses:
-                stack.enter_context(copy_shared_members(module, self._shared_addresses))
             _limit_threads()
             checks.check_parameter_types(module)
             module.register_forward_hook(_extract_logits)
