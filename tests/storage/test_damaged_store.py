@@ -437,3 +437,26 @@ def test_new_copy_survives_a_truncation_of_the_journal_during_its_sync(disk, tmp
     store.sync_tiles()
     assert_holds(store, OWNED)
     assert_holds(open_store(disk), OWNED)
+
+
+def test_superseded_segment_stays_while_its_new_copy_is_corrupt(disk, tmp_path, monkeypatch):
+    store, sync_file = receive_tiles(disk), disk.sync_file
+    data = (old_path := find_received_segment(tmp_path)).read_bytes()
+    old_path.write_bytes(bytes(len(data)))
+    assert store.read_tiles(RECEIVED_RANGES) is None
+    stage_ranges(store, 2, RECEIVED_RANGES)
+    old_path.write_bytes(data)
+
+    def corrupt_at_journal_sync(name):
+        if name == JOURNAL_NAME:
+            (tmp_path / "segment-2000.tiles").write_bytes(bytes([data[0] ^ 1]) + data[1:])
+        sync_file(name)
+
+    monkeypatch.setattr(disk, "sync_file", corrupt_at_journal_sync)
+    os.truncate(tmp_path / JOURNAL_NAME, 0)
+    store.sync_tiles()
+    monkeypatch.undo()
+    assert store.held == subtract_ranges(OWNED, [(340, 341)])
+    begin_epoch(store, 3)
+    assert_holds(store, OWNED)
+    assert not old_path.exists()

@@ -488,3 +488,20 @@ def test_closures_of_a_module_with_shared_tensors_refer_to_the_trained_module(
     fleet.run_round(FEDAVG)
     fleet.model.parameters[:] = fleet.state["parameters"]
     assert fleet.model.export_tensors()["adapter"].any()
+
+
+def test_probes_leave_no_weights_in_the_hooks_of_a_shared_layer(register_factory):
+    backbone, images = build_backbone()[:2].requires_grad_(False), torch.ones(1, 128)
+    expected = backbone(images)
+
+    def build_classifier():
+        module = nn.Sequential(backbone, nn.Linear(8, 3))
+        module.adapter = nn.Parameter(torch.zeros(128, 8))
+        backbone[1].register_forward_hook(
+            lambda _, inputs, output: output + inputs[0] @ module.adapter
+        )
+        return module
+
+    register_factory(build_classifier)
+    Fleet(MODEL_NAME)
+    assert torch.equal(backbone(images), expected)

@@ -268,12 +268,15 @@ class TileStore:
         released = [key for key, ranges in self._index.group_ranges().items() if not ranges]
         if not released:
             return
+        set_aside = subtract_ranges(self._index.ranges, self.held)
         with contextlib.suppress(OSError):  # the next release tries again
             present = set(self._files.list_segments())
             for segment in released:
                 with contextlib.suppress(OSError):
                     # _reindex_segment removes the others, once they cannot have a missing tile.
-                    if segment in present and not self._index.segments[segment].is_in_place:
+                    record = self._index.segments[segment]
+                    may_be_needed = intersect_ranges(merge_ranges(record.ranges), set_aside)
+                    if segment in present and not (record.is_in_place or may_be_needed):
                         self._files.remove_segment(segment)
                     del self._index.segments[segment]
 

@@ -346,7 +346,7 @@ class TorchModel:
         is_lazy = any(map(torch.nn.parameter.is_lazy, fresh.parameters()))
         if is_lazy or len(list(fresh.parameters())) != len(list(module.parameters())):
             fresh = self._build_module(0)
-        with perturb_parameters(module):
+        with preserve_state(fresh), perturb_parameters(module):  # fresh may hook a shared layer
             checks.check_evaluation_outputs(module, images)
             checks.run_seeded(module, images)  # updates the buffers
             checks.check_state_dict(module, fresh, images, self._buffer_names)
