@@ -6,8 +6,11 @@
 
 **Fix.** The probe restores the second result's weights (`training/pytorch/model.py`).
 
-**Left.** Every call of such a factory still adds a hook, as in 0.3.0. A hook that is not the identity at its initial weights was not tested.
+That alone was not enough. Every call of such a factory adds a hook, as in 0.3.0. With one that swaps two bands, the run reported 0.95 and `predict`
+scored 0.32, since it calls the factory once less. So a new run is refused if a later call changes the first result's hooks or `forward`.
+
+**Left.** Other changes that each call makes to a shared layer were not tested.
 
 **Cost.** One more copy of the weights while a model is built.
 
-**Test.** `test_probes_leave_no_weights_in_the_hooks_of_a_shared_layer` in `tests/training/test_module_state.py`.
+**Test.** `test_hooks_on_a_shared_layer_are_refused_and_keep_no_probe_weights` in `tests/training/test_module_state.py`.

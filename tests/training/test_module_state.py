@@ -490,7 +490,7 @@ def test_closures_of_a_module_with_shared_tensors_refer_to_the_trained_module(
     assert fleet.model.export_tensors()["adapter"].any()
 
 
-def test_probes_leave_no_weights_in_the_hooks_of_a_shared_layer(register_factory):
+def test_hooks_on_a_shared_layer_are_refused_and_keep_no_probe_weights(register_factory):
     backbone, images = build_backbone()[:2].requires_grad_(False), torch.ones(1, 128)
     expected = backbone(images)
 
@@ -503,5 +503,6 @@ def test_probes_leave_no_weights_in_the_hooks_of_a_shared_layer(register_factory
         return module
 
     register_factory(build_classifier)
-    Fleet(MODEL_NAME)
-    assert torch.equal(backbone(images), expected)
+    with pytest.raises(InputError, match="inside the factory"):
+        Fleet(MODEL_NAME)
+    assert torch.equal(backbone(images), expected)  # `predict` accepts such a factory.

@@ -81,7 +81,10 @@ class TorchModel:
             # A fixed seed makes the constant buffers equal in every process.
             self._module = self._build_module(0)
             images = self._draw_probe_images()
+            callbacks = _list_forward_callbacks(self._module)
             checks.check_factory(self._module, self._build_module(0))
+            is_modified = callbacks != _list_forward_callbacks(self._module)
+            self._modifies_shared_layers = is_modified and not is_legacy
             with AdvancingGenerators():
                 other_module = self._build_module(1)
             self._loaded = find_loaded_weights(self._module, other_module)
@@ -141,6 +144,11 @@ class TorchModel:
                 f"training.model: the factory's results share {self._shared_mutable_names[0]}, "
                 "so training would overwrite its initial value. Build, load or copy.deepcopy "
                 "that layer inside the factory."
+            )
+        if self._modifies_shared_layers:
+            raise InputError(
+                "training.model: each call of the factory changes the hooks or forward "
+                "of a shared layer. Build, load or copy.deepcopy that layer inside the factory."
             )
         module = self._build_module(_draw_seed(rng))
         if is_very_deep(self.layout) and not self.layout.is_pretrained:
@@ -353,6 +361,14 @@ class TorchModel:
             self._is_modified_by_evaluation = checks.is_modified_by_evaluation(module, images)
             if checks.are_probabilities(run_evaluation(module, images)):
                 module.register_forward_hook(_convert_probabilities)
+
+
+def _list_forward_callbacks(module: torch.nn.Module) -> list[tuple[object, ...]]:
+    """Return each layer's instance forward attribute and the ids of its hooks."""
+    return [
+        (vars(layer).get("forward"), *layer._forward_pre_hooks, *layer._forward_hooks)
+        for layer in module.modules()
+    ]
 
 
 def _keep_large_convolutions_contiguous(module: torch.nn.Module) -> None:
