@@ -13,12 +13,13 @@ before anything is written (`runs/stopped_log.py`).
 **Failed attempt.** The first version still accepted the marker of a later job of that name, which the independent test of the fixes used to publish version 4
 again. It also left no way to continue a backup of all hosts, so `free-etcd --delete` now removes a marker.
 
-**Open.** A later job of the name replaces the marker. A finished backup of host 0 that predates an extension is then accepted, although the other
-hosts refuse it. One marker for each first leader should fix that, and was not tried. `tests/known_issues/test_host_limits.py` has an expected failure.
+**Second fix.** A later job of the name replaced the marker, so a finished backup of host 0 that predated an extension was accepted. Each job's
+length now also has a key under its first leader's id, which later jobs leave alone. `free-etcd --delete` removes these keys only
+if the name has no entries: otherwise deleting a later, stopped job would admit the backup again.
 
-**Left.** The markers of 0.3.0 are empty. A backup of a run on one host holds the whole job, and may still continue.
+**Left.** The markers of 0.3.0 are empty, and a job that finished before the second fix has only the name's marker. A backup of a run on one host holds the whole job, and may still continue.
 
-**Cost.** One more scan of the log's manifests when it is archived.
+**Cost.** One more scan of the log's manifests when it is archived, and one small key in etcd for each finished job.
 
-**Tests.** `test_old_copy_of_host_zero_cannot_restore_a_shorter_log` and `test_finished_job_is_extended_after_a_longer_job_of_its_name` in
+**Tests.** `test_old_copy_of_host_zero_cannot_restore_a_shorter_log`, `test_outdated_finished_backup_is_refused_after_later_jobs` and `test_finished_job_is_extended_after_a_longer_job_of_its_name` in
 `tests/cluster/test_log_identity.py`.

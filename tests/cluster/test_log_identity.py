@@ -515,11 +515,39 @@ def test_old_copy_of_host_zero_cannot_restore_a_shorter_log(
     backup.rename(directory)
     for options in ["--finish"], []:
         (refused := resume_host(directory, *options)).wait(exit_status=1)
-        assert (
-            "may have committed" if has_later_job else "the job finished with"
-        ) in refused.read_stderr()
+        assert "the job finished with" in refused.read_stderr()
         assert not count_log_entries(*etcd_access).get(tmp_path.name)
     assert not (directory / "summary.json").exists()
+
+
+def test_outdated_finished_backup_is_refused_after_later_jobs(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    def assert_backup_is_refused():
+        refused = resume_host(paths[0], option, "--set=cluster.stall_timeout_s=3")
+        refused.wait(exit_status=1)
+        assert "the job finished with" in refused.read_stderr()
+
+    option = "--set=training.horizon_s=200"
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    paths = [launcher.directory for launcher in launchers]
+    backup = shutil.copytree(paths[0], tmp_path / "backup")
+    wait_for_exits([resume_host(path, option) for path in paths], 3, 0, 0)
+    for path in paths:
+        shutil.rmtree(path)
+    wait_for_exits(start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    shutil.rmtree(paths[0])
+    backup.rename(paths[0])
+    assert_backup_is_refused()
+    endpoints, credentials = etcd_access
+    (secret_path := tmp_path / "secret").write_text(SECRET)
+    arguments = ",".join(endpoints), "--delete", tmp_path.name, "--secret-file", secret_path
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.append(log.acquire_term(0, "1"), 0, b"an entry of a stopped job")
+        run_command("free-etcd", *arguments)
+        assert_backup_is_refused()
+        run_command("free-etcd", *arguments)
+        assert not log.has_archived_lengths()
 
 
 def test_finished_job_is_extended_after_a_longer_job_of_its_name(start_host, resume_host):

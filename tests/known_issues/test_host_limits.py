@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from cluster.test_log_identity import SETTINGS, SHORT_JOB, start_hosts, wait_for_exits
+from cluster.test_log_identity import SETTINGS, start_hosts
 from cluster_support import GATE_EPOCH, stop_launchers
 from compatibility.test_misread_inputs import project  # noqa: F401
 from etcd_support import SECRET
@@ -61,24 +61,3 @@ def test_refused_finish_on_a_restored_host_zero_is_no_violation(
         options = "--finish", "--set=cluster.stall_timeout_s=3"
         start_launcher(path, "resume", path, *options, environment=ENVIRONMENT).wait(exit_status=2)
     assert orbital.check(path).violations == []
-
-
-@mark_known_issue("etcd keeps one archive marker for each name")
-def test_outdated_finished_backup_is_refused_after_a_later_job(
-    start_host, start_launcher, tmp_path
-):
-    def resume_host(path, *options):
-        options += ("--set=training.horizon_s=200",)
-        return start_launcher(path, "resume", path, *options, environment=ENVIRONMENT)
-
-    with guard_setup():
-        wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
-        paths = [launcher.directory for launcher in launchers]
-        backup = shutil.copytree(paths[0], tmp_path / "backup")
-        wait_for_exits([resume_host(path) for path in paths], 3, 0, 0)
-        for path in paths:
-            shutil.rmtree(path)
-        wait_for_exits(start_hosts(start_host, SHORT_JOB), 3, 0, 0)
-        shutil.rmtree(paths[0])
-        backup.rename(paths[0])
-    resume_host(paths[0], "--set=cluster.stall_timeout_s=3").wait(exit_status=1)

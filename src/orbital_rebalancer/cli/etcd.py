@@ -88,7 +88,7 @@ def free_etcd_space(
             entry_counts = count_log_entries(urls, credentials)
             for run_name in delete or ():
                 with closing(EtcdLog(urls, run_name, credentials)) as log:
-                    if log.is_archived():
+                    if log.is_archived() or log.has_archived_lengths():
                         entry_counts.setdefault(run_name, 0)
             if unknown := sorted(set(delete or ()) - entry_counts.keys()):
                 raise InputError(
@@ -103,6 +103,8 @@ def free_etcd_space(
                     log.delete_log()
                     if log.is_archived():
                         log.clear_archive()
+                    if not entry_counts[run_name]:  # Deleting a later log admits no older backup.
+                        log.delete_archived_lengths()
                 del entry_counts[run_name]
             free_space(urls, credentials)
         except LogUnavailableError as error:

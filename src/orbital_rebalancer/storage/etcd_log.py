@@ -12,6 +12,11 @@ Keys under the prefix:
     metadata/limits                  the stopping limits of the newest term
     metadata/gauges/HOST             the battery gauges of a host whose satellites are stopped
 
+Keys that outlive the log:
+
+    archived/NAME                    the length and first leader of the name's last job, if finished
+    archived/NAME/LEADER             the length of each finished job, by its first leader's id
+
 (index, term, digest) is an append's unique id. A chunk key therefore has only one possible
 value, and no writer can damage the chunks of another.
 """
@@ -74,6 +79,7 @@ class EtcdLog:
         name = quote(prefix, safe="").encode()
         self._root = _LOGS_PREFIX + name + b"/"
         self._archived_key = _ARCHIVED_PREFIX + name
+        self._archived_lengths_prefix = self._archived_key + b"/"
         self._head_prefix = self._root + b"head/"
         self._term_key = self._head_prefix + b"term"
         self._length_key = self._head_prefix + b"length"
@@ -176,9 +182,13 @@ class EtcdLog:
 
     def archive_log(self) -> None:
         """Delete a finished log that has been copied. A marker tells hosts that return later."""
-        marker = _build_archive_marker(self) or self._read_archive_marker()
+        marker = _build_archive_marker(self) or self._read_value(self._archived_key)
+        length, _, origin = marker.partition(b" ")
+        operations = [_build_put(self._archived_key, marker)]
+        if origin:
+            operations.append(_build_put(self._archived_lengths_prefix + origin, length))
         with suppress(LogUnwritableError):  # above the quota, etcd accepts only the deletion
-            self._client.call("Put", rpc.PutRequest(key=self._archived_key, value=marker))
+            self._client.call("Txn", rpc.TxnRequest(success=operations))
         self.delete_log()
 
     def restore_log(self, source: CommitLog) -> None:
@@ -215,6 +225,7 @@ class EtcdLog:
             _build_put(self._leader_key, leader_id.encode()),
             _build_put(self._length_key, b"%d" % source.get_length()),
             _build_delete(self._archived_key, b""),
+            _build_delete(self._archived_lengths_prefix + marker.partition(b" ")[2], b""),
         )
 
     def read_archived_length(self, copy: CommitLog) -> int | None:
@@ -222,13 +233,27 @@ class EtcdLog:
 
         A marker of release 0.3.0 is empty, and gives 0.
         """
-        length, _, origin = self._read_archive_marker().partition(b" ")
+        copy_origin = _build_archive_marker(copy).partition(b" ")[2]
+        if length := self._read_value(self._archived_lengths_prefix + copy_origin):
+            return int(length)
+        length, _, origin = self._read_value(self._archived_key).partition(b" ")
         if not origin:
             return 0 if self.is_archived() else None
-        return int(length) if origin == _build_archive_marker(copy).partition(b" ")[2] else None
+        return int(length) if origin == copy_origin else None
 
-    def _read_archive_marker(self) -> bytes:
-        key_values = self._client.call("Range", rpc.RangeRequest(key=self._archived_key)).kvs
+    def has_archived_lengths(self) -> bool:
+        """Return whether etcd has the length of any finished job of this name."""
+        request = _build_prefix_request(self._archived_lengths_prefix, limit=1)
+        return bool(self._client.call("Range", request).kvs)
+
+    def delete_archived_lengths(self) -> None:
+        """Delete the lengths of all finished jobs of this name, so that backups can continue."""
+        prefix = self._archived_lengths_prefix
+        request = rpc.DeleteRangeRequest(key=prefix, range_end=prefix_range_end(prefix))
+        self._client.call("DeleteRange", request)
+
+    def _read_value(self, key: bytes) -> bytes:
+        key_values = self._client.call("Range", rpc.RangeRequest(key=key)).kvs
         return bytes(key_values[0].value) if key_values else b""
 
     def count_stored_entries(self) -> int:
