@@ -10,6 +10,6 @@ On several hosts they do so even beside a snapshot, since the others may have go
 notebook cannot fork safely, and a process that has opened etcd cannot fork at all. Another job's log is not read.
 
 **Cost.** One interpreter start and one copy of the log per call, or 3 s if etcd does not answer. `status` of a running run
-still reads only `progress.json` there. `check` and `report` still need the directory's own copy.
+still reads only `progress.json` there. `check` and `report` [followed later](bug-check-refuses-killed-etcd-run.md).
 
 **Test.** `test_status_and_open_run_read_the_log_of_a_killed_run` in `tests/cluster/test_etcd_resume.py`.

@@ -98,11 +98,14 @@ def _check_published_models(
 
 
 @_suspend_garbage_collection()
-def check_run(run_directory: Path | str, observed_path: Path | None = None) -> CheckResult:
+def check_run(
+    run_directory: Path | str | RunDirectory, observed_path: Path | None = None
+) -> CheckResult:
     """Check a finished or stopped run. Raise InputError if its directory cannot be read."""
-    directory = RunDirectory(Path(run_directory))
-    with run_files.exclude_launchers(directory):
-        return _check_directory(directory, observed_path)
+    if not isinstance(run_directory, RunDirectory):
+        run_directory = RunDirectory(Path(run_directory))
+    with run_files.exclude_launchers(run_directory):
+        return _check_directory(run_directory, observed_path)
 
 
 def _check_directory(directory: RunDirectory, observed_path: Path | None) -> CheckResult:

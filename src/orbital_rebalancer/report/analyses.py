@@ -15,7 +15,7 @@ from orbital_rebalancer.report.baselines import (
     predict_baseline,
     rebuild_world,
 )
-from orbital_rebalancer.runs.check import build_check_report
+from orbital_rebalancer.runs.check import check_directory
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
@@ -33,7 +33,7 @@ def start_analyses(directory: RunDirectory, stack: ExitStack) -> Analyses:
 
     The workers end with stack. They are forked, so the forecasts and the map share one world.
     """
-    check = stack.enter_context(start_call(partial(build_check_report, directory.root)))
+    check = stack.enter_context(start_call(partial(check_directory, directory)))
     own_policy = read_stored_scenario(directory.scenario).planner.policy
     try:
         world = rebuild_world(directory)

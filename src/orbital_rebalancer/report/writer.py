@@ -13,6 +13,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.analyses import start_analyses
 from orbital_rebalancer.report.content import FigureFormat, Report
 from orbital_rebalancer.report.map_data import compress_bytes
+from orbital_rebalancer.runs.check import open_checkable_log
 from orbital_rebalancer.runs.output_files import require_replaceable, write_output
 from orbital_rebalancer.runs.outputs import (
     MANIFEST_FILE,
@@ -108,6 +109,8 @@ def _build_report(
 
         return build_grid_report(directory, figure_format)
     with ExitStack() as stack:
+        run_directory = stack.enter_context(open_checkable_log(run_directory))
+        _require_run_files(run_directory)
         analyses = start_analyses(run_directory, stack)
         from orbital_rebalancer.report.run_report import build_run_report
 
@@ -135,8 +138,11 @@ def _require_run(path: Path) -> RunDirectory:
             f"{path}: the grid deleted this run's commit log. Report on the grid's directory, or "
             "repeat the grid with --keep-runs."
         )
+    return directory
+
+
+def _require_run_files(directory: RunDirectory) -> None:
     contacts = directory.contacts_v1 if directory.contacts_v1.exists() else directory.contacts
     for required in (directory.commit_log, directory.world, contacts):
         if not required.is_file():
             raise InputError(f"{required} is absent, and the report needs it.")
-    return directory

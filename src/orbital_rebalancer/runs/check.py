@@ -1,5 +1,7 @@
 """The checker's result as a JSON object."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -8,8 +10,18 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.checker.run_files import (
+    exclude_launchers,
+    find_last_event,
+    list_history_files,
+)
+from orbital_rebalancer.records.history import HostStopped
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.etcd_snapshot import open_current_log
+from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.outputs import RESULT_FILE
 from orbital_rebalancer.runs.status import require_run_directory
+from orbital_rebalancer.scenario.stored import read_stored_scenario
 
 
 @enter_stage("Checking the history and the stores")
@@ -20,5 +32,35 @@ def build_check_report(directory: Path, observed_path: Path | None = None) -> di
             f"{directory}: the grid checked this run and then deleted its history. {RESULT_FILE} "
             "has the verdict, and --keep-runs keeps the history."
         )
+    with exclude_launchers(run_directory), open_checkable_log(run_directory) as run_directory:
+        return check_directory(run_directory, observed_path)
+
+
+def check_directory(directory: RunDirectory, observed_path: Path | None = None) -> dict[str, Any]:
+    """directory is one that open_checkable_log has yielded."""
     report: dict[str, Any] = msgspec.to_builtins(check_run(directory, observed_path))
     return report
+
+
+@contextmanager
+def open_checkable_log(directory: RunDirectory) -> Iterator[RunDirectory]:
+    """Yield directory, with a temporary copy of the log in etcd if it has no copy of its own."""
+    is_on_etcd = bool(read_stored_scenario(directory.scenario).cluster.etcd_endpoints)
+    if directory.commit_log.exists() or directory.summary.exists() or not is_on_etcd:
+        yield directory
+        return
+    options = read_identity(directory).options
+    if options.host_index:
+        raise InputError(f"{directory.root} is one host's part of a run. Use host 0's directory.")
+    paths = [path for path, index in list_history_files(directory).items() if index == 0]
+    if len(options.hosts) > 1 and (not paths or find_last_event(paths[-1], HostStopped)):
+        # Only the history of a killed host has a gap for the epochs that followed without it.
+        raise InputError(
+            f"{directory.commit_log} is absent, and the other hosts may have gone on since this "
+            "one stopped. Resume the run first."
+        )
+    with open_current_log(directory) as current_directory:
+        path = current_directory.commit_log
+        if not (path.exists() and path.stat().st_size):
+            raise InputError(f"{directory.commit_log} is absent, and etcd has no log of this run.")
+        yield current_directory
