@@ -506,3 +506,13 @@ def test_hooks_on_a_shared_layer_are_refused_and_keep_no_probe_weights(register_
     with pytest.raises(InputError, match="inside the factory"):
         Fleet(MODEL_NAME)
     assert torch.equal(backbone(images), expected)  # `predict` accepts such a factory.
+
+
+def test_a_module_whose_only_lazy_tensors_are_buffers_trains_and_loads(register_factory, tmp_path):
+    register_factory(lambda: build_module(nn.LazyBatchNorm1d(affine=False), nn.Linear(8, 3)))
+    fleet = Fleet(MODEL_NAME)
+    fleet.model.parameters[:] = fleet.run_round(FEDAVG).parameters
+    tensors, expected = fleet.model.export_tensors(), fleet.model.compute_logits(TILES)
+    assert tensors["3.running_mean"].any()
+    save_model(path := tmp_path / "model.safetensors", tensors, MODEL_NAME, SPEC)
+    np.testing.assert_array_equal(load_model(path, MODEL_NAME)[0].compute_logits(TILES), expected)

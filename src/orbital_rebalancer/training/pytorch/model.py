@@ -34,6 +34,7 @@ from orbital_rebalancer.training.pytorch.normalization import (
 )
 from orbital_rebalancer.training.pytorch.observation import observe_layers
 from orbital_rebalancer.training.pytorch.probing import (
+    get_state,
     perturb_parameters,
     preserve_state,
     run_evaluation,
@@ -351,7 +352,7 @@ class TorchModel:
     def _probe_evaluation(self, images: torch.Tensor) -> None:
         """Require that the module evaluates new weights as a new module that loads them does."""
         module, fresh = self._module, self._build_module(0, runs_forward=False)
-        is_lazy = any(map(torch.nn.parameter.is_lazy, fresh.parameters()))
+        is_lazy = any(map(torch.nn.parameter.is_lazy, get_state(fresh).values()))
         if is_lazy or len(list(fresh.parameters())) != len(list(module.parameters())):
             fresh = self._build_module(0)
         with preserve_state(fresh), perturb_parameters(module):  # fresh may hook a shared layer
