@@ -9,7 +9,7 @@
 That alone was not enough. Every call of such a factory adds a hook, as in 0.3.0. With one that swaps two bands, the run reported 0.95 and `predict`
 scored 0.32, since it calls the factory once less. So a new run is refused if a later call changes the first result's hooks or `forward`.
 
-**Left.** Other changes that each call makes to a shared layer were not tested.
+Other changes to a shared layer have [their own entry](bug-unregistered-shared-layer-modified.md).
 
 **Cost.** One more copy of the weights while a model is built.
 

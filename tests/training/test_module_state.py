@@ -12,6 +12,7 @@ import safetensors.numpy
 from round_support import SPEC, Fleet, draw_tiles
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.scenario.loader import load_scenario
 from orbital_rebalancer.scenario.schema import TrainingSettings
 from orbital_rebalancer.training.export import load_model, save_model
@@ -516,3 +517,42 @@ def test_a_module_whose_only_lazy_tensors_are_buffers_trains_and_loads(register_
     assert tensors["3.running_mean"].any()
     save_model(path := tmp_path / "model.safetensors", tensors, MODEL_NAME, SPEC)
     np.testing.assert_array_equal(load_model(path, MODEL_NAME)[0].compute_logits(TILES), expected)
+
+
+class FunctionLayer(nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.function = function
+
+    def forward(self, images):
+        return self.function(images)
+
+
+@pytest.mark.parametrize(
+    "modify_backbone",
+    [
+        lambda layers: layers.register_forward_pre_hook(lambda _, inputs: inputs[0].flip(1)),
+        lambda layers: layers.register_forward_pre_hook(lambda _, inputs: inputs[0] / 255),
+        lambda layers: layers.insert(0, FunctionLayer(torch.neg)),
+        lambda layers: layers[1].reset_parameters(),
+    ],
+)
+def test_a_factory_that_modifies_an_unregistered_shared_layer_is_refused(
+    register_factory, modify_backbone
+):
+    def register_classifier(copy_backbone, modify_backbone):
+        backbone = build_backbone()[:2].requires_grad_(False)
+
+        def build_classifier():
+            modify_backbone(layers := copy_backbone(backbone))
+            return nn.Sequential(FunctionLayer(layers.__call__), build_zero_layer())
+
+        register_factory(build_classifier)
+
+    register_classifier(lambda layers: layers, lambda layers: None)
+    Fleet(MODEL_NAME)
+    register_classifier(lambda layers: layers, modify_backbone)
+    with pytest.raises(InputError, match="inside the factory"):
+        Fleet(MODEL_NAME)
+    with select_readers(is_legacy=False, has_started=True):
+        Fleet(MODEL_NAME)

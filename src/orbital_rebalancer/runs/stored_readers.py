@@ -11,7 +11,8 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 
 def select_stored_readers(directory: RunDirectory) -> AbstractContextManager[None]:
     """Inside the block, inputs give the nodes, tiles and splits that the run has used so far."""
-    return select_readers(has_started_before_format_4(directory))
+    has_started = any(directory.history.glob("host-*.jsonl"))
+    return select_readers(has_started_before_format_4(directory), has_started)
 
 
 def has_started_before_format_4(directory: RunDirectory) -> bool:

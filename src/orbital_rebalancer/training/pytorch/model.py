@@ -11,6 +11,7 @@ import torch
 
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import is_resuming
 from orbital_rebalancer.base.scratch import Scratch
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.training.deep_recipes import is_very_deep
@@ -40,7 +41,7 @@ from orbital_rebalancer.training.pytorch.probing import (
     run_evaluation,
     seed_torch,
 )
-from orbital_rebalancer.training.pytorch.shared_tensors import list_shared_tensors
+from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
 from orbital_rebalancer.training.pytorch.tracing import trace_layout
 
 FACTORY_ARGUMENTS = ("class_count", "band_count", "tile_size")
@@ -80,14 +81,16 @@ class TorchModel:
         self.errors: Float32Array = np.empty(0, np.float32)
         try:
             # A fixed seed makes the constant buffers equal in every process.
-            self._module = self._build_module(0)
             images = self._draw_probe_images()
-            callbacks = _list_forward_callbacks(self._module)
-            checks.check_factory(self._module, self._build_module(0))
-            is_modified = callbacks != _list_forward_callbacks(self._module)
-            self._modifies_shared_layers = is_modified and not is_legacy
+            snapshot = ModuleSnapshot(self._build_module(0), images)
+            self._module = self._build_module(0)
+            checks.check_factory(self._module, snapshot.module)
+            is_modified = snapshot.has_changed()  # The next call may undo a change.
             with AdvancingGenerators():
                 other_module = self._build_module(1)
+            is_modified = is_modified or snapshot.has_changed()
+            self._modifies_shared_layers = is_modified and not (is_legacy or is_resuming())
+            del snapshot
             self._loaded = find_loaded_weights(self._module, other_module)
             shared_names = [] if is_legacy else list_shared_tensors(self._module, other_module)
             del other_module
@@ -148,7 +151,7 @@ class TorchModel:
             )
         if self._modifies_shared_layers:
             raise InputError(
-                "training.model: each call of the factory changes the hooks or forward "
+                "training.model: each call of the factory changes the hooks, forward or outputs "
                 "of a shared layer. Build, load or copy.deepcopy that layer inside the factory."
             )
         module = self._build_module(_draw_seed(rng))
@@ -362,14 +365,6 @@ class TorchModel:
             self._is_modified_by_evaluation = checks.is_modified_by_evaluation(module, images)
             if checks.are_probabilities(run_evaluation(module, images)):
                 module.register_forward_hook(_convert_probabilities)
-
-
-def _list_forward_callbacks(module: torch.nn.Module) -> list[tuple[object, ...]]:
-    """Return each layer's instance forward attribute and the ids of its hooks."""
-    return [
-        (vars(layer).get("forward"), *layer._forward_pre_hooks, *layer._forward_hooks)
-        for layer in module.modules()
-    ]
 
 
 def _keep_large_convolutions_contiguous(module: torch.nn.Module) -> None:
