@@ -1,10 +1,20 @@
-# Open: a warm start is refused after images were added to its source
+# A warm start was refused after images were added to its source
 
 **Found by** the independent test of the fixes. With 1% to 100% more images, 1 to 3 of the model's 256 recorded training images were held out.
 
-**Cause.** The split cuts each class by rank, so added images move its boundaries. The refusal of any overlap is new in 0.4.0.
+**Cause.** The split cuts each class by the rank of its hashes, so added images move its boundaries. Where the sample missed the overlap, the run was accepted and leaked.
 
-**Not fixed.** A notice below some overlap was rejected, since the accuracies would again be inflated. The refusal stays for the same reason.
-A model could record the hash boundaries of its split for the run to reuse. That was not attempted.
+**Fix.** A class's training images are one range of hashes. A model file records these ranges by class name. A warm start holds out no image in a range of
+any model in its chain, if that record has the run's split settings and one of its sampled images is in the source. Other runs keep their split, as
+does a warm start on the unchanged source or on an unrelated one. The check of the sample remains.
 
-**Test.** `test_warm_start_accepts_a_source_with_added_images` in `tests/known_issues/test_warm_start_split.py`, an expected failure.
+**Rejected.** A notice below some overlap would inflate the accuracies again. Reusing the old boundaries as they are would give a large source
+the shares of a tiny one: a class of 3 images has a range of one hash.
+
+**Cost.** 32 bytes per class and record in a model file of real images, so `model_sha256` changes for equal weights. Such a warm start decodes its source twice, and
+holds out slightly fewer images than a cold start, with a notice. Cached data sets are rebuilt once.
+
+**Left.** Only the sample is checked for a file without ranges, and for an image whose class name has changed. A class is refused if no validation
+or no test image remains.
+
+**Test.** `test_warm_starts_on_a_growing_source_hold_out_no_training_image` and the three tests after it in `tests/training/test_initial_split.py`.

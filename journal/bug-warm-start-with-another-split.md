@@ -25,7 +25,7 @@ A run that 0.3.0 started is not checked, so it resumes. A lost model file is rew
 ## Cost
 2.8 kB per record in each model file, so `model_sha256` changes for equal weights. Cached data sets are rebuilt once.
 `data.split_by_tile` decodes the source twice, and a file of 0.3.0 may load two more data sets. A source that was extended
-is refused even with the same seed, if its split boundaries have moved across a recorded image. An empty replacement host
+was [refused at first](bug-extended-source-refuses-warm-start.md). An empty replacement host
 cannot tell that 0.3.0 started its job, and so refuses such a warm start.
 
 ## Still open

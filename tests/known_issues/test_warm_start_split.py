@@ -2,9 +2,8 @@
 
 import numpy as np
 import pytest
-from known_issues.support import capture_error, guard_setup, mark_known_issue
+from known_issues.support import guard_setup, mark_known_issue
 
-from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
@@ -67,18 +66,3 @@ def test_factory_warm_start_holds_out_no_training_image_of_its_model(tmp_path, m
         training_ids = get_image_ids(first.dataset.training_images)
         assert not training_ids & get_image_ids(first.dataset.test.tiles)
     assert not training_ids & get_image_ids(second.dataset.test.tiles)
-
-
-@mark_known_issue("added images move the boundaries of the split")
-def test_warm_start_accepts_a_source_with_added_images(tmp_path):
-    overrides = write_images(tmp_path)
-    with guard_setup(), np.load(tmp_path / "images.npz") as arrays:
-        test_ids = get_image_ids(load_inputs(load_scenario(None, overrides)).dataset.test.tiles)
-        indices = [image_id - 128 for image_id in test_ids]
-        subset = tmp_path / "subset.npz"
-        np.savez(subset, **{name: arrays[name][indices] for name in arrays})
-        first = load_inputs(load_scenario(None, overrides | {"data.source": subset}))
-        path = tmp_path / "model.safetensors"
-        path.write_bytes(Job.export_model(first, first.trainer.initialize(0)))
-    scenario = load_scenario(None, overrides | {"training.initial_model": path})
-    assert capture_error(InputError, load_inputs, scenario) is None

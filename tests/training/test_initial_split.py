@@ -5,10 +5,12 @@ import pytest
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
+from orbital_rebalancer.datasets.splits import IMAGE_ID_SEED, hash_images
 from orbital_rebalancer.execution.job import Job
+from orbital_rebalancer.records.tensor_files import build_file_name
 from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.scenario.loader import load_scenario
-from orbital_rebalancer.training.export import read_metadata
+from orbital_rebalancer.training.export import encode_model, read_metadata
 
 
 @pytest.fixture
@@ -114,3 +116,58 @@ def test_split_of_other_tiles_has_a_notice(load_test_inputs, tmp_path):
     path = export_model(first, tmp_path / "model.safetensors", has_splits=False)
     notices = load_test_inputs({"training.initial_model": path}).notices
     assert any("inflates the accuracies" in notice for notice in notices)
+
+
+def get_training_images(inputs):
+    return {image.tobytes() for image in inputs.dataset.training_images}
+
+
+@pytest.mark.parametrize(
+    "tiles", [{}, {"data.tile_size": 8}, {"data.tile_size": 8, "data.split_by_tile": True}]
+)
+def test_warm_starts_on_a_growing_source_hold_out_no_training_image(
+    load_test_inputs, tmp_path, tiles
+):
+    trained, initial, moved_count = set(), {}, 0
+    for index, image_count in enumerate((12, 60, 1000, 1100, 2000, 1500)):
+        settings = tiles | write_source(tmp_path / f"{index}.npz", 0, image_count)
+        cold, warm = load_test_inputs(settings), load_test_inputs(settings | initial)
+        trained_images = get_training_images(warm)
+        moved = trained_images - get_training_images(cold)
+        assert get_training_images(cold) <= trained_images
+        assert not trained & set(np.frombuffer(warm.dataset.held_out_ids, "<u8"))
+        assert bool(moved) == any("are not held out" in notice for notice in warm.notices)
+        assert len(trained_images) < 0.85 * image_count
+        moved_count += len(moved)
+        with np.load(settings["data.source"]) as arrays:
+            image_ids = np.array(hash_images(arrays["images"], IMAGE_ID_SEED), "<u8")
+        training_ids = np.setdiff1d(image_ids, np.frombuffer(warm.dataset.held_out_ids, "<u8"))
+        assert len(training_ids) == len(trained_images)
+        trained |= set(training_ids)
+        initial = {"training.initial_model": export_model(warm, tmp_path / f"{index}.safetensors")}
+        assert load_test_inputs(settings | initial).dataset.fingerprint == warm.dataset.fingerprint
+    assert moved_count
+
+
+def test_warm_start_keeps_the_split_of_another_source(load_test_inputs, tmp_path):
+    path = export_model(load_test_inputs({}), tmp_path / "model.safetensors")
+    source = write_source(tmp_path / "other.npz", 1, 600)
+    warm = load_test_inputs(source | {"training.initial_model": path})
+    assert warm.dataset.fingerprint == load_test_inputs(source).dataset.fingerprint
+
+
+def test_source_of_only_training_images_is_refused(load_test_inputs, tmp_path):
+    path = export_model(first := load_test_inputs({}), tmp_path / "model.safetensors")
+    source = tmp_path / "training.npz"
+    np.savez(source, images=first.dataset.training_images, labels=first.dataset.training_labels)
+    with pytest.raises(InputError, match="images of class '0'"):
+        load_test_inputs({"data.source": source, "training.initial_model": path})
+
+
+def test_lost_model_is_rewritten_without_training_ranges(load_test_inputs):
+    inputs = load_test_inputs({})
+    [record], parameters = inputs.dataset.split_records, inputs.trainer.initialize(0)
+    records = ({"settings": record.settings, "training_ids": record.training_ids},)
+    tensors, model_name = inputs.trainer.export_tensors(parameters), inputs.scenario.training.model
+    expected = encode_model(tensors, model_name, inputs.dataset.spec, False, records)
+    assert Job.export_model(inputs, parameters, build_file_name(1, "model", expected)) == expected

@@ -44,7 +44,7 @@ from orbital_rebalancer.datasets.splits import (
 )
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 12
+FORMAT_VERSION = 13
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -77,6 +77,8 @@ class Dataset:
     """What model files record: this split and, after load_inputs, the initial model's splits."""
     held_out_ids: bytes
     """The ids of the validation and test images, as little-endian uint64."""
+    image_ids: bytes
+    """The ids of all images, in the same form."""
 
 
 class _StoredDataset(msgspec.Struct):
@@ -92,24 +94,28 @@ class _CacheRecord(msgspec.Struct):
     notices: tuple[str, ...]
     split: SplitRecord
     held_out_ids: bytes
+    image_ids: bytes
 
 
-def load_dataset(scenario: Scenario) -> Dataset:
-    """Load data.source, from the cache if the source and the settings are unchanged."""
-    with lock_entry(_compute_cache_key(scenario.data)) as entry:
+def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> Dataset:
+    """Load data.source, from the cache if the source and the settings are unchanged.
+
+    initial_ranges is passed to split_images.
+    """
+    with lock_entry(_compute_cache_key(scenario.data, initial_ranges)) as entry:
         path = entry / "dataset.msgpack"
         with suppress(FileNotFoundError, ValueError):  # absent or empty
             # Mapped pages, unlike allocated ones, add nothing to the cost of a fork.
             content = np.memmap(path, mode="r").data
             if content[:_DIGEST_BYTES] == xxh3_128_digest(content[_DIGEST_BYTES:]):
                 return _decode_dataset(content[_DIGEST_BYTES:])
-        payload = _build_cache_record(scenario.data)
+        payload = _build_cache_record(scenario.data, initial_ranges)
         reserve_space(entry, len(payload))
         publish_file(path, (xxh3_128_digest(payload), payload))
     return _decode_dataset(memoryview(payload))
 
 
-def _compute_cache_key(data: DataSettings) -> str:
+def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> str:
     """Hash the settings and the name, size and change times of every source file."""
     versions = []
     if data.source != "synthetic":
@@ -121,11 +127,8 @@ def _compute_cache_key(data: DataSettings) -> str:
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
-    return xxh3_128_hexdigest(
-        ascii(
-            (settings, data.class_depth, data.split_by_tile, is_legacy_reading(), versions)
-        ).encode()
-    )
+    options = (data.class_depth, data.split_by_tile, is_legacy_reading(), initial_ranges)
+    return xxh3_128_hexdigest(ascii((settings, options, versions)).encode())
 
 
 def _decode_dataset(payload: memoryview) -> Dataset:
@@ -152,14 +155,15 @@ def _decode_dataset(payload: memoryview) -> Dataset:
         record.notices,
         (record.split,),
         record.held_out_ids,
+        record.image_ids,
     )
 
 
-def _build_cache_record(data: DataSettings) -> bytes:
+def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> bytes:
     images, labels, class_names, bands, notices, hashes, image_ids, scaling, source_band_count = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
-    split = split_images(hashes, labels, class_names)
+    split = split_images(hashes, labels, class_names, initial_ranges)
     source_ranges, unit = None, {}
     if images.dtype != np.uint8:
         percents = [_CLIPPED_PERCENT, 100 - _CLIPPED_PERCENT]
@@ -182,10 +186,11 @@ def _build_cache_record(data: DataSettings) -> bytes:
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
     ids = np.array(image_ids, "<u8")
-    split_record = build_split_record(data, ids[split.training])
+    split_record = build_split_record(data, split, ids)
     held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
     encoded = msgspec.Raw(msgspec.msgpack.encode(content))
-    return msgspec.msgpack.encode(_CacheRecord(encoded, notices, split_record, held_out_ids))
+    record = _CacheRecord(encoded, notices, split_record, held_out_ids, ids.tobytes())
+    return msgspec.msgpack.encode(record)
 
 
 def _fit_normalization(images: ByteArray) -> tuple[tuple[float, ...], tuple[float, ...]]:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.images import ImageReader, get_image_size, load_images
 from orbital_rebalancer.datasets.layout import summarize_names
@@ -21,6 +21,7 @@ IMAGE_ID_SEED = 2**32
 """The hash seed of image ids. No data.split_seed equals it, so ids are independent of any split."""
 SAMPLED_ID_COUNT = 256
 _BATCH_IMAGE_COUNT = 4000
+_RANGE_DTYPE = np.dtype([("class_name_hash", "<u8"), ("min_hash", "<u8"), ("max_hash", "<u8")])
 
 
 class Split(NamedTuple):
@@ -30,25 +31,30 @@ class Split(NamedTuple):
     validation: IntArray
     test: IntArray
     notices: tuple[str, ...]
+    training_ranges: bytes
 
 
-class SplitRecord(msgspec.Struct, frozen=True):
+class SplitRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """Identifies a training split in a model file."""
 
     settings: str
-    """The keys and values that select the split, for error messages."""
+    """The keys and values that select the split. Equal settings give an image the same hash."""
     training_ids: bytes
     """The SAMPLED_ID_COUNT lowest ids of the training images, as little-endian uint64."""
+    training_ranges: bytes = b""
+    """Each class's range of training hashes, as _RANGE_DTYPE. Empty for the synthetic images."""
 
 
-def build_split_record(data: DataSettings, training_ids: NDArray[np.uint64]) -> SplitRecord:
+def build_split_record(data: DataSettings, split: Split, ids: NDArray[np.uint64]) -> SplitRecord:
     settings = f"data.split_seed = {data.split_seed}, data.split_by_tile = "
     if data.split_by_tile and data.has_custom_tiles:
         bands = f"= {list(data.bands)}" if data.bands else "unset"
         settings += f"true, data.tile_size = {data.tile_size}, data.bands {bands}"
     else:
         settings += "false"
-    return SplitRecord(settings, np.unique(training_ids)[:SAMPLED_ID_COUNT].tobytes())
+    training_ids = np.unique(ids[split.training])[:SAMPLED_ID_COUNT].tobytes()
+    ranges = b"" if data.source == "synthetic" else split.training_ranges
+    return SplitRecord(settings, training_ids, ranges)
 
 
 def hash_images(images: Pixels, seed: int) -> list[int]:
@@ -84,19 +90,25 @@ def hash_sources(
 
 
 def split_images(
-    image_hashes: Sequence[int], labels: IntArray, class_names: Sequence[str]
+    image_hashes: Sequence[int],
+    labels: IntArray,
+    class_names: Sequence[str],
+    initial_ranges: Sequence[bytes] = (),
 ) -> Split:
     """Split each class in the order of a seeded hash of the pixels.
 
     The result does not depend on file names or order. Identical images share a hash and so a split.
+    initial_ranges has the training_ranges of the initial model. No image in them is held out.
     """
     hashes = np.array(image_hashes, np.uint64)
     order = np.lexsort((hashes, labels))
     # An image that occurs under several labels takes the split drawn in the first of them.
-    _, first_indices, groups = np.unique(hashes[order], return_index=True, return_inverse=True)
+    group_hashes, first_indices, groups = np.unique(
+        hashes[order], return_index=True, return_inverse=True
+    )
     group_labels = labels[order][first_indices]
     is_validation, is_test = np.zeros((2, len(first_indices)), bool)
-    small_names = []
+    small_names, ranges, moved_count = [], [], 0
     for class_index, name in enumerate(class_names):
         members = np.flatnonzero(group_labels == class_index)
         if len(members) < 2:
@@ -112,7 +124,24 @@ def split_images(
             small_names.append(name)
         else:
             is_test[members[-test_count:]] = True
+        name_hash = xxh3_64_intdigest(name.encode(errors="replace"))
+        trained = members[_match_ranges(group_hashes[members], name_hash, initial_ranges)]
+        moved_count += int((is_validation[trained] | is_test[trained]).sum())
+        is_validation[trained] = is_test[trained] = False
+        if not (is_validation[members].any() and is_test[members].any()):
+            raise InputError(
+                "training.initial_model may have been trained on all validation or test images of "
+                f"class {name!r}, which would inflate the accuracies. Add images of that class to "
+                "data.source, such as those that the model's run held out."
+            )
+        training_hashes = group_hashes[members[~(is_validation[members] | is_test[members])]]
+        ranges.append((name_hash, training_hashes[0], training_hashes[-1]))
     notices = []
+    if moved_count:
+        notices.append(
+            f"data.source: {moved_count:,} validation or test images are not held out, because "
+            "training.initial_model may have been trained on them"
+        )
     if duplicate_count := len(hashes) - len(first_indices):
         notices.append(f"data.source: {duplicate_count} duplicates share their original's split")
     if small_names:
@@ -124,4 +153,16 @@ def split_images(
     training, validation, test = (
         order[mask[groups]] for mask in (is_training, is_validation, is_test)
     )
-    return Split(training, validation, test, tuple(notices))
+    return Split(
+        training, validation, test, tuple(notices), np.array(ranges, _RANGE_DTYPE).tobytes()
+    )
+
+
+def _match_ranges(hashes: NDArray[np.uint64], name_hash: int, ranges: Sequence[bytes]) -> BoolArray:
+    """Return which hashes lie in a range of the class with name_hash."""
+    is_inside = np.zeros(len(hashes), bool)
+    for content in ranges:
+        rows = np.frombuffer(content, _RANGE_DTYPE, len(content) // _RANGE_DTYPE.itemsize)
+        for row in rows[rows["class_name_hash"] == name_hash]:
+            is_inside |= (row["min_hash"] <= hashes) & (hashes <= row["max_hash"])
+    return is_inside

@@ -11,7 +11,7 @@ from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.constellation.notices import format_column_notice, format_notice
 from orbital_rebalancer.constellation.world import World, build_world
-from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
+from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.skew import build_label_counts
 from orbital_rebalancer.prediction.calibration import JobProfile, read_calibration
 from orbital_rebalancer.prediction.scope import (
@@ -26,8 +26,8 @@ from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import validate_files
 from orbital_rebalancer.training.initial_split import (
     adopt_initial_split,
-    inherit_split_records,
     list_initial_split_notices,
+    load_run_dataset,
     require_disjoint_splits,
 )
 from orbital_rebalancer.training.rehearsal import build_validated_trainer
@@ -128,7 +128,7 @@ def load_inputs(scenario: Scenario) -> Inputs:
         read_faults(schedule_path, world.node_names, world.satellite_count) if schedule_path else []
     )
     with enter_stage(f"Preparing the images of {scenario.data.source}"):
-        dataset = inherit_split_records(scenario, load_dataset(scenario))
+        dataset = load_run_dataset(scenario)
         require_disjoint_splits(scenario, dataset)
     require_plannable_size(world.satellite_count, dataset.spec.class_count)
     label_counts = build_label_counts(scenario, dataset.spec.class_names, world)

@@ -8,7 +8,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import (
     JobDescription,
@@ -24,6 +23,7 @@ from orbital_rebalancer.scenario.paths import TABLE_PREFIX, decode_path, map_pat
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
+from orbital_rebalancer.training.initial_split import load_run_dataset
 
 
 def read_relocated_scenario(directory: RunDirectory) -> Scenario:
@@ -83,7 +83,7 @@ def _has_content(
             if expected is None or values[key].removeprefix(TABLE_PREFIX) != path:
                 continue
             if key == "data.source":
-                return hash_dataset(load_dataset(moved)) == expected
+                return hash_dataset(load_run_dataset(moved)) == expected
             return has_input_hash(key, Path(input_path), expected)
         return True
     return False

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from safetensors import SafetensorError
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import is_legacy_reading
 from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
@@ -26,23 +27,43 @@ def adopt_initial_split(scenario: Scenario) -> Scenario:
     return replace(scenario, data=replace(data, split_by_tile=True))
 
 
-def inherit_split_records(scenario: Scenario, dataset: Dataset) -> Dataset:
-    """Append the initial model's split records to those of dataset."""
-    records = dict.fromkeys(dataset.split_records + _read_split_records(scenario))
+def load_run_dataset(scenario: Scenario) -> Dataset:
+    """Load data.source, and append the initial model's split records to its own.
+
+    Added or removed images move the boundaries of a split. So if the source has images of a
+    record with the same settings, the training split also covers that record's training_ranges.
+    """
+    dataset, initial_records = load_dataset(scenario), _read_split_records(scenario)
+    [own_record] = dataset.split_records
+    initial_ranges = tuple(
+        record.training_ranges
+        for record in initial_records
+        if record.settings == own_record.settings
+        and record.training_ranges not in (b"", own_record.training_ranges)
+        and _match_training_ids(record, dataset.image_ids).any()
+    )
+    if initial_ranges:
+        dataset = load_dataset(scenario, initial_ranges)
+    records = dict.fromkeys(dataset.split_records + initial_records)
     return dataclasses.replace(dataset, split_records=tuple(records))
+
+
+def _match_training_ids(record: SplitRecord, image_ids: bytes) -> BoolArray:
+    """Return which of record.training_ids are in image_ids."""
+    training_ids = np.frombuffer(record.training_ids, "<u8", len(record.training_ids) // 8)
+    return np.isin(training_ids, np.frombuffer(image_ids, "<u8"))
 
 
 def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
     """Raise InputError if dataset holds out a known training image of the initial model."""
     if is_legacy_reading() or (metadata := _read_initial_metadata(scenario)) is None:
         return
-    held_out_ids = np.frombuffer(dataset.held_out_ids, "<u8")
     for record in metadata.splits or _infer_split_records(scenario, metadata, dataset):
-        training_ids = np.frombuffer(record.training_ids, "<u8", len(record.training_ids) // 8)
-        if overlap_count := np.isin(training_ids, held_out_ids).sum():
+        is_held_out = _match_training_ids(record, dataset.held_out_ids)
+        if overlap_count := is_held_out.sum():
             raise InputError(
                 "training.initial_model was trained on images that this run holds out "
-                f"({overlap_count} of {len(training_ids)} sampled training images), which would "
+                f"({overlap_count} of {len(is_held_out)} sampled training images), which would "
                 "inflate the accuracies. Use the unchanged data.source of that training with "
                 f"{record.settings}, or a data.source without its images."
             )
