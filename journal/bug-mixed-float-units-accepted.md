@@ -6,7 +6,7 @@
 
 **Cause.** `require_common_scale` compares only the integer images with the floating-point ones.
 
-**Still open.** The files declare no unit, so only their values could show it, and a dark scene has the same bytes as a
+**First attempt.** The files declare no unit, so only their values could show it, and a dark scene has the same bytes as a
 bright one in a larger unit. The attempt was to sort the images by their peak and to refuse the largest ratio between
 neighbors above a limit. These are the ratios on 20 multispectral EuroSAT images, with every second one divided:
 
@@ -19,7 +19,18 @@ neighbors above a limit. These are the ratios on 20 multispectral EuroSAT images
 
 Valid data has larger gaps than some mixed data, so no limit separates them. The existing limit of 100 would detect three
 of these eight mixes. It would also refuse a valid source with one nearly black image, and no conversion could satisfy it.
-The rule was not added. The manual states what is detected.
+That rule was not added.
 
-**Test** (an expected failure). `test_float_images_in_different_units_are_refused` in
-`tests/known_issues/test_inputs.py`.
+**Fix.** `datasets/units.py` refuses the common mix, normalized values beside digital numbers, on more evidence than a gap. At least a tenth of the
+images lie within ±2, the others ten times above all of them, and the groups are 100 to 200,000 times apart. In addition, two classes have both
+groups, or only the brighter group has whole numbers. `predict` applies the second test. Constant images and dark scenes with bright points are in
+neither group. A run that has started still resumes.
+
+On the same 20 images, with 15 selections of bands, it refused all 30 mixes with a divisor of 10,000 or 65,535, 12 of 15 with 255, and none of 90 sources in one unit.
+
+**Cost.** A valid source with such groups in two classes, such as linear radiances by day and by night, is refused. Its dark images would get about
+one of the 256 levels. Decibels are accepted.
+
+**Still open.** Other mixes, such as whole classes in another unit beside fractional values. Such a source has the bytes of a valid one with a dark class, so no rule can refuse only the former.
+
+**Test.** `tests/datasets/test_mixed_units.py`. The open case is an expected failure in `tests/known_issues/test_inputs.py`.

@@ -15,7 +15,7 @@ from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import publish_file
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 from orbital_rebalancer.datasets.images import (
@@ -42,9 +42,10 @@ from orbital_rebalancer.datasets.splits import (
     hash_sources,
     split_images,
 )
+from orbital_rebalancer.datasets.units import ImageValues, describe_mixed_units
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 13
+FORMAT_VERSION = 14
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -95,6 +96,8 @@ class _CacheRecord(msgspec.Struct):
     split: SplitRecord
     held_out_ids: bytes
     image_ids: bytes
+    unit_error: str
+    """Refuses a new run. A started run uses the same cache entry."""
 
 
 def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> Dataset:
@@ -133,6 +136,8 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
 
 def _decode_dataset(payload: memoryview) -> Dataset:
     record = msgspec.msgpack.decode(payload, type=_CacheRecord)
+    if record.unit_error and not is_resuming():
+        raise InputError(record.unit_error)
     stored = msgspec.msgpack.decode(record.content, type=_StoredDataset)
     spec = stored.spec
     size = get_image_size(spec.tile_size)
@@ -160,7 +165,7 @@ def _decode_dataset(payload: memoryview) -> Dataset:
 
 
 def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -> bytes:
-    images, labels, class_names, bands, notices, hashes, image_ids, scaling, source_band_count = (
+    images, labels, class_names, bands, notices, hashes, image_ids, scaling, band_count, error = (
         _generate_source(data) if data.source == "synthetic" else _read_source(data)
     )
     split = split_images(hashes, labels, class_names, initial_ranges)
@@ -176,7 +181,7 @@ def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -
     spec = TileSpec(
         class_names, data.tile_size, images.shape[3], means, scales, bands, source_ranges
     )
-    spec = msgspec.structs.replace(spec, source_band_count=source_band_count, **unit)
+    spec = msgspec.structs.replace(spec, source_band_count=band_count, **unit)
     held_out = [crop_center_tiles(images[indices], spec) for indices in split[1:3]]
     content = {
         "spec": spec,
@@ -185,11 +190,12 @@ def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -
     }
     # File names may hold surrogates, which UTF-8 cannot encode.
     notices = tuple(text.encode(errors="replace").decode() for text in notices + split.notices)
+    unit_error = error.encode(errors="replace").decode()
     ids = np.array(image_ids, "<u8")
     split_record = build_split_record(data, split, ids)
     held_out_ids = np.setdiff1d(ids, ids[split.training]).tobytes()
     encoded = msgspec.Raw(msgspec.msgpack.encode(content))
-    record = _CacheRecord(encoded, notices, split_record, held_out_ids, ids.tobytes())
+    record = _CacheRecord(encoded, notices, split_record, held_out_ids, ids.tobytes(), unit_error)
     return msgspec.msgpack.encode(record)
 
 
@@ -215,6 +221,7 @@ class _Source(NamedTuple):
     """Hashes that do not depend on the split, the bands or, for files, the tile size."""
     scaling: str = ""
     source_band_count: int | msgspec.UnsetType = msgspec.UNSET
+    unit_error: str = ""
 
 
 def _generate_source(data: DataSettings) -> _Source:
@@ -266,6 +273,10 @@ def _read_source(data: DataSettings) -> _Source:
     if data.split_by_tile or not hashes:
         hashes = hash_images(stacked, data.split_seed)
     image_ids = image_ids or hash_images(stacked, IMAGE_ID_SEED)
+    values = [
+        ImageValues(image.name, image.pixels, image.is_integral, label)
+        for image, label in zip(images, label_names, strict=True)
+    ]
     return _Source(
         stacked,
         labels,
@@ -276,6 +287,7 @@ def _read_source(data: DataSettings) -> _Source:
         image_ids,
         images[0].scaling,
         band_count,
+        describe_mixed_units(values),
     )
 
 

@@ -24,6 +24,7 @@ from orbital_rebalancer.datasets.source_image import (
     select_bands,
 )
 from orbital_rebalancer.datasets.spec import TileSpec
+from orbital_rebalancer.datasets.units import ImageValues, describe_mixed_units
 
 _IMAGES_PER_WORKER = 500
 _LISTED_ERROR_COUNT = 10
@@ -54,6 +55,8 @@ class LoadedImage(NamedTuple):
     scaling: str
     bit_depth: int | None
     source_band_count: int
+    is_integral: bool
+    """Whether every sample that held data was a whole number."""
 
 
 def get_image_size(tile_size: int) -> int:
@@ -108,6 +111,13 @@ def _average_valid_areas(plane: Pixels, is_valid: BoolArray, size: int) -> Pixel
     return np.divide(_average_areas(values, size), weights, out=means, where=weights > 0)
 
 
+def _is_integral(pixels: Pixels, is_missing: BoolArray | None) -> bool:
+    if pixels.dtype.kind != "f":
+        return True
+    is_whole = pixels == np.rint(pixels)
+    return bool((is_whole if is_missing is None else is_whole | is_missing).all())
+
+
 def load_images(
     readers: Sequence[ImageReader], size: int, bands: Sequence[int] | None
 ) -> list[LoadedImage]:
@@ -130,6 +140,7 @@ def load_images(
             scaling,
             image.bit_depth,
             count_source_bands(image, bands),
+            _is_integral(pixels, is_missing),
         )
 
     results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)
@@ -266,5 +277,8 @@ def load_tiles(paths: Sequence[Path], spec: TileSpec) -> ByteArray:
     )
     if spec.source_ranges is not None:
         require_common_scale(loaded)
+        values = [ImageValues(i.name, i.pixels, i.is_integral, label="") for i in loaded]
+        if message := describe_mixed_units(values):
+            raise InputError(message)
         _require_training_unit(loaded, spec)
     return crop_center_tiles(scale_images(images, spec.source_ranges), spec)
