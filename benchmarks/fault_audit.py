@@ -91,6 +91,8 @@ class Audit:
         """Per satellite, the tiles that were on its disk when the driver damaged it."""
         self.unreadable_satellites: set[int] = set()
         """Those that had a read outage. They may report intact tiles lost."""
+        self.damaged_journal_satellites: set[int] = set()
+        """Those whose journal the driver damaged. Their tiles may be in unindexed segments."""
         self.restart_count = 0
         """Of the whole job. Only these permit a rewind."""
         self.local_satellites: list[int] | None = None
@@ -193,13 +195,16 @@ class Audit:
         copies = (read_file(directory / "tensors" / name) for directory in self._directories)
         return [data for data in copies if hashlib.sha256(data).hexdigest() in name]
 
-    def read_store(self, directory: Path) -> Any:
-        return read_store(directory, self._initial_owners, self._record_byte_count)
+    def read_store(self, directory: Path, includes_unindexed: bool = True) -> Any:
+        size = self._record_byte_count
+        return read_store(directory, self._initial_owners, size, includes_unindexed)
 
     def audit_stopped_job(self) -> int:
         """Compare the log with the disks. Return how many tiles no committed owner holds."""
-        stores = (path for host in self._directories for path in host.glob("satellites/*"))
+        stores = [path for host in self._directories for path in host.glob("satellites/*")]
         held = {int(store.name): self.read_store(store) for store in stores}
+        for store in stores:
+            self._audit_journal(store, held[int(store.name)])
         newest_hash = next(reversed(self._links))
         if self._list_uncommitted(newest_hash):
             self._audit_owners(self._links[newest_hash], held, "P1 provisional owner holds")
@@ -207,6 +212,15 @@ class Audit:
         for name in [files.model for files in versions] + [files.state for files in versions[-1:]]:
             self.require_valid(self._read_tensor_copies(name), "P2 file is intact", name)
         return self._audit_owners(self._links[self._head_hash], held, "P1 owner holds its tiles")
+
+    def _audit_journal(self, store: Path, held_ids: Any) -> None:
+        """Unless a fault has damaged it, the journal indexes each owned tile among held_ids."""
+        satellite, link = int(store.name), self._links[self._head_hash]
+        if satellite not in self.damaged_journal_satellites | self.unreadable_satellites:
+            ids = np.setdiff1d(held_ids, self.read_store(store, includes_unindexed=False))
+            ids = ids[(link.owners[ids] == satellite) & ~link.is_missing[ids]]
+            is_indexed = self.destroyed[satellite].issuperset(ids.tolist())
+            self.require_valid(is_indexed, "P1 journal indexes owned tiles", (satellite, len(ids)))
 
     def _audit_owners(self, link: Link, held: dict[int, Any], code: str) -> int:
         owners, is_excused = link.owners, link.is_missing.copy()

@@ -71,12 +71,15 @@ def verify_records(words: Any, ids: Any) -> Any:
     return identify_records(words) == ids
 
 
-def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
-    """Return the ids of the intact tiles of size bytes that a restart would find in directory."""
+def read_store(directory: Path, initial_owners: Any, size: int, includes_unindexed: bool) -> Any:
+    """Return the ids of the intact tiles of size bytes that the journal in directory indexes.
+
+    If includes_unindexed, add the unreleased tiles of the segments that the journal does not name.
+    """
     segments = np.where(initial_owners == int(directory.name), 0, -1)
     positions = np.cumsum(segments == 0) - 1
     journal, offset = read_file(directory / "journal-v1"), 0
-    indexed_names = {"segment-0.tiles"}
+    indexed_names, salvaged = {"segment-0.tiles"}, {}
     while offset + 8 <= len(journal):
         length, checksum = struct.unpack_from("<II", journal, offset)
         payload = memoryview(journal)[offset + 8 : offset + 8 + length]
@@ -86,6 +89,8 @@ def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
         offset += 8 + length
         record = msgspec.msgpack.decode(payload)
         indexed_names.add(f"segment-{record.get('segment')}.tiles")
+        if record["type"] == "salvaged":
+            salvaged[f"segment-{record['source']}.tiles"] = record["tiles"]
         ids = list_ids(record.get("ranges", ()))
         segments[ids], positions[ids] = record.get("segment", -1), np.arange(len(ids))
     intact = [list_ids(())]
@@ -94,8 +99,10 @@ def read_store(directory: Path, initial_owners: Any, size: int) -> Any:
         ids = np.flatnonzero((segments == segment) & (positions < len(words)))
         intact.append(ids[verify_records(words[positions[ids]], ids)])
     for path in directory.glob("segment-*.tiles"):
-        if path.name not in indexed_names:
-            ids = identify_records(read_records(path, size))
+        if includes_unindexed and path.name not in indexed_names:
+            salvaged_ids = list_ids(salvaged.get(path.name, ()))
+            released_ids = salvaged_ids[segments[salvaged_ids] < 0]
+            ids = np.setdiff1d(identify_records(read_records(path, size)), released_ids)
             intact.append(ids[(ids >= 0) & (ids < len(initial_owners))])
     return np.concatenate(intact)
 

@@ -169,6 +169,7 @@ class Job:
         self.follow_log()
         destroyed = self.audit.destroyed[satellite := int(store.name)]
         destroyed.update(self.audit.read_store(store).tolist())
+        self.audit.damaged_journal_satellites.add(satellite)
         paths = [*store.glob("segment-*"), *store.glob("journal-*")]
         if paths and max(paths, key=os.path.getmtime).suffix == ".tiles":
             for plan in self.audit.plans.values():

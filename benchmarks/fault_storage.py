@@ -74,10 +74,13 @@ def add_bad_sector(job: Job, pattern: str) -> None:
             if path.suffix == ".tiles":
                 words = read_records(path, size)[first // size : -(-stop // size)]
                 job.audit.destroyed[int(store.name)].update(identify_records(words).tolist())
+            else:
+                job.audit.damaged_journal_satellites.add(int(store.name))
 
 
 def truncate_journal(job: Job) -> None:
     """No tile may be lost."""
     with suspend_store(job) as store:
+        job.audit.damaged_journal_satellites.add(int(store.name))
         path = store / "journal-v1"
         os.truncate(path, random.randrange(path.stat().st_size))

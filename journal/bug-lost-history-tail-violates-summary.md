@@ -5,8 +5,11 @@
 
 **Cause.** The summary takes the logged level of a satellite whose debits are missing. The checker still expected the margin of the remaining debits.
 
-**Fix.** If a gap has left checks unverified, the margin must lie between the logged and the debited one (`checker/summary.py`). In a run that passes, it must be exact.
+**Fix.** The checker caps the margin of each satellite that reported without a recorded debit at its logged margin, and requires that exact value (`checker/summary.py`).
 
-**Cost.** After a gap, `check` misses an error within that range.
+**Failed attempt.** The first fix accepted any margin between the logged and the debited one once any check was unverified. The review of the fixes
+found that this passed wrong margins.
+
+**Cost.** None.
 
 **Test.** `test_reserve_margin_may_be_the_logged_one_after_a_lost_tail` in `tests/checker/test_orbit_summary.py`.

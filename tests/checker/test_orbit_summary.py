@@ -80,7 +80,7 @@ def test_reserve_margin_may_be_the_logged_one_after_a_lost_tail(forked_directory
     margin_wh = summarize_log(log_reader.LogReader(directory)).build_summary()[
         "min_reserve_margin_wh"
     ]
-    for error_wh in (0, -1, 1000):
+    for error_wh in (0, -1, -1e-4, 1e-4, 1000):
         directory.summary.write_text(
             json.dumps(summary | {"min_reserve_margin_wh": margin_wh + error_wh})
         )

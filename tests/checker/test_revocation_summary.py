@@ -1,13 +1,18 @@
 """The summary of a run on real processes whose leader lost its lease by silence."""
 
+import pytest
 from checker.conftest import SETTINGS, record_run
+from checker.recording import Recording
 
 from orbital_rebalancer.checker.check import check_run
+from orbital_rebalancer.records.log import Lease
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.log_summary import read_summary
 
 
-def test_revoked_leader_is_counted_as_silenced_and_missed(tmp_path):
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    tmp_path = tmp_path_factory.mktemp("revoked")
     rows = [f"gs0,sat{index},0,9000,1e9" for index in range(3)]
     rows += [f"sat{first},sat{second},0,9000,1e9" for first, second in ((0, 1), (0, 2), (1, 2))]
     contacts, faults = tmp_path / "contacts.csv", tmp_path / "faults.csv"
@@ -25,8 +30,20 @@ def test_revoked_leader_is_counted_as_silenced_and_missed(tmp_path):
         "planner.policy": "none",
     }
     defaults = {key: value for key, value in SETTINGS.items() if not key.startswith("ground.")}
-    directory = record_run(tmp_path / "run", defaults | settings)
+    return record_run(tmp_path / "run", defaults | settings)
+
+
+def test_revoked_leader_is_counted_as_silenced_and_missed(directory):
     summary = read_summary(RunDirectory(directory))
     assert (summary["silenced_count"], len(summary["silent_satellites"])) == (1, 1)
     assert summary["missed_update_count"] > 0
     assert check_run(directory).violations == []
+
+
+@pytest.mark.parametrize("suspect", range(-1, 4))
+def test_revocation_may_name_only_the_leader_as_a_suspect(directory, suspect):
+    run = Recording.from_directory(directory)
+    lease = run.find_record(Lease, lambda record: isinstance(record.suspect, int))
+    run.edit_record(lease, suspect=suspect)
+    messages = [violation.message for violation in run.check().violations]
+    assert any("names the suspect" in message for message in messages) == (suspect != lease.suspect)

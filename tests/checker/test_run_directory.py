@@ -54,6 +54,13 @@ def test_workers_find_a_deleted_store(directory, monkeypatch):
     assert "satellite 11 " in violation.message
 
 
+def test_deleted_journal_fails_although_the_tiles_are_intact(directory):
+    (directory.get_satellite_directory(12) / "journal-v1").unlink()
+    result = check_run(directory.root)
+    assert get_codes(result) == {"final-store-incomplete"}
+    assert result.counts["missing_tile_count"] == 0
+
+
 def test_observed_entries_must_be_in_the_log(directory, tmp_path):
     with open_log(directory) as (entries, _):
         rows = [
@@ -180,7 +187,12 @@ def test_live_run_is_refused(directory):
 
 @pytest.mark.parametrize(
     ("change", "verdict"),
-    [(None, "passed"), ("journal", "passed"), ("damage", "incomplete"), ("removal", "violated")],
+    [
+        (None, "passed"),
+        ("journal", "incomplete"),
+        ("damage", "incomplete"),
+        ("removal", "violated"),
+    ],
 )
 def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, verdict):
     write_two_histories(directory, run)
@@ -204,7 +216,7 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
     result = check_run(directory.root)
     assert get_codes(result) == ({"final-store-incomplete"} if change == "removal" else set())
     assert result.verdict == verdict
-    assert result.unverified_count == 0
+    assert result.unverified == ({"final-store-incomplete": 1} if change == "journal" else {})
 
 
 def test_manual_covers_the_outputs_and_its_example_runs(recorded_directory, capsys):

@@ -16,9 +16,13 @@ from orbital_rebalancer.checker import run_files
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.history_files import is_partial_line
 from orbital_rebalancer.records.history import (
+    Deleted,
+    DiskDamaged,
     EpochStarted,
     HostStopped,
     HostZeroSeen,
+    Recovered,
+    Stored,
     Trained,
     UnscheduledFault,
     read_events,
@@ -199,3 +203,25 @@ def test_restart_of_host_0_without_a_skipped_epoch_is_no_gap(run):
     result = run.check()
     assert "contribution-not-trained" in get_codes(result)
     assert result.unverified_count == 0
+
+
+@pytest.mark.parametrize(
+    ("cause", "violation_codes", "unverified_count"),
+    [(None, {"deleted-owned-tile"}, 0), ("lost file", set(), 1), ("disk fault", set(), 0)],
+)
+def test_deletion_after_a_lost_history_file_is_unverified(
+    run, cause, violation_codes, unverified_count
+):
+    split_hosts(run)
+    _, stored = run.find_event(Stored)
+    recovery = Recovered(stored.satellite, [(0, int(run.records[0].initial_counts.sum()))])
+    events = [recovery, Deleted(stored.satellite, 0, stored.ranges), HostStopped()]
+    if cause == "lost file":
+        run.files[1].insert(1, HostZeroSeen(run.events[0].start_id + 1))
+    elif cause == "disk fault":
+        events.insert(0, DiskDamaged(stored.satellite, "stale_disk"))
+    start = replace(run.events[0], checksum_sums=None, start_id=run.events[0].start_id + 2)
+    run.files.insert(1, [start, *events])
+    result = run.check()
+    assert get_codes(result) == violation_codes
+    assert result.unverified.get("deleted-owned-tile", 0) == unverified_count

@@ -190,6 +190,11 @@ def report_held_tile_lost(run):
 
 
 @expect_code("final-store-incomplete")
+def truncate_journal(run):
+    run.stores[run.find_event(Stored)[1].satellite]["journal-v1"] = b""
+
+
+@expect_code("final-store-incomplete")
 def truncate_received_segment(run):
     _, stored = run.find_event(Stored)
     run.stores[stored.satellite][get_segment_name(stored.segment)] = b""
@@ -618,6 +623,12 @@ def test_disk_fault_explains_only_the_next_recovery(run):
     assert run.check().violations == []
     run.events.insert(-1, replace(initial, ranges=[], journal_byte_count=COMPLETE_JOURNAL_BYTES))
     assert get_codes(run.check()) == {"tile-lost"}
+
+
+def test_disk_fault_explains_a_truncated_journal(run):
+    truncate_journal(run)
+    run.events.insert(-1, DiskDamaged(run.find_event(Stored)[1].satellite, "journal"))
+    assert run.check().verdict == "passed"
 
 
 def test_every_code_is_tested_and_documented():

@@ -14,7 +14,7 @@ from orbital_rebalancer.checker.event_tables import build_memory_file
 from orbital_rebalancer.checker.findings import CheckResult, Findings, Violation
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.history_files import start_decoding
-from orbital_rebalancer.checker.inventory import read_inventories, start_verification
+from orbital_rebalancer.checker.inventory import Inventory, read_inventories, start_verification
 from orbital_rebalancer.checker.observed import check_observed_entries
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.replay import Replay
@@ -25,6 +25,7 @@ from orbital_rebalancer.checker.rollback import (
 )
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import check_summary
+from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import HistoryEvent
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
@@ -68,18 +69,17 @@ def check_history(
         return findings.build_result(0)
     ownership = Ownership(log, findings)
     history = History(map(build_memory_file, history_files), log.satellite_count, findings)
-    verified = {
-        satellite: verify_store(
+    inventory = Inventory(FORMAT_VERSION, {})
+    for satellite, files in stores.items():
+        inventory.stores[satellite], inventory.evidence[satellite] = verify_store(
             MemoryFiles(files),
             ownership.initial_ranges[satellite],
             log.class_offsets,
             log.genesis.record_byte_count,
             ownership.owned[satellite],
-        )[0]
-        for satellite, files in stores.items()
-    }
+        )
     replay = Replay(scenario, world, contacts, log, ownership, history, findings)
-    replay.check_all(terms, verified, [], max_worker_count=1)
+    replay.check_all(terms, inventory, [], max_worker_count=1)
     return findings.build_result(history.event_count)
 
 
@@ -151,9 +151,10 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     ) as await_inventory:
         replay = Replay(scenario, world, contacts, log, ownership, history, findings)
         inventory = read_inventories(directory)
-        stores = inventory.stores | await_inventory().stores
+        recoveries = inventory.list_recoveries()
+        inventory.merge_inventory(await_inventory())
     worker_count = history.event_count // EVENTS_PER_WORKER
-    debits = replay.check_all(terms, stores, inventory.list_recoveries(), worker_count)
+    debits = replay.check_all(terms, inventory, recoveries, worker_count)
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:

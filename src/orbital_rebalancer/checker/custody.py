@@ -66,6 +66,8 @@ class Custody:
         self._ever_missing = TileSet()
         self._rolled_back = TileSet()
         """Copies from a damaged disk, whose recorded arrival epoch may be an old one."""
+        self._possibly_rolled_back = TileSet()
+        """The same for a disk without evidence of damage, whose host has lost a history file."""
         self._is_damaged = False
         """A fault struck after the last recovery, which reads every tile."""
         self._follows_gap = self._follows_lost_file = self._has_frozen_weights = False
@@ -117,12 +119,34 @@ class Custody:
         self._findings.counts["missing_tile_count"] += missing_count
         if inventory and self._shows_damage(inventory) and not self._follows_gap:
             absent = TileSet(inventory.ranges).find_present(absent)
+        self._report_final_loss("store", absent, may_be_damaged=False)
+
+    def check_final_journal(self, unindexed: Ranges, inventory: Recovered | None) -> None:
+        """Check that a disk fault explains each owned tile in unindexed, which the journal lacks.
+
+        If only inventory shows damage, the store itself may have dropped the records.
+        """
+        owned = self._ownership.owned[self._satellite].find_present(unindexed)
+        absent = self._ownership.missing[self._satellite].find_absent(owned)
+        may_be_damaged = inventory is not None and (
+            self._shows_damage(inventory)
+            or (
+                self._ends_in_gap()
+                and self._may_hide_truncation(inventory, self._held.list_ranges(), absent)
+            )
+        )
+        self._report_final_loss("journal", absent, may_be_damaged)
+
+    def _ends_in_gap(self) -> bool:
+        return self._follows_gap or self._history.has_gap(self._satellite, LAST_EPOCH)
+
+    def _report_final_loss(self, subject: str, absent: Ranges, may_be_damaged: bool) -> None:
         if not self._is_damaged and (absent := self._missing.find_absent(absent)):
-            is_in_gap = self._follows_gap or self._history.has_gap(self._satellite, LAST_EPOCH)
+            may_be_damaged |= self._follows_lost_file or (self._has_faults and self._ends_in_gap())
             self._findings.add_missing_evidence(
                 "final-store-incomplete",
-                f"the final store of satellite {self._satellite} lacks {format_tiles(absent)}",
-                self._follows_lost_file or (self._has_faults and is_in_gap),
+                f"the final {subject} of satellite {self._satellite} lacks {format_tiles(absent)}",
+                may_be_damaged,
             )
 
     def _format_message(self, epoch: int, phrase: str, ranges: Ranges) -> str:
@@ -153,6 +177,7 @@ class Custody:
             self._held.add(event.ranges)
             self._missing.remove(event.ranges)
             self._rolled_back.remove(event.ranges)
+            self._possibly_rolled_back.remove(event.ranges)
             if (tile_count := count_tiles(self._held.list_ranges())) > self._max_tile_count:
                 self._findings.add_violation(
                     "storage-exceeded",
@@ -205,18 +230,26 @@ class Custody:
             self._require_empty(ranges, "delete-before-commit", epoch, phrase)
         # An old disk can bring back lost tiles for which a former owner has since given a receipt.
         changes = (change for number, change in self._owned.changes if number < epoch)
-        returned = self._rolled_back.find_present(r for change in changes for r in change.returned)
-        ranges, required = TileSet(returned).find_absent(ranges), []
+        returned = [bounds for change in changes for bounds in change.returned]
+        ranges, required = TileSet(self._rolled_back.find_present(returned)).find_absent(ranges), []
         if durability is not None:
             required = self._owned.seek_commit(durability.base_epoch).find_present(ranges)
         later = self._collect_required().find_present(ranges)
-        unexplained = TileSet(required + self._rolled_back.find_absent(later)).list_ranges()
-        self._require_empty(unexplained, "deleted-owned-tile", epoch, "deleted its own")
+        code, returned_tiles = "deleted-owned-tile", TileSet(returned)
+        unexplained = TileSet(returned_tiles.find_absent(required))
+        unexplained.add(self._drop_rolled_back(later + returned_tiles.find_present(required), code))
+        self._require_empty(unexplained.list_ranges(), code, epoch, "deleted its own")
         self._missing.add(required + later)
         self._ever_missing.add(required + later)
         if epoch > self._log.ground_epoch_count:
             self._ever_missing.add(ranges)
             self._check_release(ranges, event.base_epoch)
+
+    def _drop_rolled_back(self, ranges: Ranges, code: str) -> Ranges:
+        """Return ranges without copies from an old disk. Without evidence, code is unverified."""
+        ranges = self._rolled_back.find_absent(ranges)
+        self._findings.unverified[code] += bool(self._possibly_rolled_back.find_present(ranges))
+        return self._possibly_rolled_back.find_absent(ranges)
 
     def _check_last_copies(self, ranges: Ranges) -> None:
         """Without an archive, a plan deletes only released copies of tiles that are not missing."""
@@ -254,9 +287,9 @@ class Custody:
             for sent, target in zip(change.sent, change.targets, strict=True):
                 if deleted := pending.find_present([sent]):
                     pending.remove(deleted)
-                    if epoch > base_epoch:  # the disk fault has undone the pin of this copy
-                        deleted = self._rolled_back.find_absent(deleted)
                     unreleased = self._ownership.find_unreleased(deleted, target, epoch, epochs)
+                    if epoch > base_epoch:  # the disk fault has undone the pin of this copy
+                        unreleased = self._drop_rolled_back(unreleased, "delete-before-release")
                     phrase = f"did not wait for satellite {target} to verify its copy, and deleted"
                     self._require_empty(unreleased, "delete-before-release", self._epoch, phrase)
 
@@ -287,8 +320,10 @@ class Custody:
         has_evidence = self._shows_damage(event)
         if event.journal_byte_count is not None:
             self._journal_byte_count = event.journal_byte_count
-        if self._is_damaged or has_evidence or self._follows_lost_file:
+        if self._is_damaged or has_evidence:
             self._rolled_back = TileSet(event.ranges)
+        elif self._follows_lost_file:
+            self._possibly_rolled_back = TileSet(event.ranges)
         # After a power loss, a missing sync leaves the same evidence as a damaged disk.
         is_explained = self._is_damaged or (has_evidence and not self._follows_gap)
         if not is_explained and (unexplained := self._missing.find_absent(absent)):

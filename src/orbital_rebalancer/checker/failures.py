@@ -1,5 +1,8 @@
 """Checks that the commits record only the failures that delivered reports revealed."""
 
+from collections import defaultdict
+from collections.abc import Container
+
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
@@ -55,20 +58,29 @@ class FailureCheck:
         self._expiries_s: dict[tuple[int, ...], float] = {}
 
     def check_commits(self) -> None:
+        leaders: dict[int, set[int | None]] = defaultdict(set)
         for state in self._log.states.values():
             record, parent = state.record, state.parent
+            if state.lease:
+                successor = record.schedule.successor if isinstance(record, Plan) else None
+                leaders[state.lease.number] |= {state.lease.holder, state.leader, successor}
             if isinstance(record, Commit) and record.format_version > 1 and parent:
                 self._check_commit(record, parent)
             elif isinstance(record, Lease) and isinstance(record.suspect, int) and parent:
-                self._check_revocation(record, parent)
+                self._check_revocation(record, leaders[parent.lease.number] if parent.lease else ())
 
-    def _check_revocation(self, lease: Lease, parent: ChainState) -> None:
-        """Only the end of a satellite's lease makes a suspect without a plan."""
-        if parent.lease is None or lease.holder is not None:
-            message = (
-                f"lease {lease.number} names the suspect {lease.suspect}, but revokes no lease"
+    def _check_revocation(self, lease: Lease, leaders: Container[int | None]) -> None:
+        """Only the end of a satellite's lease makes a suspect without a plan.
+
+        leaders has the ending lease's holder, and the leaders and successors of all its forks.
+        """
+        is_leader = lease.suspect in leaders and lease.suspect != self._log.satellite_count
+        if not is_leader or lease.holder is not None:
+            self._findings.add_violation(
+                "unreported-knowledge",
+                f"lease {lease.number} names the suspect {lease.suspect}, but revokes no lease "
+                "under which that satellite was a leader or a successor",
             )
-            self._findings.add_violation("unreported-knowledge", message)
 
     def _check_commit(self, commit: Commit, parent: ChainState) -> None:
         previous = parent.commit

@@ -38,10 +38,15 @@ class Inventory(msgspec.Struct, frozen=True):
     def list_recoveries(self) -> list[Recovered]:
         """Return what each store would have recorded on a restart at the end of the run."""
         return [
-            Recovered(satellite, [piece[:2] for piece in self.stores[satellite]], *item)
+            Recovered(satellite, [piece[:2] for piece in self.stores[satellite]], *item[:2])
             for satellite, item in self.evidence.items()
             if satellite in self.stores
         ]
+
+    def merge_inventory(self, other: "Inventory") -> None:
+        """Add the stores of other, which replace those of the same satellites."""
+        self.stores.update(other.stores)
+        self.evidence.update(other.evidence)
 
 
 @contextmanager
@@ -112,8 +117,7 @@ def read_inventories(directory: RunDirectory) -> Inventory:
         except msgspec.DecodeError:
             continue
         require_known_version(inventory.format_version, path)
-        merged.stores.update(inventory.stores)
-        merged.evidence.update(inventory.evidence)
+        merged.merge_inventory(inventory)
     return merged
 
 

@@ -23,7 +23,7 @@ from orbital_rebalancer.checker.energy import (
 from orbital_rebalancer.checker.failures import FailureCheck
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.checker.inventory import Stores
+from orbital_rebalancer.checker.inventory import Inventory
 from orbital_rebalancer.checker.leadership import check_leadership
 from orbital_rebalancer.checker.leases import LeaseCheck
 from orbital_rebalancer.checker.links import check_links
@@ -81,7 +81,7 @@ class Replay:
     def check_all(
         self,
         terms: Sequence[Term],
-        stores: Stores,
+        verified: Inventory,
         inventories: list[Recovered],
         max_worker_count: int,
     ) -> DebitSummary:
@@ -93,7 +93,7 @@ class Replay:
         contacts, summaries = self._contacts, []
         batches = split_satellites(range(log.satellite_count), max_worker_count)
         check_batch = partial(
-            self._check_satellites, stores, {item.satellite: item for item in inventories}
+            self._check_satellites, verified, {item.satellite: item for item in inventories}
         )
         with start_map(check_batch, batches, max_worker_count) as results:
             check_leadership(log, terms, history, findings)
@@ -118,7 +118,7 @@ class Replay:
                 findings.merge_findings(batch_findings)
                 summaries.append(summary)
         total = merge_summaries(summaries)
-        check_checksum_sums(log, history, stores, findings)
+        check_checksum_sums(log, history, verified.stores, findings)
         debited_wh, budget_wh = total.debited_wh, self._scenario.training.energy_budget_wh
         if budget_wh is not None and debited_wh > budget_wh + ENERGY_TOLERANCE_WH:
             message = f"the satellites debited {debited_wh} Wh, over energy_budget_wh = {budget_wh}"
@@ -138,7 +138,7 @@ class Replay:
         transfers.check_handoffs(self._ownership.handoffs, causality.light_s, is_admitted)
 
     def _check_satellites(
-        self, stores: Stores, inventories: dict[int, Recovered], satellites: range
+        self, verified: Inventory, inventories: dict[int, Recovered], satellites: range
     ) -> tuple[Findings, DebitSummary]:
         """Check the battery, the tile events and the final store of each of satellites."""
         history, faults, findings = self._history, self._scenario.faults, Findings()
@@ -154,9 +154,11 @@ class Replay:
             battery = self._energy.check_battery(satellite, debits, own_actions, end_s, findings)
             summaries.append(battery)
             custody.check_commits()
-            if satellite in stores or history.is_single_host:
-                intact = [piece[:2] for piece in stores.get(satellite, ())]
-                custody.check_final_store(intact, inventories.get(satellite))
+            if satellite in verified.stores or history.is_single_host:
+                intact = [piece[:2] for piece in verified.stores.get(satellite, ())]
+                custody.check_final_store(intact, inventory := inventories.get(satellite))
+                if evidence := verified.evidence.get(satellite):
+                    custody.check_final_journal(list(evidence.unindexed_ranges), inventory)
             else:
                 findings.unverified["final-store-incomplete"] += 1
                 self._count_uninventoried_tiles(satellite, findings)

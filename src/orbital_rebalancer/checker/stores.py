@@ -38,10 +38,12 @@ _DECODER: msgspec.msgpack.Decoder[JournalRecord] = build_decoder(JournalRecord)
 
 
 class DamageEvidence(NamedTuple):
-    """The fields are those of the Recovered event that opening the store would record."""
+    """The first two fields are those that opening the store would record in Recovered."""
 
     journal_byte_count: int
     has_bad_tiles: bool
+    unindexed_ranges: tuple[tuple[int, int], ...] = ()
+    """The intact tiles that are only in segments without a journal record."""
 
 
 class StoreFiles(Protocol):
@@ -177,6 +179,7 @@ def verify_store(
     selection = owned or TileSet([(0, class_offsets[-1])])
     salvaged = {item.source: item.tiles for item in records if isinstance(item, SegmentSalvaged)}
     pieces: list[Piece] = []
+    unindexed = TileSet()
     for segment in [*extents, *(key for key in list_segments(sizes) if key not in extents)]:
         selected = [
             (position + low - first, low, high - low)
@@ -202,5 +205,7 @@ def verify_store(
             rows = rows[np.ravel(new).searchsorted(unique_ids, "right") % 2 == 1]
         if len(rows):
             is_first = np.isin(tile_ids[rows], class_offsets) | (splits_received and segment > 0)
-            pieces += _build_pieces(tile_ids[rows], checksums[rows], is_first)
-    return pieces, evidence
+            pieces += (added := _build_pieces(tile_ids[rows], checksums[rows], is_first))
+            if not selected:
+                unindexed.add(piece[:2] for piece in added)
+    return pieces, evidence._replace(unindexed_ranges=tuple(unindexed.list_ranges()))

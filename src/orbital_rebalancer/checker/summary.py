@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
@@ -107,6 +107,16 @@ def _sum_energy(
     }, not all(charges)
 
 
+def _find_missing_debits(log: LogReplay, history: History, commits: list[Commit]) -> BoolArray:
+    """Return which satellites reported in one of commits without a Debited event for its epoch."""
+    debits = history.debits
+    debited_keys = debits["epoch"] * log.satellite_count + debits["satellite"]
+    is_reported = np.reshape([commit.reported for commit in commits], (-1, log.satellite_count))
+    epochs = np.array([commit.epoch for commit in commits], np.int64)
+    keys = epochs[:, None] * log.satellite_count + np.arange(log.satellite_count)
+    return np.asarray(np.logical_and(is_reported, ~np.isin(keys, debited_keys)).any(axis=0))
+
+
 def select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], float]:
     """Return the committed chain up to the target or horizon_s, and its mission time."""
     if version := log.target_version:
@@ -162,10 +172,13 @@ def check_summary(
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    expected["min_reserve_margin_wh"] = logged_wh = float((levels_wh - reserve_wh).min())
+    margins_wh = levels_wh.min(axis=0) - reserve_wh
+    expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
-        expected["logged_reserve_margin_wh"] = logged_wh
-        expected["min_reserve_margin_wh"] = debits.min_margin_wh if log.first_lease else logged_wh
+        expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]
+        if log.first_lease:  # the logged margin caps that of a satellite with a missing debit
+            caps_wh = margins_wh[_find_missing_debits(log, history, commits)]
+            expected["min_reserve_margin_wh"] = float(caps_wh.min(initial=debits.min_margin_wh))
     if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
         candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
         model = max(candidates, key=lambda candidate: candidate.accuracy)
@@ -190,13 +203,6 @@ def check_summary(
     bounds = _bound_fault_counts(log, history, states, has_faults)
     bounds["restored_tile_count"] = restored_count, _count_moves(log, log.head.list_ancestors())[2]
     bounds["term_count"] = (findings.counts["term_count"],) * 2
-    if log.first_lease and findings.unverified.total():
-        # The logged level replaces that of a satellite whose debits a gap has taken.
-        margin_wh = expected.pop("min_reserve_margin_wh")
-        bounds["min_reserve_margin_wh"] = (
-            min(margin_wh, logged_wh) - ENERGY_TOLERANCE_WH,
-            margin_wh + ENERGY_TOLERANCE_WH,
-        )
     for key, (minimum, maximum) in bounds.items():
         if (actual := summary.get(key)) is None and is_earlier_format:
             continue

@@ -1,0 +1,56 @@
+"""The fault check's own audit of the stores, in benchmarks/."""
+
+import importlib
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from orbital_rebalancer.records.history import Stored
+from orbital_rebalancer.records.store import (
+    JOURNAL_NAME,
+    SegmentSalvaged,
+    TilesRemoved,
+    get_segment_name,
+)
+from orbital_rebalancer.storage.disk import DirectoryDisk
+from orbital_rebalancer.storage.journal import Journal
+
+UNINDEXED_SEGMENT = 999
+
+
+@pytest.fixture
+def audit(recorded_directory, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    module = importlib.import_module("fault_audit")
+    audit = module.Audit([shutil.copytree(recorded_directory, tmp_path / "run")])
+    for payload in module.read_payloads(tmp_path / "run"):
+        audit.add_entry(payload)
+    assert (audit.audit_stopped_job(), audit.violations) == (0, [])
+    return audit
+
+
+@pytest.mark.parametrize("has_fault", [False, True])
+def test_lost_journal_is_a_violation_without_a_fault(audit, run, tmp_path, has_fault):
+    satellite = run.find_event(Stored)[1].satellite
+    (tmp_path / "run" / "satellites" / str(satellite) / JOURNAL_NAME).unlink()
+    if has_fault:
+        audit.damaged_journal_satellites.add(satellite)
+    assert audit.audit_stopped_job() == 0
+    codes = [violation.partition(":")[0] for violation in audit.violations]
+    assert codes == ([] if has_fault else ["P1 journal indexes owned tiles"])
+
+
+def test_released_tile_of_a_salvaged_segment_is_not_held(audit, run, tmp_path):
+    _, stored = run.find_event(Stored)
+    store, tile_id = tmp_path / "run" / "satellites" / str(stored.satellite), stored.ranges[0][0]
+    shutil.copy(*(store / get_segment_name(key) for key in (stored.segment, UNINDEXED_SEGMENT)))
+    with closing(DirectoryDisk(store)) as disk:
+        disk.open_directory()
+        journal = Journal(disk)
+        journal.recover()
+        salvage = SegmentSalvaged(UNINDEXED_SEGMENT, stored.ranges)
+        journal.append(salvage, TilesRemoved([(tile_id, tile_id + 1)]), must_sync=True)
+    assert audit.audit_stopped_job() == 1
+    assert audit.violations[0].startswith("P1 owner holds its tiles")
