@@ -7,9 +7,13 @@
 
 **Fix.** The final store is judged by the same rule (`checker/custody.py`). The tiles still count as missing.
 
-**Open.** If that `--finish` runs before those of the other hosts, it is refused after it has copied the log. No file then shows the lost start,
-and `check` says `violated` until the job is finished in the documented order. `tests/known_issues/test_host_limits.py` has an expected failure.
+**Second fix.** If that `--finish` ran before those of the other hosts, it was refused after it had copied the log. No file then showed the lost start,
+so `check` reported 85 violations. A plain `resume` that ended before any other host had joined did the same. `--finish` now decides on a temporary copy
+of the log and the handovers (`runs/stopped_log.py`). A start of host 0 that took part in no term and fetched no file saves only the entries that
+its copy had before (`runs/run.py`). The checker is unchanged.
 
-**Cost.** None.
+**Cost.** `--finish` on etcd copies the log twice, once into the temporary directory. Host 0 alone no longer updates its tables to the rounds that
+the others committed without it. `status` and `open_run` still read those from etcd.
 
-**Test.** `test_finish_on_a_restored_host_zero_is_no_violation` in `tests/cluster/test_log_identity.py`.
+**Tests.** `test_finish_on_a_restored_host_zero_is_no_violation`, `test_refused_finish_leaves_a_restored_host_zero_unchanged` and
+`test_resume_of_a_restored_host_zero_alone_is_no_violation` in `tests/cluster/test_log_identity.py`.

@@ -561,7 +561,8 @@ def test_finished_job_is_extended_after_a_longer_job_of_its_name(start_host, res
     wait_for_exits(resumed, 3, 0, 0)
 
 
-def test_finish_on_a_restored_host_zero_is_no_violation(start_host, resume_host, tmp_path):
+def restore_host_zero(start_host, tmp_path):
+    """Stop a job twice, replace host 0 with its backup of the first stop, and return the hosts."""
     launchers = start_hosts(start_host, SETTINGS, is_gated=True)
     launchers[0].wait_for_middle_epoch()
     stop_launchers(launchers, signal.SIGINT)
@@ -571,6 +572,34 @@ def test_finish_on_a_restored_host_zero_is_no_violation(start_host, resume_host,
     stop_launchers(launchers, signal.SIGINT)
     shutil.rmtree(directory)
     backup.rename(directory)
+    return launchers
+
+
+def test_refused_finish_leaves_a_restored_host_zero_unchanged(start_host, resume_host, tmp_path):
+    def read_files():
+        return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+    directory = restore_host_zero(start_host, tmp_path)[0].directory
+    expected = read_files()
+    refused = resume_host(directory, "--finish", "--set=cluster.stall_timeout_s=3")
+    refused.wait(exit_status=2)
+    assert "the resulting model, is missing" in refused.read_stderr()
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []
+    assert read_files() == expected
+
+
+def test_resume_of_a_restored_host_zero_alone_is_no_violation(start_host, resume_host, tmp_path):
+    directory = (launchers := restore_host_zero(start_host, tmp_path))[0].directory
+    resume_host(directory, "--set=cluster.stall_timeout_s=2").wait(exit_status=3)
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []
+    resumed = [
+        resume_host(each.directory, "--set=cluster.stall_timeout_s=600") for each in launchers
+    ]
+    assert wait_for_exits(resumed, 4, 0, 0)[0]["violations"] == []
+
+
+def test_finish_on_a_restored_host_zero_is_no_violation(start_host, resume_host, tmp_path):
+    directory = (launchers := restore_host_zero(start_host, tmp_path))[0].directory
     wait_for_exits([resume_host(each.directory, "--finish") for each in launchers[1:]], 0, 0)
     resume_host(directory, "--finish").wait(exit_status=3)
     assert json.loads((directory / "summary.json").read_text())["missing_tile_counts"]

@@ -3,13 +3,11 @@
 import shutil
 import signal
 
-from cluster.test_log_identity import SETTINGS, start_hosts
-from cluster_support import GATE_EPOCH, stop_launchers
+from cluster_support import GATE_EPOCH
 from compatibility.test_misread_inputs import project  # noqa: F401
 from etcd_support import SECRET
 from known_issues.support import capture_error, guard_setup, mark_known_issue
 
-import orbital_rebalancer as orbital
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.inputs import load_inputs
@@ -42,22 +40,3 @@ def test_empty_replacement_reads_the_inputs_as_the_other_hosts_do(project):  # n
         load_inputs(scenario)
     with select_stored_readers(RunDirectory(project / "replacement")):
         assert capture_error(InputError, load_inputs, scenario) is None
-
-
-@mark_known_issue("no gap follows the last history file of a restored host 0")
-def test_refused_finish_on_a_restored_host_zero_is_no_violation(
-    start_host, start_launcher, tmp_path
-):
-    with guard_setup():
-        launchers = start_hosts(start_host, SETTINGS, is_gated=True)
-        launchers[0].wait_for_middle_epoch()
-        stop_launchers(launchers, signal.SIGINT)
-        backup = shutil.copytree(path := launchers[0].directory, tmp_path / "backup")
-        launchers = start_hosts(start_host, SETTINGS, is_gated=True)
-        launchers[0].advance_to_epoch(GATE_EPOCH + 3)
-        stop_launchers(launchers, signal.SIGINT)
-        shutil.rmtree(path)
-        backup.rename(path)
-        options = "--finish", "--set=cluster.stall_timeout_s=3"
-        start_launcher(path, "resume", path, *options, environment=ENVIRONMENT).wait(exit_status=2)
-    assert orbital.check(path).violations == []

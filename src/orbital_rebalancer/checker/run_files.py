@@ -25,14 +25,20 @@ from orbital_rebalancer.records.arrays import CONTACT
 from orbital_rebalancer.records.chain import matches_checksum
 from orbital_rebalancer.records.codec import build_decoder
 from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
-from orbital_rebalancer.records.history import Appended, EpochStarted, HostStopped, read_events
+from orbital_rebalancer.records.history import (
+    Appended,
+    Elected,
+    EpochStarted,
+    HostStopped,
+    read_events,
+)
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN, is_intact
 from orbital_rebalancer.records.upgrade import require_known_version
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
-_Event = TypeVar("_Event", Appended, EpochStarted, HostStopped)
+_Event = TypeVar("_Event", Appended, Elected, EpochStarted, HostStopped)
 
 
 @contextmanager

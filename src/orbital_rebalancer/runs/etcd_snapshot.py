@@ -23,7 +23,9 @@ REQUEST_TIMEOUT_S = 3.0
 
 
 @dataclass(frozen=True)
-class _SnapshotDirectory(RunDirectory):
+class SnapshotDirectory(RunDirectory):
+    """A run directory whose commit_log is the temporary file snapshot_path."""
+
     snapshot_path: Path
 
     @property
@@ -47,7 +49,7 @@ def open_current_log(directory: RunDirectory) -> Iterator[RunDirectory]:
             cause = process.communicate()[1].decode(errors="replace").strip()
         if process.returncode == 0 and (path.exists() or not directory.commit_log.exists()):
             path.touch()
-            yield _SnapshotDirectory(directory.root, path)
+            yield SnapshotDirectory(directory.root, path)
         elif directory.commit_log.exists():  # The run may also have finished meanwhile.
             yield directory
         else:

@@ -20,6 +20,8 @@ from orbital_rebalancer.records.history import (
     Appended,
     Debited,
     DiskDamaged,
+    Elected,
+    EpochStarted,
     FaultInjected,
     FileDamaged,
     HistoryEvent,
@@ -55,6 +57,16 @@ def find_last_appends(directory: RunDirectory) -> dict[Path, Appended]:
     """Return the last complete Appended event of each history file that has one."""
     events = {path: find_last_event(path, Appended) for path in list_history_files(directory)}
     return {path: event for path, event in events.items() if event is not None}
+
+
+def find_last_terms(directory: RunDirectory) -> dict[Path, int]:
+    """Return the last term that each history file acquired or took part in, if it has one."""
+    terms = {}
+    for path in list_history_files(directory):
+        events = find_last_event(path, Elected), find_last_event(path, EpochStarted)
+        if any(events):
+            terms[path] = max(event.term for event in events if event)
+    return terms
 
 
 def read_injected_faults(directory: RunDirectory, host_pattern: str = "0") -> list[FaultInjected]:

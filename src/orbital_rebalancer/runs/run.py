@@ -25,6 +25,7 @@ from orbital_rebalancer.prediction.ground_training import estimate_ground_traini
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
+from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
     add_weight_signatures,
@@ -325,6 +326,8 @@ def _run_cluster(
         if on_progress is not None:
             on_progress(progress)
 
+    copied_prefix = log.read_copied_prefix() if topology.host_count > 1 else None
+    initial_activity = copied_prefix and _describe_activity(directory)
     log.discard_copy()
     with contextlib.ExitStack() as stack:
         if not directory.profile.exists():
@@ -357,13 +360,21 @@ def _run_cluster(
             if topology.host_index == 0 and (has_joined or topology.host_count == 1):
                 # The log may be empty or unreachable, and the disk full.
                 with contextlib.suppress(InputError, InfeasibleError, OSError):
-                    log.save_snapshot()
+                    # Only another host's history shows that a restored backup lacks a start.
+                    is_isolated = initial_activity == _describe_activity(directory)
+                    log.save_snapshot(prefix=copied_prefix if is_isolated else None)
                     write_results(job, directory)
             raise
         for task in tasks:
             with enter_stage("Waiting for the forecast"):
                 task.wait_for_outcome(settings.stall_timeout_s)
     return provisioning_wall_s
+
+
+def _describe_activity(directory: RunDirectory) -> tuple[object, ...]:
+    """Return a value that changes once host 0 takes part in a term, or fetches a host's files."""
+    paths = (*directory.history.glob("host-[!0]*"), *directory.tensors.glob("*"))
+    return find_last_terms(directory), {path: path.stat().st_size for path in paths}
 
 
 def _verify_stores(job: Job, directory: RunDirectory, host_index: int, satellites: range) -> None:

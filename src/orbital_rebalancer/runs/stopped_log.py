@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import secrets
+import shutil
 import sys
 import tempfile
 import time
@@ -38,6 +39,7 @@ from orbital_rebalancer.records.log import (
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import Gauge
+from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
@@ -61,7 +63,7 @@ from orbital_rebalancer.runtime.tensor_replication import collect_handover, writ
 from orbital_rebalancer.runtime.topology import Deployment
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.storage.commit_log import CommitLog, FencedError, LogCorruptError
-from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
+from orbital_rebalancer.storage.sqlite_log import LogPrefix, SqliteLog, copy_log
 from orbital_rebalancer.storage.tensor_store import TensorStore
 
 SNAPSHOT_TIMEOUT_S = 3.0
@@ -283,15 +285,25 @@ class StoppedLog:
     def _collect_histories(self, log: CommitLog) -> None:
         collect_history_handovers(self.deployment, self.scenario, self.directory, log.get_length())
 
-    def save_snapshot(self, timeout_s: float | None = SNAPSHOT_TIMEOUT_S) -> None:
+    def save_snapshot(
+        self, timeout_s: float | None = SNAPSHOT_TIMEOUT_S, prefix: LogPrefix | None = None
+    ) -> None:
         """Copy the entries of an unfinished job from etcd, for its tables, `check` and `report`."""
 
         def copy_entries(log: CommitLog) -> None:
             if log.get_length():
-                self._update_copy(log)
+                self._update_copy(log, prefix)
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_entries, timeout_s)
+
+    def read_copied_prefix(self) -> LogPrefix | None:
+        """Return the size of the directory's copy of the log in etcd, if it has entries."""
+        if not self._has_copy():
+            return None
+        with contextlib.closing(SqliteLog(self.directory.commit_log)) as copy:
+            prefix = LogPrefix(copy.get_leadership().term, copy.get_length())
+        return prefix if prefix.entry_count else None
 
     def discard_copy(self) -> None:
         """Delete a copy that is about to become stale, if etcd has all its entries."""
@@ -319,7 +331,7 @@ class StoppedLog:
             )
 
     @enter_stage("Waiting for the resulting model from another host")
-    def _wait_for_model(self, summary: LogSummary) -> None:
+    def _wait_for_model(self, summary: LogSummary, handover_directory: Path) -> None:
         """Raise InputError unless this host has the model of summary, or a handover brings it."""
         state, store = summary.select_model_state(), TensorStore(self.directory.tensors)
         files, settings = state.files, self.scenario.cluster
@@ -330,26 +342,47 @@ class StoppedLog:
             return
         timeout_s = REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s
         deadline_s = time.monotonic() + min(timeout_s, settings.stall_timeout_s)
-        while not (store.read_file(files.model) or store.read_file(files.state)):
+        handovers = TensorStore(handover_directory)
+        while not any(
+            source.read_file(files.model) or source.read_file(files.state)
+            for source in (store, handovers)
+        ):
             if time.monotonic() > deadline_s:
                 raise InputError(
                     f"{store.get_path(files.model)}, the resulting model, is missing or damaged. "
                     "Run `resume --finish` on the other hosts, and then repeat this command."
                 )
             time.sleep(POLL_INTERVAL_S)
-            self._use_log(lambda _: collect_handover(self.deployment, self.scenario, store))
+            self._use_log(lambda _: collect_handover(self.deployment, self.scenario, handovers))
+
+    def _prepare_finish(self, status: FinishStatus, reason: str) -> tuple[Finish, int]:
+        """Return the Finish of the current log and its index. No file of the directory changes.
+
+        After a refusal, a newer copy of the log would contradict the history of a restored backup.
+        """
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            directory = self.directory
+            if self.scenario.cluster.etcd_endpoints:
+                path = Path(temporary_directory, directory.commit_log.name)
+                if self._has_copy():  # _update_copy refuses a log that does not extend it.
+                    shutil.copyfile(directory.commit_log, path)
+                directory = SnapshotDirectory(directory.root, path)
+                self._use_log(dataclasses.replace(self, directory=directory)._update_copy)
+            summary = summarize_log(reader := LogReader(directory))
+            if len(self.deployment.hosts) > 1 and status == "stopped":
+                self._wait_for_model(summary, Path(temporary_directory, directory.tensors.name))
+            if reader.target_epoch is not None:
+                status, reason = "reached", "target reached"
+            entry_count = sum(1 for _ in read_stored_payloads(directory))
+        return Finish(previous_hash=b"", status=status, reason=reason), entry_count
 
     def finish_job(self, status: FinishStatus, reason: str) -> None:
         """End the job at its last commit."""
         self.require_entries()
-        self.copy_from_etcd()
-        summary = summarize_log(LogReader(self.directory))
-        if len(self.deployment.hosts) > 1 and status == "stopped":
-            self._wait_for_model(summary)
-        finish = Finish(previous_hash=b"", status=status, reason=reason)
-        if summary.build_summary()["reached_target"]:
-            finish = Finish(previous_hash=b"", status="reached", reason="target reached")
-        entry_count = sum(1 for _ in read_stored_payloads(self.directory))
+        finish, entry_count = self._prepare_finish(status, reason)
+        if not self._use_log(lambda log: log.get_length() == entry_count or has_job_finished(log)):
+            raise self._build_leader_error()
+        self.copy_from_etcd()  # The other hosts' inventories are valid only before the append.
 
         def append_finish(log: CommitLog) -> None:
             if log.get_length() == entry_count:
@@ -418,9 +451,9 @@ class StoppedLog:
     def _has_copy(self) -> bool:
         return bool(self.scenario.cluster.etcd_endpoints) and self.directory.commit_log.exists()
 
-    def _update_copy(self, log: CommitLog) -> None:
+    def _update_copy(self, log: CommitLog, prefix: LogPrefix | None = None) -> None:
         try:
-            copy_log(log, self.directory.commit_log)
+            copy_log(log, self.directory.commit_log, prefix)
         except LogCorruptError as error:
             raise InputError(
                 f"the log {self.deployment.run_name!r} in etcd is damaged or belongs to another "

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.records.chain import compute_entry_checksum, matches_checksum
@@ -41,6 +41,13 @@ CREATE TABLE IF NOT EXISTS checksums (entry_index INTEGER PRIMARY KEY, checksum 
 _RETRY_INTERVAL_S = 0.005
 _LOCK_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
 _WRITE_RETRY_S = 2.0
+
+
+class LogPrefix(NamedTuple):
+    """The size that a log had at some earlier time."""
+
+    term_count: int
+    entry_count: int
 
 
 class SqliteLog:
@@ -105,10 +112,13 @@ class SqliteLog:
     def get_length(self) -> int:
         return int(self._query_rows("SELECT coalesce(max(entry_index) + 1, 0) FROM entries")[0][0])
 
-    def import_log(self, source: CommitLog) -> None:
-        """Atomically add what `source` holds beyond this log, which must be a prefix of it."""
-        length = source.get_length()
-        terms = [record for record in source.read_terms() if record.first_index <= length]
+    def import_log(self, source: CommitLog, prefix: LogPrefix | None = None) -> None:
+        """Atomically add what `source`, or its `prefix`, holds beyond this log.
+
+        This log must be a prefix of it.
+        """
+        term_count, length = prefix or (None, source.get_length())
+        terms = [item for item in source.read_terms()[:term_count] if item.first_index <= length]
 
         def insert_suffix() -> None:
             own_terms, own_length = self.read_terms(), self.get_length()
@@ -211,7 +221,7 @@ class SqliteLog:
             waited_s += _RETRY_INTERVAL_S
 
 
-def copy_log(source: CommitLog, sqlite_path: Path | str) -> None:
-    """Copy `source` to a SQLite log, or bring an earlier copy up to date."""
+def copy_log(source: CommitLog, sqlite_path: Path | str, prefix: LogPrefix | None = None) -> None:
+    """Copy `source`, or its `prefix`, to a SQLite log, or bring an earlier copy up to date."""
     with closing(SqliteLog(sqlite_path)) as destination:
-        destination.import_log(source)
+        destination.import_log(source, prefix)
