@@ -7,6 +7,7 @@ import shutil
 import signal
 from functools import partial
 
+import psutil
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
 from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome, list_events, stop_launchers
@@ -543,6 +544,8 @@ def test_outdated_finished_backup_is_refused_after_later_jobs(
     (secret_path := tmp_path / "secret").write_text(SECRET)
     arguments = ",".join(endpoints), "--delete", tmp_path.name, "--secret-file", secret_path
     with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        assert log.acquire_term(0, "1") is None
+        log.clear_archive()
         log.append(log.acquire_term(0, "1"), 0, b"an entry of a stopped job")
         run_command("free-etcd", *arguments)
         assert_backup_is_refused()
@@ -604,3 +607,26 @@ def test_finish_on_a_restored_host_zero_is_no_violation(start_host, resume_host,
     resume_host(directory, "--finish").wait(exit_status=3)
     assert json.loads((directory / "summary.json").read_text())["missing_tile_counts"]
     assert run_json_command("check", directory, exit_status=4)["violations"] == []
+
+
+def send_signals(processes, signal_number):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    launchers = start_hosts(start_host, FAILOVER, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    wait_until(lambda: any(tmp_path.glob(f"host-0/tensors/{GATE_EPOCH - 1:05d}-model-*")))
+    processes = [process for each in launchers[1:] for process in each.list_processes()]
+    send_signals(processes, signal.SIGSTOP)
+    try:
+        launchers[0].stop(signal.SIGKILL)
+        resume_host(launchers[0].directory, "--finish").wait(exit_status=3)
+    finally:
+        send_signals(reversed(processes), signal.SIGCONT)
+    wait_for_exits(launchers[1:], 0, 0)
+    assert not count_log_entries(*etcd_access).get(tmp_path.name)

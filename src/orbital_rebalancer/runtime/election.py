@@ -137,6 +137,8 @@ class Election:
                     return None
                 # etcd may be electing its own leader, and HostLinks must keep counting ticks.
                 leadership = await asyncio.to_thread(self._log.get_leadership)
+                if leadership.term == 0 and await asyncio.to_thread(self._log.is_archived):
+                    return None
                 should_acquire = rule.should_acquire_term(leadership, self._hosts.get_statuses())
                 if self._may_acquire_immediately or should_acquire:
                     self._may_acquire_immediately = False

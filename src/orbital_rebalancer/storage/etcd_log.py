@@ -103,15 +103,15 @@ class EtcdLog:
             _build_put(self._build_key(b"terms", term), leader_id.encode()),
         ]
         if expected_term == 0:
-            condition = _compare_absent(self._term_key)
+            # A coordinator of an archived job may still run. A new job calls clear_archive first.
+            conditions = [_compare_absent(self._term_key), _compare_absent(self._archived_key)]
             operations.append(_build_put(self._length_key, b"0"))
-            operations.append(_build_delete(self._archived_key, b""))
             terms_end = prefix_range_end(self._root + b"terms/")  # of an interrupted restore_log
             operations.append(_build_delete(self._build_key(b"terms", 2), terms_end))
         else:
-            condition = _compare_number(self._term_key, expected_term)
+            conditions = [_compare_number(self._term_key, expected_term)]
         failure = [rpc.RequestOp(request_range=self._head_request)]
-        request = rpc.TxnRequest(compare=[condition], success=operations, failure=failure)
+        request = rpc.TxnRequest(compare=conditions, success=operations, failure=failure)
         response = self._client.call("Txn", request)
         if response.succeeded:
             return term
