@@ -177,3 +177,13 @@ def test_receivers_and_links_are_ranked_by_load(fault_run):
     assert receivers[expected.index].tolist() == expected.tolist()
     links = read_export(fault_run, "link-utilization")
     assert (links["tiles_s"] + links["models_s"]).diff().max() < 1e-9
+
+
+def test_edited_overrides_give_no_baselines(tmp_path):
+    (path := tmp_path / "fleet.csv").write_text("satellite,tiles_per_s\nsat0,50\n")
+    options = [*QUICK_OPTIONS, f"--set=constellation.overrides={path}"]
+    run_command("run", *options, "--output", tmp_path / "run")
+    path.write_text("satellite,tiles_per_s\n\nsat0,50")
+    rebuild_world(RunDirectory(tmp_path / "run"))
+    path.write_text("satellite,tiles_per_s\nsat0,1\n")
+    assert "constellation.overrides has changed" in write_report(tmp_path / "run").read_text()
