@@ -1,6 +1,7 @@
 """The Python API. Every task executes in a fresh interpreter, so it works from any thread."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -174,8 +175,9 @@ def compare(
 
     With neither policies nor algorithms, this compares planned, none and full.
     """
-    names = policies.split(",") if isinstance(policies, str) else policies
-    algorithms = algorithms.split(",") if isinstance(algorithms, str) else algorithms
+    names = _parse_list("policies", policies, str)
+    algorithms = _parse_list("algorithms", algorithms, str)
+    accuracies = _parse_list("accuracies", accuracies, float)
     options = _build_options(output, job_count, keep_runs)
     summary = run_comparison(
         _resolve_scenario(scenario), names, seeds, accuracies, vary_start_time, options, algorithms
@@ -197,6 +199,17 @@ def sweep(
     options = _build_options(output, job_count, keep_runs)
     summary = run_sweep(_resolve_scenario(scenario), vary, seeds, vary_start_time, options)
     return SweepResult(summary["directory"], summary["status_counts"], summary)
+
+
+def _parse_list(name: str, values: Any, item_type: type) -> list[Any]:
+    """Convert an iterable, comma-separated text or a single value to a list of str or float."""
+    if isinstance(values, str):
+        values = values.split(",")
+    with suppress(TypeError, ValueError):
+        items = list(values) if isinstance(values, Iterable) else [values]
+        if item_type is not str or all(isinstance(item, str) for item in items):
+            return list(map(item_type, items))
+    raise InputError(f"{name} {values!r}: expected a list of {item_type.__name__}.")
 
 
 def _resolve_scenario(

@@ -9,6 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pandas
 import pytest
 from cli_runner import QUICK_OPTIONS, TEST_SCENARIO_PATH, run_json_command
@@ -244,3 +245,21 @@ def test_calibration_for_another_accuracy_is_refused_and_no_miss():
     overrides = [*QUICK_OVERRIDES, "training.model=mlp", "planner.calibration=calibration.json"]
     with pytest.raises(orbital.InputError, match=r"target_accuracy is 0\.4, but the file"):
         orbital.compare(orbital.load_scenario(None, overrides), ["none"], [1], accuracies=[0.4])
+
+
+def test_comparison_accepts_arrays_and_a_single_accuracy():
+    scenario = orbital.load_scenario(None, QUICK_OVERRIDES)
+    algorithms = np.array(["soap", "kfac"])
+    result = orbital.compare(
+        scenario, np.array(["none"]), [1], algorithms=algorithms, accuracies=0.01
+    )
+    assert set(result.ratios["policy"]) == {"none+soap", "none+kfac"}
+    assert 0.01 in set(result.ratios["accuracy"])
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("policies", 3), ("algorithms", [print]), ("accuracies", ["high"])]
+)
+def test_comparison_refuses_arguments_of_another_type(name, value):
+    with pytest.raises(orbital.InputError, match=name):
+        orbital.compare(**{name: value})
