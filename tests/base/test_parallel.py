@@ -1,6 +1,7 @@
 import builtins
 import errno
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -161,3 +162,17 @@ def test_worker_that_waits_for_a_file_lock_does_not_stall(short_timeouts, tmp_pa
         assert call_in_worker(acquire_lock, 0.3) == 7
     os.close(reader)
     os.close(writer)
+
+
+def test_subprocess_of_a_timed_out_call_is_ended(short_timeouts):
+    def run_solver():
+        solver = subprocess.Popen(["sleep", "90"], pass_fds=[writer])
+        with limit_call("the policy", 0.2):
+            solver.wait()
+
+    reader, writer = os.pipe()
+    with pytest.raises(WorkerStallError):
+        call_in_worker(run_solver)
+    os.close(writer)
+    with open(reader) as pipe:
+        assert select.select([pipe], [], [], 30)[0], "the subprocess still holds the pipe"

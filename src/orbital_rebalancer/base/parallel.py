@@ -15,6 +15,7 @@ from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
+from orbital_rebalancer.base.process_tree import PROCESS_ERRORS, list_process_tree
 from orbital_rebalancer.base.worker_monitor import (
     allocate_call_state,
     register_call_state,
@@ -145,11 +146,17 @@ class _Worker:
         return result
 
     def close(self) -> int | None:
-        """End the process. The first call returns its exit code."""
+        """End the process and its descendants. The first call returns its exit code."""
         if self._pid is None:
             return None
         pid, self._pid = self._pid, None
+        descendants = []
+        with suppress(*PROCESS_ERRORS):
+            descendants = list_process_tree(psutil.Process(pid))[1:]
         os.kill(pid, signal.SIGKILL)
+        for descendant in descendants:
+            with suppress(*PROCESS_ERRORS):
+                descendant.kill()
         os.close(self._size_reader)
         self._file.close()
         with suppress(psutil.TimeoutExpired):
