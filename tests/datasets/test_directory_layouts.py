@@ -169,3 +169,19 @@ def test_class_depth_skips_the_subdirectories_of_unlabelled_images():
     names = [f"{directory}/0.png" for directory in directories]
     labels = find_classes(Path("source"), names, [], class_depth=2)
     assert set(labels.values()) == {"Forest", "River"}
+
+
+@pytest.mark.parametrize(
+    "directories",
+    [
+        "test_site/2020 test_site/2021 forest",
+        "test_site/2020 test_site/2021 train_station/2020 train_station/2021 forest/2020",
+    ],
+)
+def test_dates_below_a_class_with_a_split_word_do_not_become_classes(tmp_path, directories):
+    names = [f"{directory}/0.png" for directory in directories.split()]
+    with pytest.raises(InputError, match="test_site may be a split or a class"):
+        find_classes(tmp_path, names, [])
+    assert find_classes(tmp_path, names, [], 1) == {name: name.split("/")[0] for name in names}
+    with select_readers(is_legacy=False, has_started=True):
+        assert set(find_classes(tmp_path, names, []).values()) == {"2020", "2021"}

@@ -9,7 +9,7 @@ from pathlib import Path, PurePosixPath
 from typing import TypeAlias
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
 
 _SPLIT_WORD = re.compile(
     r"(train(ing|val)?|val(id(ation|ate)?)?|test(ing)?|dev|eval(uation)?|holdout|pred(ict(ion)?s?)?"
@@ -136,7 +136,13 @@ def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
         and (has_shared_class or all(name in splits or not children[name] for name in subtrees))
     )
     if splits and is_split_level:
-        return _merge_splits({name: subtrees[name] for name in splits}, remarks)
+        labels = _merge_splits({name: subtrees[name] for name in splits}, remarks)
+        has_only_dates = labels and all(map(_ACQUISITION_NAME.fullmatch, set(labels.values())))
+        if has_only_dates and len(splits) < len(subtrees) and not is_resuming():
+            raise ValueError(
+                f"ambiguous: {splits[0]} may be a split or a class, so {_DEPTH_ADVICE}"
+            )
+        return labels
     if all(map(_is_content_name, subtrees)):
         return {}
     _check_class_level(subtrees, remarks)
