@@ -9,6 +9,9 @@
   leader. Waits for the CPU do not count. With such code, `plan` computes its forecasts in a worker.
 - **Rejected:** a timer signal interrupts neither a loop in C nor a deadlock. A limit for the whole worker
   would end long forecasts and calibrations.
-- **Cost:** one fork in `plan`, and a few microseconds per call. A loop in a custom model or algorithm, or in a
-  module's import or constructor, is still not ended outside a running job.
+- **Cost:** one fork in `plan`, and a few microseconds per call. The trial round has the same limit for local
+  training and for a custom server step.
+- **Still open:** a loop in an import, a constructor, a factory or a model's first passes. These run in the command's own process.
+  A first attempt in a worker would run the user's code twice, a model hub's client can fail after a fork, and a download may
+  outlast the timeout. A loop that begins only in a pilot's round is not ended either.
 - **Test:** `tests/runs/test_plan_timeouts.py`, and the tests of `limit_call` in `tests/base/test_parallel.py`.

@@ -18,7 +18,6 @@ from orbital_rebalancer.runtime.topology import ClusterTopology
 LOOP_EXIT_STATUS = 77
 LOOPING_MODULE = f"""
 import os, pathlib, time
-from orbital_rebalancer.training.algorithms.registry import Algorithm, LocalSgd, ServerMomentum
 
 def run_loop(*arguments, **options):
     pathlib.Path(__file__).with_name("started").touch()
@@ -30,24 +29,18 @@ def run_loop(*arguments, **options):
 
 class LoopingConstructor:
     __init__ = run_loop
-
-class LoopingClient(LocalSgd):
-    __init__ = run_loop
-
-algorithm = Algorithm(LoopingClient, ServerMomentum)
 """
 
 
-@mark_known_issue("outside a running job, only calls of a policy or predictor have a timeout")
+@mark_known_issue("outside a running job, imports, factories and constructors have no timeout")
 @pytest.mark.parametrize(
     ("key", "name", "statement"),
     [
         ("training.model", "run_loop", ""),
-        ("training.algorithm", "algorithm", ""),
         ("planner.policy", "run_loop", "run_loop()"),
         ("planner.policy", "LoopingConstructor", ""),
     ],
-    ids=["model", "algorithm", "import", "constructor"],
+    ids=["model", "import", "constructor"],
 )
 def test_plan_ends_a_loop_while_it_loads_user_code(tmp_path, key, name, statement):
     (tmp_path / "looping.py").write_text(LOOPING_MODULE + statement)

@@ -1,4 +1,4 @@
-"""`plan` ends a custom policy or predictor that does not return."""
+"""`plan` ends a custom policy, predictor or algorithm that does not return."""
 
 import shutil
 
@@ -35,3 +35,26 @@ def test_plan_ends_user_code_that_loops(tmp_path, key, name):
     options = build_options(SETTINGS | {key: f"looping:{name}"})
     result = run_command("plan", shutil.copy(SCENARIO, tmp_path), *options, exit_status=3)
     assert f"{key} = 'looping:{name}' did not return within cluster.stall_" in result.stderr
+
+
+LOOPING_ALGORITHM = """
+from orbital_rebalancer import Algorithm, ClientAlgorithm, ServerOptimizer
+
+class Client(ClientAlgorithm):
+    def train(self, task):
+        return 0 * task.start_parameters
+
+class Server(ServerOptimizer):
+    def compute_step(self, task):
+        return task.change
+
+algorithm = Algorithm(Client, Server, {})
+"""
+
+
+@pytest.mark.parametrize("method", ["Client.__init__", "Client.train", "Server.compute_step"])
+def test_trial_round_ends_an_algorithm_that_loops(tmp_path, method):
+    (tmp_path / "looping.py").write_text(f"{LOOPING_MODULE}{LOOPING_ALGORITHM}{method} = run_loop")
+    options = build_options(SETTINGS | {"training.algorithm": "looping:algorithm"})
+    result = run_command("plan", shutil.copy(SCENARIO, tmp_path), *options, exit_status=2)
+    assert "'looping:algorithm' did not return within cluster.stall_" in result.stderr

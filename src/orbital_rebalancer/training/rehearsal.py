@@ -2,7 +2,7 @@
 
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +11,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import ByteArray, Float32Array, IntArray
 from orbital_rebalancer.base.errors import DivergenceError, InputError
 from orbital_rebalancer.base.parallel import WorkerExitError, call_in_worker
+from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.spec import TileSpec
@@ -76,7 +77,7 @@ def _run_stages(
     parameters = trainer.initialize(scenario.seed)
     for recipe in list_recipes(scenario, trainer.model.layout):
         with _explain_failure(name, f"a trial round of the algorithm {recipe.algorithm!r}"):
-            parameters = _run_round(trainer, scenario.seed, recipe, tiles, labels)
+            parameters = _run_round(trainer, scenario, recipe, tiles, labels)
     with _explain_failure(name, "a trial export"), tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "model.safetensors"
         save_model(path, trainer.export_tensors(parameters), name, spec)
@@ -121,12 +122,16 @@ def _compute_update_sum(
 
 
 def _run_round(
-    trainer: Trainer, seed: int, recipe: Recipe, tiles: ByteArray, labels: IntArray
+    trainer: Trainer, scenario: Scenario, recipe: Recipe, tiles: ByteArray, labels: IntArray
 ) -> Float32Array:
-    layout, state = trainer.model.layout, initialize_state(trainer.initialize(seed))
-    for _ in range(USER_ALGORITHM_ROUND_COUNT if is_import_path(recipe.algorithm) else 1):
-        update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
-        state = apply_update(layout, state, recipe, update_sum).state
+    layout, state = trainer.model.layout, initialize_state(trainer.initialize(scenario.seed))
+    timeout_s, is_custom = scenario.cluster.stall_timeout_s, is_import_path(recipe.algorithm)
+    for _ in range(USER_ALGORITHM_ROUND_COUNT if is_custom else 1):
+        with limit_call(f"local training with {recipe.algorithm!r}", timeout_s):
+            update_sum = _compute_update_sum(trainer, state, recipe, tiles, labels)
+        name = f"the server's step of {recipe.algorithm!r}"
+        with limit_call(name, timeout_s) if is_custom else nullcontext():
+            state = apply_update(layout, state, recipe, update_sum).state
     return get_published_parameters(state)
 
 
