@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 
 import pytest
@@ -90,3 +91,49 @@ def test_status_and_open_run_read_the_log_of_a_killed_run(
     assert "cannot read the commit log from etcd" in status["warnings"][-1]
     with pytest.raises(orbital.InputError, match="cannot read the commit log from etcd"):
         orbital.open_run(directory)
+
+
+def advance_killed_run(start_launcher, directory):
+    launcher = start_launcher(
+        directory, "resume", directory, is_gated=True
+    )
+    launcher.advance_to_epoch(GATE_EPOCH + 2)
+    launcher.stop(signal.SIGKILL)
+
+
+@pytest.fixture
+def killed_directory(start_run, etcd_settings, monkeypatch):
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    launcher = start_run(etcd_settings | SETTINGS, is_gated=True)
+    launcher.wait_for_middle_epoch()
+    launcher.stop(signal.SIGKILL)
+    return launcher.directory
+
+
+def test_copy_of_a_killed_run_continues_after_the_original_has_advanced(
+    killed_directory, start_launcher, resume_host, tmp_path, reference
+):
+    def assert_copy_continues(directory):
+        assert run_json_command("status", directory) == expected_status
+        assert resume_host(directory).wait()["model_sha256"] == reference["model_sha256"]
+
+    expected_status = run_json_command("status", killed_directory)
+    copies = [shutil.copytree(killed_directory, tmp_path / f"copy-{index}") for index in (0, 1)]
+    advance_killed_run(start_launcher, killed_directory)
+    assert_copy_continues(copies[0])
+    assert resume_host(killed_directory).wait()["model_sha256"] == reference["model_sha256"]
+    assert_copy_continues(copies[1])  # The original has deleted the log from etcd.
+
+
+@pytest.mark.parametrize("is_file_deleted", [False, True], ids=["lost_tail", "deleted_file"])
+def test_moved_run_with_an_incomplete_history_keeps_every_commit(
+    killed_directory, start_launcher, tmp_path, is_file_deleted
+):
+    advance_killed_run(start_launcher, killed_directory)
+    expected_status = run_json_command("status", killed_directory)
+    directory = killed_directory.rename(tmp_path / "moved")
+    path = max(directory.glob("history/host-0-*.jsonl"))
+    path.write_bytes(path.read_bytes().partition(b'{"event":"Appended"')[0])
+    if is_file_deleted:
+        path.unlink()
+    assert run_json_command("status", directory) == expected_status

@@ -5,14 +5,11 @@ import dataclasses
 import secrets
 from pathlib import Path
 
-import msgspec
-
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import hash_value
 from orbital_rebalancer.runs.identity import read_identity
+from orbital_rebalancer.runs.inherited_log import find_original, is_at_recorded_path
 from orbital_rebalancer.runs.stopped_log import StoppedLog
-from orbital_rebalancer.scenario.paths import decode_path
 
 MACHINE_ID_PATH = Path("/etc/machine-id")
 
@@ -36,24 +33,15 @@ def separate_from_original(log: StoppedLog) -> StoppedLog:
     identity = read_identity(log.directory)
     if not log.scenario.cluster.etcd_endpoints:
         return log
-    original = RunDirectory(Path(decode_path(identity.directory))) if identity.directory else None
-    with contextlib.suppress(OSError):
-        if original and original.root.samefile(log.directory.root):
-            is_same_machine = identity.machine_hash in (None, read_machine_hash())
-            return dataclasses.replace(log, is_shared=identity.is_relocated or not is_same_machine)
+    if is_at_recorded_path(log.directory, identity):
+        is_same_machine = identity.machine_hash in (None, read_machine_hash())
+        return dataclasses.replace(log, is_shared=identity.is_relocated or not is_same_machine)
     if not identity.options.hosts:
         return log.fork_log(secrets.token_hex(8))
-    log = dataclasses.replace(log, is_shared=True)
-    if original is None:
-        return log
-    try:
-        original_identity = read_identity(original)
-    except (InputError, OSError, msgspec.DecodeError):
-        return log
-    if (original_identity.job_id, original_identity.options) == (identity.job_id, identity.options):
+    if original := find_original(identity):
         raise InputError(
             f"{log.directory.root} is a copy of {original.root}, and both use the log "
             f"{identity.options.run_name!r} in etcd. Continue the original, or move it away to "
             "continue the copy instead."
         )
-    return log
+    return dataclasses.replace(log, is_shared=True)

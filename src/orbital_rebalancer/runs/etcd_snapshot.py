@@ -67,6 +67,7 @@ def _may_lag_behind_etcd(directory: RunDirectory) -> bool:
 
 def _copy_log(directory: RunDirectory, path: Path) -> None:
     """Create path, unless the log in etcd is empty. Exit with the cause of a failure."""
+    from orbital_rebalancer.runs.inherited_log import copy_inherited_log, is_at_recorded_path
     from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
     from orbital_rebalancer.storage.etcd_log import EtcdLog
     from orbital_rebalancer.storage.sqlite_log import copy_log
@@ -79,12 +80,14 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
         credentials = derive_credentials(secret, path.parent) if secret else None
         log = EtcdLog(endpoints, run_name, credentials, timeout_s=REQUEST_TIMEOUT_S)
         with contextlib.closing(log):
-            if (entry := next(log.read_entries(), None)) is None:
-                return
-            genesis = decode_log_record(entry.payload)
-            if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
-                sys.exit(f"the log {run_name!r} belongs to another job")
-            copy_log(log, path)
+            if entry := next(log.read_entries(), None):
+                genesis = decode_log_record(entry.payload)
+                if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
+                    sys.exit(f"the log {run_name!r} belongs to another job")
+            if not (identity.options.hosts or is_at_recorded_path(directory, identity)):
+                copy_inherited_log(log, directory, path)
+            elif entry:
+                copy_log(log, path)
     except (InputError, LogCorruptError, LogUnavailableError) as error:
         sys.exit(str(error))
 

@@ -41,6 +41,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
+from orbital_rebalancer.runs.inherited_log import copy_inherited_log
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
     collect_evidence,
@@ -202,8 +203,13 @@ class StoppedLog:
 
     def fork_log(self, run_name: str) -> "StoppedLog":
         """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""
+
+        def copy_entries(log: CommitLog) -> None:
+            with self._translate_corruption():
+                copy_inherited_log(log, self.directory, self.directory.commit_log)
+
         if next(read_stored_payloads(self.directory), None) is None:
-            self.save_snapshot(None)
+            self._use_log(copy_entries)
         deployment = dataclasses.replace(self.deployment, run_name=run_name)
         return dataclasses.replace(self, deployment=deployment)
 
@@ -452,8 +458,13 @@ class StoppedLog:
         return bool(self.scenario.cluster.etcd_endpoints) and self.directory.commit_log.exists()
 
     def _update_copy(self, log: CommitLog, prefix: LogPrefix | None = None) -> None:
-        try:
+        with self._translate_corruption():
             copy_log(log, self.directory.commit_log, prefix)
+
+    @contextlib.contextmanager
+    def _translate_corruption(self) -> Iterator[None]:
+        try:
+            yield
         except LogCorruptError as error:
             raise InputError(
                 f"the log {self.deployment.run_name!r} in etcd is damaged or belongs to another "

@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from orbital_rebalancer.base.errors import ViolationError
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.execution.fault_gate import FaultGate
 from orbital_rebalancer.execution.leader_executor import HarnessEvent, LeaderExecutor
 from orbital_rebalancer.protocol import effects
@@ -84,6 +85,7 @@ class CoordinatorProcess:
         self._executor = self._build_executor(0)
         self._fault: Fault | None = None
         self._plan_faults = PlanFaults(host.job)
+        self._is_election_synced = False
 
     def _build_executor(self, term: int) -> LeaderExecutor:
         satellite_count = self._host.topology.satellite_count
@@ -128,7 +130,7 @@ class CoordinatorProcess:
 
     async def _run_term(self, term: int) -> bool:
         """Run a term. Return whether the job has finished."""
-        self._executor = self._build_executor(term)
+        self._executor, self._is_election_synced = self._build_executor(term), False
         transitions, endpoint = (
             self._host.counters.transitions,
             self._host.topology.satellite_count + self._slot,
@@ -176,6 +178,7 @@ class CoordinatorProcess:
             case effects.AppendEntry():
                 self._history.flush()
                 with self._waits.enter_wait(Wait.COMMIT_LOG, len(effect.payload)):
+                    self._sync_election()
                     self._executor.execute_effect(effect)
             case effects.StoreTensors():
                 await self._tensors.store_files(effect)
@@ -199,6 +202,15 @@ class CoordinatorProcess:
             case _:
                 return self._executor.execute_effect(effect)
         return None
+
+    def _sync_election(self) -> None:
+        """Make this term's Elected event durable, for runs/inherited_log.py."""
+        host = self._host
+        is_forkable = host.job.scenario.cluster.etcd_endpoints and not host.deployment.hosts
+        if is_forkable and not self._is_election_synced:
+            for path in host.history_path, host.directory.history:
+                sync_path(path)
+            self._is_election_synced = True
 
     def _inject_fault(self) -> None:
         """Stop or kill this process, whose messages the gate has held back since the fault."""

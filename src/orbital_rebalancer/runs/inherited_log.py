@@ -1,0 +1,79 @@
+"""The part of a log that belongs to a copied or moved directory of `run`, which was killed.
+
+Such a directory has no copy of its log, and its original may have continued in later terms.
+"""
+
+import contextlib
+import shutil
+import tempfile
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+
+from orbital_rebalancer.base.errors import InputError, ViolationError
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import find_last_terms
+from orbital_rebalancer.runs.identity import RunIdentity, read_identity
+from orbital_rebalancer.runs.log_guard import collect_evidence, verify_log
+from orbital_rebalancer.scenario.paths import decode_path
+from orbital_rebalancer.storage.commit_log import CommitLog
+from orbital_rebalancer.storage.sqlite_log import LogPrefix, SqliteLog, copy_log
+
+
+def is_at_recorded_path(directory: RunDirectory, identity: RunIdentity) -> bool:
+    """Return False for a copied or moved directory. Format version 1 records no path."""
+    with contextlib.suppress(OSError):
+        return bool(identity.directory and directory.root.samefile(decode_path(identity.directory)))
+    return False
+
+
+def find_original(identity: RunIdentity) -> RunDirectory | None:
+    """Return the directory at the recorded path, if it has the same job, host and log."""
+    if not identity.directory:
+        return None
+    original = RunDirectory(Path(decode_path(identity.directory)))
+    with contextlib.suppress(InputError, OSError, msgspec.DecodeError):
+        other = read_identity(original)
+        if (other.job_id, other.options) == (identity.job_id, identity.options):
+            return original
+    return None
+
+
+def copy_inherited_log(log: CommitLog, directory: RunDirectory, sqlite_path: Path) -> None:
+    """Copy the terms of directory from log, or from an original that has finished and deleted it.
+
+    Create no file if those terms have no entries.
+    """
+    if log.get_length():
+        _copy_inherited_terms(log, directory, sqlite_path)
+        return
+    original = find_original(read_identity(directory))
+    if original and original.summary.exists() and original.commit_log.exists():
+        with tempfile.TemporaryDirectory() as temporary_directory:  # SqliteLog opens for writing.
+            path = shutil.copyfile(original.commit_log, Path(temporary_directory, "log.sqlite"))
+            with contextlib.closing(SqliteLog(path)) as source:
+                _copy_inherited_terms(source, directory, sqlite_path)
+
+
+def _copy_inherited_terms(log: CommitLog, directory: RunDirectory, sqlite_path: Path) -> None:
+    prefix = _find_inherited_prefix(log, directory)
+    if prefix is None or prefix.entry_count:
+        copy_log(log, sqlite_path, prefix)
+
+
+def _find_inherited_prefix(log: CommitLog, directory: RunDirectory) -> LogPrefix | None:
+    """Return the whole terms up to the last one in the history, or None for all of log.
+
+    A coordinator syncs its Elected event before it appends, so a power loss hides no such term.
+    """
+    term_count, terms = max(find_last_terms(directory).values(), default=0), log.read_terms()
+    if term_count >= len(terms):
+        return None
+    prefix = LogPrefix(term_count, terms[term_count].first_index)
+    payloads = (entry.payload for entry in islice(log.read_entries(), prefix.entry_count))
+    try:
+        verify_log(payloads, read_identity(directory).job_id, collect_evidence(directory))
+    except ViolationError:  # Other files are newer, so the history is incomplete.
+        return None
+    return prefix
