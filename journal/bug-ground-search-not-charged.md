@@ -1,19 +1,28 @@
-# A ground leader's strategy search costs no mission time (open)
+# A ground leader's strategy search cost no mission time
 
 ## Symptom
-The independent test of the clients found it. With `planner.planning_s = 1000`, a job led from the ground reached its target at 10.5 s, and one led in orbit at 1,007.7 s. At the default, the ground is favored by up to 1 s.
+The independent test of the clients found it. With `planner.planning_s = 1000`, a job led from the ground reached its target at 10.5 s, and one led in orbit at 1,007.7 s.
 
 ## Cause
-`review_decision` defers a search's result only in orbit. On the ground, only a lease or a routing solve waits for `planning_s`.
+`review_decision` deferred a search's result only in orbit. On the ground, only a lease or a routing solve waited for `planning_s`.
+The cost model had the same bias, so `auto` favored the ground.
 
 ## Fix
-None yet.
+The ground waits for a search if it has no ground-led decision to go on with: at the start, after a lease, and while it probes or restores
+before the next one. Its other searches run beside the rounds, as in orbit. The cost model includes the wait. A search that outlasts the
+horizon or the contact table gives an empty epoch. `check` verifies the charge in plans of format 5.
 
 ## Failed attempts
-Delaying the first ground-led epoch by `planning_s` in `_prepare_epoch`, and deferring later searches in `review_decision`, gives 1,010.5 s and a passed check. It was not kept: it shifts ground-led schedules, and 10 of the 115 planning and golden tests that were run then fail. Their expected times, and the published times of ground-led runs, must be derived again.
+An earlier version was dropped because it shifts published times. It also deferred a search that chose a lease, which the next epoch would have repeated.
+This one first hung with `planning_s = 1e18`: computed contacts have no end, so it generated them up to the end of the search.
+
+A test of a failed handover then failed, although no ground-led round occurs in it. Raising the format version alone had the same effect. Two hops
+of that test ended at the same instant, and one more byte in the bundle changed their order. Its second link is now 10% slower, so the order is certain.
 
 ## Cost
-None.
+A ground-led job starts `planning_s` later, and the format version is 5. Of 240 generated scenarios, none changed its outcome; 28 exceeded the
+comparison's processor time. The 97 that reached their target took 4.7% longer in the geometric mean, since some take only seconds or set `planning_s = 20`.
+With `planning_s = "measured"`, searches still cost nothing, on the ground and in orbit alike.
 
 ## Test
-`tests/known_issues/test_strategy.py`, expected to fail.
+`tests/checker/test_ground_searches.py`.

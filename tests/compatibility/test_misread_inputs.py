@@ -66,5 +66,5 @@ def test_ambiguous_move_table_is_still_read(tmp_path):
     process = subprocess.run([sys.executable, "-c", LEGACY_PROGRAM, *arguments], check=False)
     assert process.returncode == 3
     (history,) = tmp_path.glob("run/history/*.jsonl")
-    history.write_text(history.read_text().replace('"format_version":4', '"format_version":3', 1))
+    history.write_text(history.read_text().replace('"format_version":5', '"format_version":3', 1))
     run_command("resume", tmp_path / "run", "--set=training.horizon_s=100", exit_status=3)

@@ -44,7 +44,8 @@ def forecast_builtin(overrides):
 def test_cheap_rounds_move_nothing_and_never_wait_for_a_solve():
     schedules, _ = run_epochs(*build_walker_case(AUTO), 8)
     assert not any(len(schedule.transfers) for schedule in schedules)
-    assert all(schedule.hops["start_s"].min() == schedule.start_s for schedule in schedules)
+    delays_s = [schedule.hops["start_s"].min() - schedule.start_s for schedule in schedules]
+    assert delays_s == [1] + [0] * 7  # Only the first search delays a round.
 
 
 def test_expensive_rounds_move_tiles_for_local_steps():

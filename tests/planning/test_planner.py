@@ -52,16 +52,17 @@ def test_new_planner_in_a_new_world_repeats_each_schedule(planning_s):
 
 def test_first_solve_is_charged_before_the_first_hop():
     [schedule], _ = run_epochs(*build_walker_case(PLANNED | {"planner.planning_s": 0.5}), 1)
-    assert schedule.hops["start_s"].min() == 0.5
+    assert schedule.hops["start_s"].min() == 2 * 0.5  # the search, and then the solve
     assert len(schedule.transfers) > 0
 
 
 def test_training_continues_during_a_long_solve():
     schedules, _ = run_epochs(*build_walker_case(PLANNED | {"planner.planning_s": 300}), 40)
-    assert all(schedule.hops["start_s"].min() == schedule.start_s for schedule in schedules)
+    delays_s = [schedule.hops["start_s"].min() - schedule.start_s for schedule in schedules]
+    assert delays_s == [300] + [0] * 39  # Only the first search delays a round.
     assert all(len(schedule.training) for schedule in schedules)
     first = next(schedule for schedule in schedules if len(schedule.transfers))
-    assert 300 <= first.start_s < 400
+    assert 300 <= first.start_s - delays_s[0] < 400
     assert first.plan_age_s >= 300
 
 

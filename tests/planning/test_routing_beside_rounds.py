@@ -104,7 +104,7 @@ def test_links_stay_busy_although_a_solve_outlasts_several_rounds():
     scenario, world = build_table_world(2, connect_pairs([(2, 0), (2, 1), (0, 1)]), overrides)
     schedules, _ = run_epochs(scenario, world, 9000 * np.eye(2), 25)
     is_moving = [len(schedule.transfers) > 0 for schedule in schedules]
-    assert max(schedule.deadline_s - schedule.start_s for schedule in schedules) < 9
+    assert max(schedule.deadline_s - schedule.hops["start_s"].min() for schedule in schedules) < 9
     assert all(is_moving[is_moving.index(True) :])
 
 

@@ -30,10 +30,13 @@ OVERHEAD_S = 0.3
 MODEL_RATIO, UPDATE_RATIO = 1.072, 1.096
 """Their encoded sizes, over 8 bits a value."""
 TRAINING_S = 10.0
+ZERO_PLANNING_TIME = {"planner.planning_s": 0}
+"""The first round starts at time 0, from the initial battery levels."""
 
 
 def schedule_first_epoch(count, contacts, overrides=None, label_counts=None, **snapshot_changes):
-    scenario, world = build_table_world(count, contacts, FIXED_SAMPLES | (overrides or {}))
+    overrides = FIXED_SAMPLES | ZERO_PLANNING_TIME | (overrides or {})
+    scenario, world = build_table_world(count, contacts, overrides)
     label_counts = np.full((count, 2), 1000) if label_counts is None else label_counts
     planner = build_planner(scenario, world, label_counts)
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), **snapshot_changes)
@@ -190,7 +193,7 @@ def test_silent_fleet_rejoins_in_one_short_epoch():
     snapshot = msgspec.structs.replace(planner.build_initial_snapshot(), silent=np.ones(4, bool))
     snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
     assert not snapshot.silent.any()
-    assert snapshot.time_s <= 1
+    assert snapshot.time_s <= scenario.planner.planning_s + 1
 
 
 def test_idle_epoch_ends_at_the_next_uplink():

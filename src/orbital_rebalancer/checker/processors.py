@@ -15,6 +15,7 @@ from orbital_rebalancer.records.searches import SearchKind
 from orbital_rebalancer.scenario.schema import Scenario
 
 ORBIT_PLANNING_FACTOR = 4
+FIRST_FORMAT_WITH_GROUND_SEARCH_CHARGE = 5
 
 INTERVAL = np.dtype([("satellite", "<i8"), ("epoch", "<i8"), ("start_s", "<f8"), ("end_s", "<f8")])
 
@@ -72,7 +73,7 @@ def check_processors(
         )
     if scenario.planner.planning_s != "measured":
         _check_planning(scenario.planner.planning_s, log, findings)
-        _check_searches(ORBIT_PLANNING_FACTOR * scenario.planner.planning_s, log, findings)
+        _check_searches(scenario.planner.planning_s, log, findings)
 
 
 def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> None:
@@ -94,8 +95,8 @@ def _check_planning(planning_s: float, log: LogReplay, findings: Findings) -> No
             )
 
 
-def _check_searches(required_s: float, log: LogReplay, findings: Findings) -> None:
-    """A search starts with a plan. In orbit, its result applies at least required_s later."""
+def _check_searches(planning_s: float, log: LogReplay, findings: Findings) -> None:
+    """A search starts with a plan. Its result applies only after the time that it is charged."""
     schedules = {epoch.number: epoch.plans[0].schedule for epoch in log.epochs}
     starts_s = {schedule.start_s for schedule in schedules.values()}
     begun_results = defaultdict(list)  # as logged by the plan with which each search began
@@ -105,17 +106,24 @@ def _check_searches(required_s: float, log: LogReplay, findings: Findings) -> No
                 begun_results[kind, start_s].append(result)
     for epoch in log.epochs:
         schedule, lease = schedules[epoch.number], epoch.base.lease
-        if lease is None:
+        searches: list[tuple[SearchKind, float | None, float]]
+        if lease is not None:
+            required_s, charged_from_s = ORBIT_PLANNING_FACTOR * planning_s, lease.time_s
+            searches = [
+                ("strategy", schedule.strategy_search_s, schedule.start_s),
+                ("successor", schedule.path_search_s, schedule.deadline_s),
+            ]
+        elif epoch.plans[0].format_version >= FIRST_FORMAT_WITH_GROUND_SEARCH_CHARGE:
+            required_s, charged_from_s = planning_s, 0.0
+            first_hop_s = float(schedule.hops["start_s"].min(initial=schedule.deadline_s))
+            searches = [("strategy", schedule.strategy_search_s, first_hop_s)]
+        else:
             continue
-        searches: list[tuple[SearchKind, float | None, float]] = [
-            ("strategy", schedule.strategy_search_s, schedule.start_s),
-            ("successor", schedule.path_search_s, schedule.deadline_s),
-        ]
         for name, search_s, used_s in searches:
             if search_s is None:
                 continue
             is_early = (
-                search_s >= lease.time_s and used_s - search_s < required_s - TIME_TOLERANCE_S
+                search_s >= charged_from_s and used_s - search_s < required_s - TIME_TOLERANCE_S
             )
             if is_early or search_s not in starts_s:
                 findings.add_violation(

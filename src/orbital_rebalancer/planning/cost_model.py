@@ -16,7 +16,6 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Action, Outcome, TrainingOption, estimate_link_time
 from orbital_rebalancer.planning.cohorts import Cohorts
 from orbital_rebalancer.planning.leader_path import compute_downlink_times
-from orbital_rebalancer.planning.leadership import ORBIT_PLANNING_RATIO
 from orbital_rebalancer.planning.moves import estimate_delivery
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration
@@ -90,6 +89,8 @@ class CostModel:
     missed_progress: Sequence[float]
     fixed_targets: dict[str, IntArray]
     planning_s: float
+    search_delay_s: float
+    """The time for which the job waits for this search."""
     overrun: float
 
     def predict_outcome(self, action: Action) -> Outcome:
@@ -271,9 +272,9 @@ class CostModel:
         bounds_s = self.cohorts.timeline.bounds_s
         excess = max(active_s / self.cohorts.active_bounds_s[-1] - 1, 0)
         time_s: float = self.cohorts.get_time(active_s) + excess * (bounds_s[-1] - bounds_s[0])
+        time_s += self.search_delay_s
         if self.cohorts.path is None:
             return time_s + (excess and self._final_gap_s)
-        time_s += (self.snapshot.leader is None) * self.planning_s / ORBIT_PLANNING_RATIO
         downlink_s = count_final_bits(self.scenario) / self._rates_bps[2]
         contact_s = self._downlink_times_s[bounds_s[1:].searchsorted(time_s + downlink_s)]
         if contact_s > bounds_s[-1]:

@@ -75,6 +75,12 @@ MIN_EPOCH_S = 1e-3
 def build_lease_schedule(snapshot: PlannerInput, path: LeaderPath, planning_s: float) -> Schedule:
     """Return the epoch that grants the lease, or that waits if no satellite is reachable."""
     duration_s = planning_s if path.leaders else path.expiry_s - snapshot.time_s
+    successor = path.leaders[0] if path.leaders else None
+    return msgspec.structs.replace(build_idle_schedule(snapshot, duration_s), successor=successor)
+
+
+def build_idle_schedule(snapshot: PlannerInput, duration_s: float) -> Schedule:
+    """Return an epoch of duration_s without hops and training."""
     return Schedule(
         start_s=snapshot.time_s,
         deadline_s=snapshot.time_s + max(duration_s, MIN_EPOCH_S),
@@ -85,7 +91,6 @@ def build_lease_schedule(snapshot: PlannerInput, path: LeaderPath, planning_s: f
         transfers=np.zeros(0, TRANSFER),
         planner_state=snapshot.planner_state,
         leader=snapshot.leader,
-        successor=path.leaders[0] if path.leaders else None,
     )
 
 

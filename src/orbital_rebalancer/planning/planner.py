@@ -13,6 +13,7 @@ from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.bundle_routing import find_ground_end_s
 from orbital_rebalancer.planning.cost_model import count_distinct_tiles, select_trainers
 from orbital_rebalancer.planning.leadership import (
+    build_idle_schedule,
     build_lease_schedule,
     needs_restoration,
 )
@@ -148,6 +149,11 @@ class Planner:
         require_training_speed(self._training, self.world)
         start_s, state, strategy = snapshot.time_s, self.restore_state(snapshot), self.strategy
         strategy.review_decision(snapshot, state)
+        ready_s = strategy.compute_ready_time(snapshot, state)
+        end_s = min(self.world.contacts.end_s, self._training.horizon_s + MIN_WAIT_S)
+        if start_s < end_s <= ready_s:
+            snapshot = replace(snapshot, planner_state=state.to_bytes())
+            return build_idle_schedule(snapshot, end_s - start_s)
         option = strategy.get_option(state.decision.action)
         needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)
         needs_ground |= (awaits_release := self._awaits_release(snapshot, state))
@@ -158,6 +164,8 @@ class Planner:
             return build_lease_schedule(snapshot, state.path, strategy.charge_planning(False))
         if snapshot.leader is None and snapshot.round_count == 0:
             require_ground_capacity(self.scenario, self.world, option.demand.cost)
+        if ready_s > start_s:
+            snapshot = delay_snapshot(snapshot, self.world, ready_s - start_s)
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)

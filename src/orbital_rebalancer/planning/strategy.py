@@ -58,6 +58,12 @@ def _sum_groups(labels: IntArray, counts: IntArray) -> IntArray:
     return sums
 
 
+def _is_search_blocking(snapshot: PlannerInput, state: PlannerState, selects_orbit: bool) -> bool:
+    """Return whether the ground waits for a search: it grants a lease, or starts to lead."""
+    is_leading = state.decision.search_s is not None and not state.decision.action.is_in_orbit
+    return snapshot.leader is None and (selects_orbit or not is_leading)
+
+
 class Strategy:
     """The methods update the decision and the leader's path in the state that they are given."""
 
@@ -110,7 +116,7 @@ class Strategy:
         return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
 
     def review_decision(self, snapshot: PlannerInput, state: PlannerState) -> None:
-        """Search if that is due. In orbit, the result applies only after the time it is charged."""
+        """Search if that is due. Until the result is ready, the last one applies if it can."""
         is_in_orbit, start_s = snapshot.leader is not None, snapshot.time_s
         if is_in_orbit:
             self._update_path(snapshot, state)
@@ -127,11 +133,18 @@ class Strategy:
                 due_s=last.due_s if is_in_orbit else due_s,
                 ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state),
             )
-            state.review_s = start_s + is_in_orbit * self.charge_planning(True)
+            is_deferred = not _is_search_blocking(snapshot, state, decision.action.is_in_orbit)
+            state.review_s = start_s + is_deferred * self.charge_planning(is_in_orbit)
         if state.pending_decision and state.review_s <= start_s:
             state.adopt_decision(state.pending_decision, start_s)
         if state.decision.action.is_in_orbit and state.path.stock_count and not state.supply_reason:
             self._review_stock(snapshot, state)
+
+    def compute_ready_time(self, snapshot: PlannerInput, state: PlannerState) -> float:
+        """Return when the leader can first act on state.decision."""
+        if snapshot.leader is not None or state.decision.search_s is None:
+            return snapshot.time_s
+        return max(state.decision.search_s + self.charge_planning(False), snapshot.time_s)
 
     def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
         """Search, and search again over a longer timeline if the result far outlasts the first."""
@@ -208,6 +221,7 @@ class Strategy:
             state.missed_progress,
             dict(self._baselines),
             self.charge_planning(is_in_orbit),
+            _is_search_blocking(snapshot, state, is_in_orbit) * self.charge_planning(False),
             state.overrun,
         )
 

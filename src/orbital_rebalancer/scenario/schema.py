@@ -388,7 +388,7 @@ class PlannerSettings(Section, frozen=True):
     ] = "planned"
     planning_s: Annotated[
         NonNegative | Literal["measured"],
-        describe_key('Mission time charged per solve. "measured" is not reproducible.'),
+        describe_key('Mission time charged per search or solve. "measured" is not reproducible.'),
     ] = 1.0
     predictor: Annotated[str, describe_key('"builtin" or "package.module:name".')] = "builtin"
     pilot: Annotated[

@@ -1,0 +1,59 @@
+"""A leader on the ground is charged for its strategy searches, and the checker verifies it."""
+
+import pytest
+from checker.recording import get_codes
+
+from orbital_rebalancer.planning import strategy
+from orbital_rebalancer.records.log import Plan
+from orbital_rebalancer.simulation.driver import InProcessCluster
+from orbital_rebalancer.simulation.jobs import build_custom_job
+
+PLANNING_S = 20
+SETTINGS = {"planner.policy": "none", "planner.planning_s": PLANNING_S}
+
+
+@pytest.fixture
+def frequent_reviews(monkeypatch):
+    """Make a search due whenever none is pending."""
+    review_decision = strategy.Strategy.review_decision
+
+    def force_review(self, snapshot, state):
+        state.review_progress = 0.0
+        review_decision(self, snapshot, state)
+
+    monkeypatch.setattr(strategy.Strategy, "review_decision", force_review)
+
+
+def run_epochs(epoch_count, overrides=None):
+    cluster = InProcessCluster(build_custom_job(SETTINGS | (overrides or {})))
+    cluster.run_until_epoch(epoch_count)
+    return cluster
+
+
+@pytest.mark.usefixtures("frequent_reviews")
+def test_first_search_delays_training_and_later_searches_run_concurrently():
+    cluster = run_epochs(8)
+    schedules = [record.schedule for record in cluster.read_records() if isinstance(record, Plan)]
+    delays_s = [schedule.hops["start_s"].min() - schedule.start_s for schedule in schedules]
+    assert delays_s == [PLANNING_S] + [0] * 7
+    reviewed = next(schedule for schedule in schedules if schedule.strategy_search_s)
+    assert reviewed.start_s >= reviewed.strategy_search_s + PLANNING_S
+    assert get_codes(cluster.check_history()) == set()
+
+
+@pytest.mark.usefixtures("frequent_reviews")
+@pytest.mark.parametrize("uncharged_epoch", [1, 2])
+def test_uncharged_search_is_a_violation(monkeypatch, uncharged_epoch):
+    cluster = run_epochs(uncharged_epoch - 1)
+    monkeypatch.setattr(strategy.Strategy, "charge_planning", lambda *_: 0.0)
+    cluster.run_until_epoch(uncharged_epoch)
+    assert get_codes(cluster.check_history()) == {"uncharged-planning-time"}
+
+
+@pytest.mark.parametrize("aggregator", ["ground", "orbit", "auto"])
+@pytest.mark.parametrize("planning_s", [101, 1e18])
+def test_search_that_outlasts_the_horizon_commits_no_round(aggregator, planning_s):
+    overrides = {"planner.planning_s": planning_s, "training.aggregator": aggregator}
+    cluster = run_epochs(2, overrides | {"training.horizon_s": 100})
+    assert cluster.read_records()[-1].status == "horizon"
+    assert cluster.leader.committed.round_count == 0
