@@ -94,9 +94,7 @@ def test_status_and_open_run_read_the_log_of_a_killed_run(
 
 
 def advance_killed_run(start_launcher, directory):
-    launcher = start_launcher(
-        directory, "resume", directory, is_gated=True
-    )
+    launcher = start_launcher(directory, "resume", directory, is_gated=True)
     launcher.advance_to_epoch(GATE_EPOCH + 2)
     launcher.stop(signal.SIGKILL)
 
