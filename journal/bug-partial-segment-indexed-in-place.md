@@ -18,7 +18,7 @@ received segment of formats 1 to 3. Refusing to index until all expected tiles a
 
 ## Cost
 One `stat` per plan for each such segment, and a read of it while it has further records. Tiles behind a corrupt or released record
-still need the space for a copy. They stay on the disk until then.
+needed the space for a copy until [a later fix](bug-corrupt-record-blocks-in-place-index.md).
 
 ## Test
 `test_rest_of_a_partly_copied_segment_survives_indexing_in_place` and `test_segment_without_space_for_a_copy_is_indexed_in_place` in

@@ -9,8 +9,8 @@ A store indexed a segment without a journal record only by copying it, which fai
 
 ## Fix
 After ENOSPC or EDQUOT, the store indexes the segment in place. It first writes the same bytes again, because a sync of that file may
-have failed, and Linux then reads pages that no later sync writes. A journal record cannot name gaps, so a segment with a corrupt or
-released record still needs the space for a copy of the rest, as does any segment on a copy-on-write file system.
+have failed, and Linux then reads pages that no later sync writes. A segment on a copy-on-write file system still needs the space.
+So did one with a corrupt or released record, until [a later fix](bug-corrupt-record-blocks-in-place-index.md).
 
 ## Cost
 None unless a copy fails.

@@ -379,9 +379,6 @@ def test_rest_of_a_partly_copied_segment_survives_indexing_in_place(
         monkeypatch.undo()
     store = open_store(disk)
     begin_epoch(store, 5, owned)
-    if is_released_first and not has_space_later:  # a journal record cannot name gaps
-        monkeypatch.undo()
-        begin_epoch(store, 6, owned)
     assert_holds(store, owned)
     assert_holds(open_store(disk), owned)
     assert list_verified(tmp_path) == owned
@@ -404,6 +401,45 @@ def test_segment_without_space_for_a_copy_is_indexed_in_place(
     assert find_received_segment(tmp_path) == path
     assert_holds(open_store(disk), OWNED)
     assert list_verified(tmp_path) == OWNED
+
+
+def open_full_store_without_journal(disk, directory, monkeypatch, corrupt_rows):
+    receive_tiles(disk)
+    for row in corrupt_rows:
+        invert_byte(find_received_segment(directory), row * RECORD_BYTE_COUNT)
+    (directory / JOURNAL_NAME).unlink()
+    reject_segment_appends(disk, monkeypatch)
+    begin_epoch(store := open_store(disk), 3)
+    return store
+
+
+@pytest.mark.parametrize(("row", "tile_id"), [(0, 340), (4, 344), (10, 310), (19, 319)])
+def test_corrupt_record_costs_one_tile_on_a_full_disk(disk, tmp_path, monkeypatch, row, tile_id):
+    store = open_full_store_without_journal(disk, tmp_path, monkeypatch, [row])
+    expected = subtract_ranges(OWNED, [(tile_id, tile_id + 1)])
+    assert_holds(store, expected)
+    assert_holds(store := open_store(disk), expected)
+    assert list_verified(tmp_path) == expected
+    invert_byte(find_received_segment(tmp_path), row * RECORD_BYTE_COUNT)
+    begin_epoch(store, 4)
+    assert_holds(store, OWNED)
+    assert list_verified(tmp_path) == OWNED
+
+
+def test_second_indexing_in_place_keeps_releases_and_set_aside_tiles(disk, tmp_path, monkeypatch):
+    store = open_full_store_without_journal(disk, tmp_path, monkeypatch, [4])
+    path, owned = find_received_segment(tmp_path), subtract_ranges(OWNED, [(312, 314)])
+    begin_epoch(store, 4, owned)
+    for row in (4, 7):
+        invert_byte(path, row * RECORD_BYTE_COUNT)
+    assert store.read_tiles([(347, 348)]) is None
+    begin_epoch(store, 5)
+    assert_holds(store, subtract_ranges(owned, [(347, 348)]))
+    (tmp_path / JOURNAL_NAME).unlink()
+    assert not store.verify_disk()
+    invert_byte(path, 7 * RECORD_BYTE_COUNT)
+    assert_holds(open_store(disk), owned)
+    assert list_verified(tmp_path) == owned
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -137,11 +137,10 @@ def _list_extents(records: list[JournalRecord]) -> dict[int, list[tuple[int, int
     extents: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
     for record in reversed(records):
         if isinstance(record, SegmentAdded):
-            rows, position = extents[record.segment], 0
-            for first, stop in record.ranges:
+            rows = extents[record.segment]
+            for first, stop, position in record.list_extents():
                 live = superseded.find_absent([(first, stop)])
                 rows += [(position + low - first, low, high) for low, high in live]
-                position += stop - first
         if isinstance(record, SegmentAdded | TilesRemoved):
             superseded.add(record.ranges)
     return extents

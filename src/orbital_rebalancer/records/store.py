@@ -12,6 +12,7 @@ import re
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
@@ -74,6 +75,14 @@ class SegmentAdded(msgspec.Struct, frozen=True, tag="added", omit_defaults=True)
     ranges: Ranges
     is_in_place: bool = False
     """The store found the file without a record. More records may follow, or be written later."""
+    positions: list[int] = []
+    """The record position at which each range begins. If empty, the records have no gaps."""
+
+    def list_extents(self) -> list[tuple[int, int, int]]:
+        """Return (first, stop, record position) of each range."""
+        sizes = (stop - first for first, stop in self.ranges)
+        positions = self.positions or accumulate(sizes, initial=0)
+        return [(*bounds, start) for bounds, start in zip(self.ranges, positions, strict=False)]
 
 
 class TilesRemoved(msgspec.Struct, frozen=True, tag="removed"):

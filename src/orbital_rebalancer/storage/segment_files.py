@@ -7,11 +7,16 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import ByteArray, IntArray, Ranges
-from orbital_rebalancer.base.ranges import list_tile_ids
+from orbital_rebalancer.base.ranges import count_tiles
 from orbital_rebalancer.base.scratch import allocate_transient
 from orbital_rebalancer.base.sectors import read_sectors
 from orbital_rebalancer.records.history import HistoryEvent, SegmentRemoved, SegmentSynced
-from orbital_rebalancer.records.store import SEGMENTS_PER_EPOCH, get_segment_name, list_segments
+from orbital_rebalancer.records.store import (
+    SEGMENTS_PER_EPOCH,
+    SegmentAdded,
+    get_segment_name,
+    list_segments,
+)
 from orbital_rebalancer.records.tiles import identify_records, list_id_runs
 from orbital_rebalancer.storage.disk import Disk
 
@@ -95,20 +100,22 @@ class SegmentFiles:
     def count_records(self, segment: int) -> int:
         return self._disk.get_size(get_segment_name(segment)) // self._record_byte_count
 
-    def sync_segment(self, segment: int, expected: Ranges, may_have_tail: bool = False) -> bool:
-        """Make segment durable, and return whether it reads back as expected, in that order.
+    def sync_segment(self, record: SegmentAdded) -> bool:
+        """Make record.segment durable, and return whether it reads back as record describes it.
 
-        If may_have_tail, any bytes may follow these records.
+        If record.is_in_place, the file may have any bytes at the other positions.
         """
+        segment = record.segment
         self._disk.sync_file(get_segment_name(segment))
         self._disk.sync_directory()
         tile_ids, byte_count = self.identify_tiles(segment)
         ranges = list_id_runs(tile_ids[tile_ids >= 0])
         self._record_event(SegmentSynced(self._satellite, segment, ranges, byte_count))
-        expected_ids = list_tile_ids(expected)
-        has_tail = byte_count > len(expected_ids) * self._record_byte_count
-        is_equal = np.array_equal(tile_ids[: len(expected_ids)], expected_ids)
-        return is_equal and (may_have_tail or not has_tail)
+        has_other_bytes = byte_count > count_tiles(record.ranges) * self._record_byte_count
+        return (record.is_in_place or not has_other_bytes) and all(
+            np.array_equal(tile_ids[position : position + stop - first], np.arange(first, stop))
+            for first, stop, position in record.list_extents()
+        )
 
     def remove_segment(self, segment: int, intact_ranges: Ranges | None = None) -> None:
         self._record_event(SegmentRemoved(self._satellite, segment, intact_ranges))

@@ -4,6 +4,8 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.records.store import (
@@ -49,15 +51,17 @@ class TileIndex:
         if subtract_ranges(added := merge_ranges(record.ranges), self.ranges) != added:
             self.remove_tiles(added)
         extents: list[Extent] = []
-        position = 0
-        for first, stop in record.ranges:
-            if extents and extents[-1].stop == first:
+        for first, stop, position in record.list_extents():
+            if extents and extents[-1].stop == first and not record.positions:
                 extents[-1] = extents[-1]._replace(stop=stop)
             else:
                 extents.append(Extent(first, stop, record.segment, position, record.epoch))
-            position += stop - first
         self._set_extents(sorted(self.extents + extents))
-        self.segments.pop(record.segment, None)
+        if self.segments.pop(record.segment, None) and record.is_in_place:
+            # build_records must also cover the tiles that only an earlier record has added.
+            extents = [extent for extent in self.extents if extent.segment == record.segment]
+            ranges, positions = [row[:2] for row in extents], [row.position for row in extents]
+            record = replace(record, ranges=ranges, positions=positions)
         self.segments[record.segment] = record
 
     def remove_tiles(self, ranges: Ranges) -> None:

@@ -307,11 +307,10 @@ class TileStore:
             return  # the store may have recovered, so the next plan starts again
         needed = subtract_ranges(kept, intersect_ranges(newer, self.held))
         if needed:
-            positions = np.sort(positions[contains_tiles(needed, unique_ids)])
-            ranges = list_id_runs(tile_ids[positions])
-            is_copied = self._copy_tiles(segment, positions, ranges, epoch)
-            if not (is_copied or self._index_in_place(segment, tile_ids, kept, epoch)):
-                return
+            rows = np.sort(positions[contains_tiles(needed, unique_ids)])
+            if not self._copy_tiles(segment, rows, list_id_runs(tile_ids[rows]), epoch):
+                rows = np.sort(positions[contains_tiles(kept, unique_ids)])
+                self._index_in_place(segment, tile_ids[rows], rows, epoch)
             self._record_recovery(has_bad_tiles=False)
             self._remove_released_segments()
         # A record that is corrupt, or that another program has yet to write, may be any tile.
@@ -329,18 +328,17 @@ class TileStore:
             self._index.salvaged[segment] = record.tiles
             self._append_records(record, must_sync=False)
 
-    def _index_in_place(self, segment: int, tile_ids: IntArray, kept: Ranges, epoch: int) -> bool:
-        """Index a segment that has no space for a copy. Return False unless it begins with kept."""
-        tile_ids, previous = tile_ids[: count_tiles(kept)], self._index.segments.get(segment)
-        if not np.array_equal(np.sort(tile_ids), list_tile_ids(kept)):
-            return False
-        if previous and len(tile_ids) <= count_tiles(previous.ranges):
-            return False  # the new record would replace previous
+    def _index_in_place(
+        self, segment: int, tile_ids: IntArray, positions: IntArray, epoch: int
+    ) -> None:
+        """Index tile_ids at their ascending positions in a segment that has no space for a copy."""
+        boundaries = np.flatnonzero((np.diff(tile_ids) != 1) | (np.diff(positions) != 1)) + 1
+        ranges = [(int(run[0]), int(run[-1]) + 1) for run in np.split(tile_ids, boundaries)]
+        starts = positions[np.append(0, boundaries)].tolist()
         self._files.rewrite_segment(segment)
-        record = SegmentAdded(segment, epoch, list_id_runs(tile_ids), is_in_place=True)
+        record = SegmentAdded(segment, epoch, ranges, is_in_place=True, positions=starts)
         if not self._sync_segment(record, None):
             raise OSError(f"cannot sync {get_segment_name(segment)}")
-        return True
 
     def _copy_tiles(self, source: int, positions: IntArray, ranges: Ranges, epoch: int) -> bool:
         """Store the tiles in ranges, which are at positions of source.
@@ -429,9 +427,7 @@ class TileStore:
     def _sync_segment(self, added: SegmentAdded | None, buffer: TransferBuffer | None) -> bool:
         """Return whether added and buffer are durable and current."""
         try:
-            is_synced = added is None or self._files.sync_segment(
-                added.segment, added.ranges, added.is_in_place
-            )
+            is_synced = added is None or self._files.sync_segment(added)
         except OSError:
             is_synced = False
         else:
