@@ -19,7 +19,7 @@ from orbital_rebalancer.protocol import committed_state
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.history import Deleted, DiskDamaged, Stored
+from orbital_rebalancer.records.history import Debited, Deleted, DiskDamaged, Stored
 from orbital_rebalancer.records.log import Commit, Continuation, Finish, Plan
 from orbital_rebalancer.records.store import get_segment_name
 
@@ -42,6 +42,8 @@ class Move:
         self.handoff_s = commit.time_s
         deletions = [event for event in cluster.events if type(event) is Deleted]
         assert [(event.satellite, event.ranges) for event in deletions] == [(SENDER, self.tiles)]
+        earlier_events = cluster.events[: cluster.events.index(deletions[0])]
+        self.deletion_epoch = max(event.epoch for event in earlier_events if type(event) is Debited)
 
     def build_cluster(self, faults=()):
         is_led_by_ground = self.job.scenario.training.aggregator == "ground"
@@ -122,11 +124,34 @@ def test_new_owner_finds_corruption_while_the_release_is_pending(gap_move):
     cluster = run_until(gap_move.build_cluster(), 100)
     machine = cluster.satellites[RECEIVER].machine
     machine.train = lambda: skip_training(machine)
+    corrupt_received_segment(cluster)
+    gap_move.assert_tiles_survive(run_until(cluster), SENDER)
+
+
+def corrupt_received_segment(cluster):
     cluster.record_event(DiskDamaged(RECEIVER, "bit_rot"))
     stored = next(event for event in cluster.events if type(event) is Stored)
     file = cluster.disks[RECEIVER]._files[get_segment_name(stored.segment)]
     file.data[:] = file.synced = bytes(len(file.data))
-    gap_move.assert_tiles_survive(run_until(cluster), SENDER)
+
+
+def wipe_receiver(cluster):
+    replace_disk(cluster, RECEIVER, {})
+
+
+@pytest.mark.parametrize("damage_disk", [corrupt_received_segment, wipe_receiver])
+def test_new_owner_reports_damage_between_its_plan_and_its_report(move, damage_disk):
+    cluster = move.build_cluster()
+    machine = cluster.satellites[RECEIVER].machine
+    build_report = machine._build_report
+
+    def damage_before_report(execution):
+        if machine.tag.epoch == move.deletion_epoch - 1:
+            damage_disk(cluster)
+        return build_report(execution)
+
+    machine._build_report = damage_before_report
+    move.assert_tiles_survive(run_until(cluster), SENDER)
 
 
 def skip_training(machine):

@@ -193,6 +193,8 @@ class SatelliteExecutor:
                 environment.record_event(effect.event)
             case effects.ReadTiles():
                 return store.read_tiles(effect.ranges)
+            case effects.VerifyDisk():
+                store.verify_disk()
             case effects.GetHeldRanges():
                 return store.held
             case effects.LoadClientState():

@@ -107,6 +107,12 @@ class ReadTiles(Effect, frozen=True):
     time_s: float
 
 
+class VerifyDisk(Effect, frozen=True):
+    """Recover the store if its files have been deleted, replaced or resized."""
+
+    time_s: float
+
+
 class StageTiles(Effect, frozen=True):
     """Verify and append records, without a sync. Result: whether all were accepted."""
 

@@ -39,6 +39,7 @@ from orbital_rebalancer.protocol.effects import (
     ReconcileStore,
     Record,
     SaveAccount,
+    VerifyDisk,
 )
 from orbital_rebalancer.protocol.local_round import Contribution, train_round
 from orbital_rebalancer.protocol.messages import (
@@ -138,6 +139,7 @@ class Execution:
     shortfall_wh: float
     reclaimable: Ranges
     retained: Ranges
+    unverified: Ranges
 
 
 class SatelliteMachine:
@@ -444,7 +446,6 @@ class SatelliteMachine:
             kept = chain(owned, unsettled, retained, unreleased, *account.pins.values())
             expected = merge_ranges(owned + retained + reclaimable)
             yield ReconcileStore(merge_ranges(kept), base_epoch, expected)
-        yield from self._verify_tiles(select_ranges(part.owned, UNVERIFIED), plan.time_s)
         tensor_hops = [hop for hop in outbound if hop.kind != HopKind.TILES]
         interval_s = (plan.header.start_s, plan.header.deadline_s)
         tile_relay = self._build_tile_relay(interval_s, [reservation], tensor_hops, buffer)
@@ -469,6 +470,7 @@ class SatelliteMachine:
             shortfall_wh=round(bound_wh - level_wh, SHORTFALL_DIGITS) if lease else 0.0,
             reclaimable=reclaimable,
             retained=retained,
+            unverified=select_ranges(part.owned, UNVERIFIED),
         )
 
     def _list_unreleased(self, rows: RecordArray) -> Ranges:
@@ -487,6 +489,7 @@ class SatelliteMachine:
         if ranges:
             for bounds in intersect_ranges(ranges, (yield GetHeldRanges())):
                 yield ReadTiles([bounds], time_s)
+            yield VerifyDisk(time_s)  # an open descriptor still reads a deleted file
 
     def _dispatch_event(self, event: StreamMessage | Timeout | Tick) -> Effects[None]:
         relay = self._unplanned_relay
@@ -559,6 +562,7 @@ class SatelliteMachine:
     def _build_report(self, execution: Execution) -> Effects[NodeReport]:
         result, satellite = self._result, self._config.satellite
         is_pinned = yield from self._pin_tiles(execution)
+        yield from self._verify_tiles(execution.unverified, execution.reduce_hop.start_s)
         buffer, held = (yield GetTransferBuffer()), (yield GetHeldRanges())
         pinned = held if is_pinned else []
         receipts, tiles = list_receipts(buffer, execution.receipt_requests, pinned)
