@@ -1,9 +1,15 @@
-# Open: `reason` can count fewer missing tiles than the rest of the summary
+# `reason` and the final label mix omitted missing tiles
 
-**Found by** the independent test of the fixes. It said "0 missing tiles" beside 215 in `missing_tile_counts`.
+**Found by** the independent test of the fixes. `reason` said "0 missing tiles" beside 215 in `missing_tile_counts`, and
+`label-mix.csv` counted such tiles as held.
 
-**Cause.** The leader writes the reason from the reported losses, before the stores are verified. `missing_tile_counts` is right.
+**Cause.** Both followed the log, which has only the reported losses. The stores are verified after its last entry.
 
-**Not fixed.** No fix was attempted.
+**Fix.** Both use the final ownership from which `missing_tile_counts` follows (`runs/missing_tiles.py`). The summary replaces the count in
+the logged reason, and a plain "target reached" gains one. The log's `finish` entry is unchanged.
 
-**Test.** `tests/known_issues/test_summary_reason.py`, an expected failure.
+**Rejected.** An appended sentence would leave "0 missing tiles" in the same reason.
+
+**Cost.** None.
+
+**Tests.** `tests/runs/test_missing_tiles.py`.

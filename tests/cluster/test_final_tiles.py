@@ -4,7 +4,12 @@ import csv
 import shutil
 from pathlib import Path
 
+import pytest
 from cluster_support import read_epochs, write_faults
+
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.fault_effects import list_fault_effects
+from orbital_rebalancer.report.run_data import read_run
 
 
 def test_results_count_the_handoffs_of_the_epochs_after_the_target(start_run, tmp_path):
@@ -21,6 +26,26 @@ def test_results_count_the_handoffs_of_the_epochs_after_the_target(start_run, tm
     with (Path(summary["directory"]) / "transfers.csv").open() as file:
         rows = list(csv.DictReader(file))
     assert sum(int(row["tile_count"]) for row in rows) == summary["moved_tile_count"] == sum(counts)
+    run = read_run(RunDirectory(Path(summary["directory"])))
+    assert run.sent_counts.sum() == run.received_counts.sum() == sum(counts)
+    changes = (run.final_counts - run.initial_counts).sum(axis=1)
+    assert changes.tolist() == (run.received_counts - run.sent_counts).tolist()
+
+
+def test_restoration_energy_omits_the_moves_of_uncommitted_epochs(start_run, tmp_path):
+    settings = write_faults(tmp_path / "faults.csv", ["2,corrupt_disk,sat4,1"])
+    settings |= {"planner.policy": "full", "data.tile_bytes": 2e8, "training.target_accuracy": 0.2}
+    summary = start_run(settings | {"training.aggregator": "orbit"}).wait()
+    committed_wh = sum(
+        epoch.commit.transfer_energy_wh
+        for epoch in read_epochs(summary["directory"])
+        if epoch.is_in_results
+    )
+    assert summary["move_energy_wh"] == pytest.approx(committed_wh)
+    assert summary["transfer_energy_wh"] > committed_wh + 0.01
+    (effect,) = list_fault_effects(read_run(RunDirectory(Path(summary["directory"]))))
+    assert effect.lost_tile_count > 0
+    assert effect.restoration_wh == pytest.approx(summary["restoration_energy_wh"])
 
 
 def test_resume_finds_the_tiles_of_a_directory_that_was_put_back(

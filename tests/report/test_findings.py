@@ -41,11 +41,10 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
         FaultInjected("2", "pause", (), True, 41, 3),
         FaultInjected("3", "crash", (1,), False, 60, 0),
     ]
-    summary = {"restored_tile_count": 7, "restoration_s": 30, "restoration_energy_wh": 2}
-    summary |= {"transfer_energy_wh": 9, "move_energy_wh": 5}
     run = replace(
         EMPTY_RUN,
-        summary=summary,
+        summary={"restored_tile_count": 7, "restoration_s": 30},
+        restoration_wh=6,
         epochs=epochs,
         faults=faults,
         node_names="ab",
@@ -54,7 +53,7 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
     )
     assert [effect[4:] for effect in list_fault_effects(run)] == [
         (2, 3, 4 + 5, 1 + 1, 0, True, 0, 0),
-        (3, 3, 5, 1, 7, True, 2 + 9 - 5, 30),
+        (3, 3, 5, 1, 7, True, 6, 30),
         (4, 4, 3, 0, 0, False, 0, 0),
         (None, None, 0, 0, 0, False, 0, 0),
     ]
@@ -65,10 +64,10 @@ def test_each_fault_has_its_rounds_and_its_share_of_their_costs():
     [(9, (0, 0), (1, 2, 7)), (29, (0, 5), (3, 3, 5)), (29, (5, 0), (3, 3, 0))],
 )
 def test_disk_fault_after_the_report_has_the_losses_of_the_next_one(time_s, later_counts, expected):
-    summary = dict.fromkeys(("restoration_energy_wh", "transfer_energy_wh", "move_energy_wh"), 0)
     run = replace(
         EMPTY_RUN,
-        summary=summary | {"restored_tile_count": 7, "restoration_s": 30},
+        summary={"restored_tile_count": 7, "restoration_s": 30},
+        restoration_wh=0,
         epochs=[build_epoch(10), build_epoch(20, lost_counts=(0, 7)), build_epoch(30)],
         faults=[FaultInjected("0", "wipe_disk", (1,), False, time_s, 0)],
         node_names="ab",

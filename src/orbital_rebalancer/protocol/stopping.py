@@ -1,6 +1,7 @@
 """When a job stops training, and when it finishes."""
 
 import math
+import re
 from collections.abc import Callable
 
 import numpy as np
@@ -18,6 +19,18 @@ Stop = tuple[FinishStatus, str]
 """The status and reason of a Finish entry."""
 
 CHANCE_ACCURACY_FACTOR = 1.5
+_MISSING_COUNT = re.compile(r"\d+(?= missing tiles| tiles are not restored)")
+
+
+def replace_missing_count(reason: str, missing_count: int) -> str:
+    """Return a reason of StoppingRule with missing_count in place of the reported losses."""
+    if missing_count and reason == "target reached":
+        return _format_unrestored_reason(missing_count, "the run ended first")
+    return _MISSING_COUNT.sub(str(missing_count), reason)
+
+
+def _format_unrestored_reason(missing_count: int, cause: str) -> str:
+    return f"target reached, but {missing_count} tiles are not restored: {cause}"
 
 
 class StoppingRule:
@@ -166,10 +179,7 @@ class StoppingRule:
         if not self.is_restoring:
             return status, reason
         if missing_count := self._count_missing_tiles():
-            return (
-                "reached",
-                f"target reached, but {missing_count} tiles are not restored: {reason}",
-            )
+            return "reached", _format_unrestored_reason(missing_count, reason)
         return "reached", "target reached"
 
     def _count_missing_tiles(self) -> int:

@@ -47,16 +47,13 @@ def list_fault_effects(run: RunData) -> list[FaultEffect]:
     shares = costs / np.maximum(weight_sums, 1)
     round_numbers = np.cumsum([1, *(epoch.contributor_count > 0 for epoch in run.epochs)])[:-1]
     summary, effects = run.summary, []
-    total_restoration_wh = (
-        summary["restoration_energy_wh"] + summary["transfer_energy_wh"] - summary["move_energy_wh"]
-    )
     for fault, span, weight in zip(run.faults, spans, weights, strict=True):
         numbers = round_numbers[span].tolist() or [None]
         added_s, update_count, tile_count = (weight * shares[span].sum(axis=0)).tolist()
         schedule_row = fault.time_s, fault.kind, _format_target(run, fault), fault.duration_s
         is_shared = bool((weight * (shares[span] < costs[span])).any())
         lost_share = tile_count / max(float(costs[:, 2].sum()), summary["restored_tile_count"], 1)
-        restoration = lost_share * total_restoration_wh, lost_share * summary["restoration_s"]
+        restoration = lost_share * run.restoration_wh, lost_share * summary["restoration_s"]
         effects.append(
             FaultEffect(
                 *schedule_row,

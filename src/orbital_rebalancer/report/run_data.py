@@ -23,6 +23,7 @@ from orbital_rebalancer.runs.time_series import (
     LinkSeries,
     SatelliteColumns,
     compute_satellite_columns,
+    count_handoffs,
     sum_link_columns,
 )
 from orbital_rebalancer.scenario.faults import OLD_COPY_FAULT_KINDS
@@ -79,13 +80,16 @@ class RunData:
     initial_counts: IntArray
     """Tiles held, as [satellite, class]."""
     final_counts: IntArray
+    """After the last commit, without the missing tiles."""
     sent_counts: IntArray
-    """Tiles by satellite."""
+    """Tiles by satellite, including the handoffs after the target."""
     received_counts: IntArray
     receiver_count: int
     """Satellites that received tiles from another satellite."""
     later_lost_tile_counts: IntArray
     """The losses that each satellite first reported after the last of epochs."""
+    restoration_wh: float
+    """The energy of restoring lost tiles, before and after the target."""
     lowest_levels_wh: FloatArray
     """By satellite, up to end_s. With a leader in orbit, that is after the last epoch."""
     forecast: dict[str, Any]
@@ -122,13 +126,14 @@ def read_run(directory: RunDirectory) -> RunData:
         tables.add_record(record)
         if not isinstance(record, LoggedEpoch):
             continue
+        new_sent_counts, new_received_counts = count_handoffs(record)
+        sent_counts += new_sent_counts
+        received_counts += new_received_counts
         if not record.is_in_results:
             lost_counts += _count_new_losses(record)
             continue
         satellites = compute_satellite_columns(record, batteries)
         links = link_series.compute_columns(record)
-        sent_counts += satellites.sent_tile_count
-        received_counts += satellites.received_tile_count
         link_totals = sum_link_columns([link_totals, links])
         move_reasons.append(record.plans[0].schedule.move_reason)
         epochs.append(_summarize_epoch(record, satellites, links))
@@ -146,11 +151,12 @@ def read_run(directory: RunDirectory) -> RunData:
         link_totals=link_totals,
         parcel_hops=link_series.parcel_hops,
         initial_counts=genesis.initial_counts,
-        final_counts=tables.committed.ownership.counts[0],
+        final_counts=tables.find_missing_tiles().ownership.counts[0],
         sent_counts=sent_counts,
         received_counts=received_counts,
         receiver_count=len({row.target for row in moves if row.tile_count}),
         later_lost_tile_counts=lost_counts,
+        restoration_wh=tables.restoration_hop_energy_wh + tables.restoration_energy_wh,
         lowest_levels_wh=tables.compute_lowest_levels(),
         forecast=read_json(directory.forecast) if directory.forecast.exists() else {},
         epochs=epochs,

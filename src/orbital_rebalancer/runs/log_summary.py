@@ -8,6 +8,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
 from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.stopping import replace_missing_count
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.records.run_directory import RunDirectory
@@ -26,7 +27,7 @@ from orbital_rebalancer.runs.fault_history import (
 from orbital_rebalancer.runs.forks import list_uncommitted_epochs
 from orbital_rebalancer.runs.log_reader import LoggedEpoch, LoggedRecord, LoggedVersion, LogReader
 from orbital_rebalancer.runs.log_tables import RoundRow, TransferRow, update_transfers
-from orbital_rebalancer.runs.missing_tiles import count_missing_tiles
+from orbital_rebalancer.runs.missing_tiles import MissingTiles, count_missing_tiles
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.scenario.paths import encode_path, map_paths
 from orbital_rebalancer.scenario.stored import read_stored_scenario
@@ -71,6 +72,8 @@ class LogSummary:
         """The state at the target, or else at the last commit within the horizon."""
         self.best = self.final = self.committed
         self.restoration_s = self.restoration_energy_wh = 0.0
+        self.restoration_hop_energy_wh = 0.0
+        """Of the restorations in the epochs that restoration_energy_wh does not cover."""
         self.rounds: list[RoundRow] = []
         self._transfers: dict[int, TransferRow] = {}
         self.totals: dict[str, float] = dict.fromkeys(TOTAL_NAMES, 0)
@@ -106,9 +109,12 @@ class LogSummary:
         if totals["round_count"]:
             moved_tile_count = self.final.moved_tile_count - previous.moved_tile_count
             totals["moved_after_first_round_tile_count"] += moved_tile_count
+        move_energy_wh = compute_move_energy(self._world, epoch)
         if schedule.is_restoration:
             self.restoration_s += commit.time_s - previous.time_s
             self.restoration_energy_wh += commit.energy_wh
+        else:
+            self.restoration_hop_energy_wh += commit.transfer_energy_wh - move_energy_wh
         if not epoch.is_in_results:
             if commit.leader is not None:
                 charge = schedule.start_s, commit.energy_wh, commit.transfer_energy_wh
@@ -130,7 +136,7 @@ class LogSummary:
             "round_count": int(outcome is not None),
             "epoch_count": 1,
             "missed_update_count": count_missed_updates(epoch),
-            "move_energy_wh": compute_move_energy(self._world, epoch),
+            "move_energy_wh": move_energy_wh,
             "energy_wh": commit.energy_wh,
             "transfer_energy_wh": commit.transfer_energy_wh,
             "paused_satellite_s": schedule.paused_satellite_s,
@@ -180,11 +186,12 @@ class LogSummary:
         finish = self._reader.finish
         return self.best if finish and finish.status in BEST_MODEL_STATUSES else self.committed
 
-    def _explain_finish(self, finish: Finish) -> str:
+    def _explain_finish(self, finish: Finish, missing: MissingTiles) -> str:
         """Return finish.reason, with the cause if the run's second half committed no round."""
+        reason = replace_missing_count(finish.reason, int(missing.ownership.counts[1].sum()))
         if finish.status == "reached":
-            return finish.reason
-        scenario, reason = self._reader.scenario, finish.reason
+            return reason
+        scenario = self._reader.scenario
         if self.rounds:
             reason += (
                 f". The best of {len(self.rounds)} versions was number {self.best.model_version}, "
@@ -214,16 +221,18 @@ class LogSummary:
             cause += f" and afford it ({paused_s:,.0f} satellite-seconds paused for lack of energy)"
         return f"{reason}. No round committed in the last {idle_s:,.0f} s: {cause}"
 
-    def _summarize_missing_tiles(self) -> dict[str, Any]:
-        reader, names = self._reader, self._reader.genesis.node_names
-        counts, recoverable_count = count_missing_tiles(
-            reader.directory, self.final, reader.finish is not None
-        )
+    def find_missing_tiles(self) -> MissingTiles:
+        """Return the tiles that are missing after the last commit or in the final stores."""
+        reader = self._reader
+        return count_missing_tiles(reader.directory, self.final, reader.finish is not None)
+
+    def _summarize_missing_tiles(self, missing: MissingTiles) -> dict[str, Any]:
+        names, counts = self._reader.genesis.node_names, missing.ownership.counts[1].sum(axis=1)
         return {
             "missing_tile_counts": {
                 names[index]: int(counts[index]) for index in counts.nonzero()[0]
             },
-            "recoverable_tile_count": recoverable_count,
+            "recoverable_tile_count": missing.recoverable_count,
         }
 
     def compute_lowest_levels(self) -> FloatArray:
@@ -286,11 +295,13 @@ class LogSummary:
         stations = set(names[satellite_count:])
         is_predicted = forecast.get("reaches_target")
         has_faults = scenario.faults.schedule or scenario.faults.random_per_epoch
+        missing = self.find_missing_tiles()
+        reason = self._explain_finish(finish, missing) if finish else "the run has not finished"
         return {
             "format_version": FORMAT_VERSION,
             "reached_target": reader.target_epoch is not None,
             "outcome": finish.status if finish else None,
-            "reason": self._explain_finish(finish) if finish else "the run has not finished",
+            "reason": reason,
             "policy": map_paths(scenario, encode_path).planner.policy,
             "seed": scenario.seed,
             "mission_time_s": self.mission_time_s,
@@ -319,7 +330,7 @@ class LogSummary:
             "unscheduled_fault_count": count_unscheduled_faults(directory),
             "term_count": reader.term_count,
             "silent_satellites": [names[index] for index in np.flatnonzero(self.final.silent)],
-            **self._summarize_missing_tiles(),
+            **self._summarize_missing_tiles(missing),
             **dict.fromkeys(FINAL_NAMES),
         }
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import IntArray, Ranges
+from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.base.ranges import (
     count_tiles,
     intersect_ranges,
@@ -14,14 +14,15 @@ from orbital_rebalancer.base.ranges import (
 )
 from orbital_rebalancer.checker.inventory import list_uninventoried_satellites, read_inventories
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.ownership import Ownership
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import OWNED_RANGE
 from orbital_rebalancer.records.run_directory import RunDirectory
 
 
 class MissingTiles(NamedTuple):
-    counts: IntArray
-    """Per owner."""
+    ownership: Ownership
+    """The final ownership, in which all of these tiles are marked as missing."""
     recoverable_count: int
     """The tiles of which some final store has an intact copy."""
 
@@ -35,7 +36,7 @@ def count_missing_tiles(
     """
     ownership = final.ownership
     if not has_finished:
-        return MissingTiles(ownership.counts[1].sum(axis=1), 0)
+        return MissingTiles(ownership, 0)
     absent = list_uninventoried_satellites(directory, ownership.satellite_count)
     intact: dict[int, Ranges] = {satellite: [] for satellite in absent if final.silent[satellite]}
     for satellite, pieces in read_inventories(directory).stores.items():
@@ -55,4 +56,4 @@ def count_missing_tiles(
     ownership = ownership.assign_ranges(unreported, unreported["satellite"], True)
     missing = list_intervals(ownership, ownership.is_missing)
     copies = intersect_ranges(missing, merge_ranges(chain.from_iterable(intact.values())))
-    return MissingTiles(ownership.counts[1].sum(axis=1), count_tiles(copies))
+    return MissingTiles(ownership, count_tiles(copies))

@@ -41,20 +41,28 @@ class LinkColumns(NamedTuple):
     model_bits: FloatArray
 
 
-def compute_satellite_columns(epoch: LoggedEpoch, batteries: BatterySeries) -> SatelliteColumns:
+def count_handoffs(epoch: LoggedEpoch) -> tuple[IntArray, IntArray]:
+    """Return the tiles that each satellite has sent and received by the handoffs of epoch."""
     commit, satellite_count = epoch.commit, len(epoch.commit.levels_wh)
     transfers = epoch.previous.ledger.add_plan(epoch.plans[0]).find_transfers(
         commit.get_handoff_ids()
     )
     delivered_counts = commit.handoffs["stop"] - commit.handoffs["first"]
+    return (
+        _sum_counts(transfers["source"], delivered_counts, satellite_count),
+        _sum_counts(transfers["target"], delivered_counts, satellite_count),
+    )
+
+
+def compute_satellite_columns(epoch: LoggedEpoch, batteries: BatterySeries) -> SatelliteColumns:
+    commit, satellite_count = epoch.commit, len(epoch.commit.levels_wh)
     outcome = commit.get_round()
     contributions = outcome.contributions if outcome else np.empty(0, CONTRIBUTION)
     return SatelliteColumns(
         np.arange(satellite_count),
         *batteries.compute_levels(commit),
         epoch.committed.ownership.counts[0].sum(axis=1),
-        _sum_counts(transfers["source"], delivered_counts, satellite_count),
-        _sum_counts(transfers["target"], delivered_counts, satellite_count),
+        *count_handoffs(epoch),
         _sum_counts(contributions["satellite"], contributions["sample_count"], satellite_count),
         commit.silent,
     )
