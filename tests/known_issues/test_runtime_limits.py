@@ -89,13 +89,13 @@ def test_pending_stale_disk_fault_restores_an_old_disk_in_an_extension(tmp_path)
     assert recovery["journal_byte_count"] == expected_byte_count
 
 
-@mark_known_issue("energy_wh takes the bundles' debits from the history, which may lose its tail")
+@mark_known_issue("energy_wh lacks the bundles' debits that a lost host had not sent to host 0")
 def test_energy_is_complete_after_the_history_has_lost_its_tail(tmp_path):
     directory = tmp_path / "run"
     with guard_setup():
         expected = run_to_horizon(directory, {"training.aggregator": "orbit"})
         (path,) = directory.glob("history/host-0-*.jsonl")
-        # As after a power loss before the summary, the last debit and all later events are lost.
+        # As after the loss of a host's disk, the last debit and all later events are lost.
         content = path.read_bytes()
         path.write_bytes(content[: content.rindex(b'{"event":"LoadDebited"')])
         (directory / "summary.json").unlink()
