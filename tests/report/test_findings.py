@@ -115,3 +115,13 @@ def test_the_payoff_needs_the_run_and_its_forecast_to_agree(interval_s, own_s, f
     baseline = TimeToTarget("none", "predicted", sum(interval_s) / 2, *interval_s, True)
     own = baseline._replace(policy="planned", mission_time_s=own_s)
     assert describe_payoff(run, [own, baseline]).answer == expected
+
+
+@pytest.mark.parametrize(
+    ("low_s", "expected"), [(90, "One run cannot tell."), (110, "Probably yes.")]
+)
+def test_the_payoff_needs_the_interval_of_a_baseline_that_misses(low_s, expected):
+    run = replace(EMPTY_RUN, summary=SUMMARY | {"moved_tile_count": 5})
+    own = TimeToTarget("planned", "predicted", 100, 70, 140, True)
+    baseline = TimeToTarget("none", "predicted", 150, low_s, 200, False)
+    assert describe_payoff(run, [own, baseline]).answer == expected

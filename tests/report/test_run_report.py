@@ -19,6 +19,9 @@ from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.report.run_statistics import compute_epoch_utilization
 from orbital_rebalancer.report.time_findings import TIME_CAUSES
 from orbital_rebalancer.report.writer import write_report
+from orbital_rebalancer.runs.forecasts import load_forecast
+from orbital_rebalancer.runs.inputs import load_inputs
+from orbital_rebalancer.scenario.loader import load_scenario
 
 
 def read_export(directory, name):
@@ -187,3 +190,20 @@ def test_edited_overrides_give_no_baselines(tmp_path):
     rebuild_world(RunDirectory(tmp_path / "run"))
     path.write_text("satellite,tiles_per_s\nsat0,1\n")
     assert "constellation.overrides has changed" in write_report(tmp_path / "run").read_text()
+
+
+def test_a_nearer_horizon_keeps_the_lower_bound_of_a_forecast():
+    def predict_time(horizon_s):
+        overrides = {
+            "planner.policy": "none",
+            "data.skew": "shards",
+            "training.horizon_s": horizon_s,
+        }
+        inputs = load_inputs(load_scenario(None, overrides | {"training.target_accuracy": 0.7}))
+        arguments = inputs.world, inputs.label_counts, inputs.class_names, inputs.profile
+        return load_forecast(inputs.scenario, *arguments, is_baseline=True)
+
+    reached = predict_time(20_000)
+    missed = predict_time(0.95 * reached.mission_time_s)
+    assert (reached.reaches_target, missed.reaches_target) == (True, False)
+    assert missed.interval_s[0] == pytest.approx(reached.interval_s[0], rel=0.05)

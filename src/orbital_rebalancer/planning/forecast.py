@@ -137,7 +137,7 @@ def forecast_run(
         stop_reason = f"{missed} within training.energy_budget_wh = {budget_wh:g}"
         stop_reason += f": this plan needs {min_budget_wh:.4g} Wh"
     stop_reason = planner.profile.unreachable_reason or stop_reason
-    low_s, high_s = (end_s if stop_reason else bound_s for bound_s, _ in bounds)
+    low_s, high_s = (min(bound_s, end_s) if stop_reason else bound_s for bound_s, _ in bounds)
     rounds = [schedule for schedule in schedules if schedule.recipe]
     trainer_count = sum(len(schedule.training) for schedule in rounds)
     moving = [schedule for schedule in schedules if len(schedule.transfers)]

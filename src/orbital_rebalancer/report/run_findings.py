@@ -148,14 +148,16 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
     if not run.summary["reached_target"]:
         return Finding(label, "Not known.", f"{forecast}. {advice}")
     predicted_gain = other.mission_time_s / max(own.mission_time_s, 1e-9)
-    is_sooner = time_s < low_s and predicted_gain > MIN_PREDICTED_RATIO
+    is_sooner = time_s < low_s and (
+        predicted_gain > MIN_PREDICTED_RATIO or not other.reaches_target
+    )
     if (
         own.reaches_target
         and time_s < (own.low_s or 0)
         and predicted_gain < own.mission_time_s / time_s
     ):
         answer = "One run cannot tell."  # The forecast's error exceeds the gain that it predicts.
-    elif own.reaches_target and (is_sooner or not other.reaches_target):
+    elif own.reaches_target and is_sooner:
         answer = "Probably yes." if has_moved else "Moving everything would not."
     elif time_s > high_s and predicted_gain < 1 / MIN_PREDICTED_RATIO and not has_faults:
         answer = "Probably not." if has_moved else "Probably yes."
