@@ -76,3 +76,10 @@ def test_an_existing_file_is_not_overwritten(tmp_path):
     with pytest.raises(InputError, match="never overwritten"):
         calibrate(load_scenario(None, OVERRIDES), path)
     assert path.read_text() == "content"
+
+
+@pytest.mark.parametrize("name", ["outdated.json", "new.json"])
+def test_the_calibration_that_is_replaced_is_not_read(tmp_path, name):
+    (tmp_path / "outdated.json").write_text("{}")
+    scenario = load_scenario(None, OVERRIDES | {"planner.calibration": tmp_path / name})
+    assert len(calibrate(scenario, tmp_path / "new.json", 1, 4, job_count=1)["trials"]) == 3

@@ -5,6 +5,8 @@ import math
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.parallel import get_core_count, map_in_workers
@@ -53,6 +55,7 @@ def calibrate(
     with prepare_output_file(Path(output_path)) as path:
         if path.exists():
             raise InputError(f"{path} exists, and is never overwritten")
+    scenario = replace(scenario, planner=replace(scenario.planner, calibration=None))
     inputs = load_inputs(scenario)
     trainer = inputs.trainer
     layout = trainer.model.layout
