@@ -1,6 +1,7 @@
 """The evaluated, trained and exported model are one, whatever state a module keeps."""
 
 import copy
+import random
 import sys
 from functools import partial
 from types import SimpleNamespace
@@ -556,3 +557,25 @@ def test_a_factory_that_modifies_an_unregistered_shared_layer_is_refused(
         Fleet(MODEL_NAME)
     with select_readers(is_legacy=False, has_started=True):
         Fleet(MODEL_NAME)
+
+
+@pytest.mark.parametrize("generator", [random, np.random])
+def test_draws_from_a_global_generator_follow_the_seed(register_factory, generator):
+    def list_draws(caller_seed):
+        draws = []
+
+        def record_draw(features):
+            draws.append(generator.random())
+            return features
+
+        register_factory(lambda: build_module(FunctionLayer(record_draw), nn.Linear(8, 3)))
+        generator.seed(caller_seed)
+        expected = generator.random()
+        generator.seed(caller_seed)
+        fleet = Fleet(MODEL_NAME)
+        fleet.model.compute_logits(TILES)
+        assert generator.random() == expected
+        fleet.run_round(FEDAVG)
+        return draws
+
+    assert list_draws(1) == list_draws(2)

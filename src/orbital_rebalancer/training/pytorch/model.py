@@ -35,10 +35,12 @@ from orbital_rebalancer.training.pytorch.normalization import (
 )
 from orbital_rebalancer.training.pytorch.observation import observe_layers
 from orbital_rebalancer.training.pytorch.probing import (
+    fork_global_generators,
     get_state,
     perturb_parameters,
     preserve_state,
     run_evaluation,
+    seed_global_generators,
     seed_torch,
 )
 from orbital_rebalancer.training.pytorch.shared_tensors import ModuleSnapshot, list_shared_tensors
@@ -62,6 +64,7 @@ class TorchModel:
     the module derives from its weights for evaluation must not outlast compute_logits.
     """
 
+    @fork_global_generators(0)
     def __init__(
         self, name: str, factory: Callable[..., object], spec: TileSpec, is_legacy: bool = False
     ) -> None:
@@ -154,9 +157,12 @@ class TorchModel:
                 "training.model: each call of the factory changes the hooks, forward or outputs "
                 "of a shared layer. Build, load or copy.deepcopy that layer inside the factory."
             )
-        module = self._build_module(_draw_seed(rng))
-        if is_very_deep(self.layout) and not self.layout.is_pretrained:
-            equalize_normalized_layers(module, self._draw_probe_images(), self._loaded.matrix_names)
+        with fork_global_generators(seed := _draw_seed(rng)):
+            module = self._build_module(seed)
+            if is_very_deep(self.layout) and not self.layout.is_pretrained:
+                equalize_normalized_layers(
+                    module, self._draw_probe_images(), self._loaded.matrix_names
+                )
         return _flatten_tensors(self._select_tensors(module))
 
     def start_training(
@@ -170,7 +176,7 @@ class TorchModel:
         self._statistics.clamp_variances()
         self._step_index = 0
         self._statistics.is_frozen = freezes_statistics
-        torch.default_generator.manual_seed(_draw_seed(rng))
+        seed_global_generators(_draw_seed(rng))
 
     def release_buffers(self) -> None:
         self._scratch.release()
@@ -179,9 +185,9 @@ class TorchModel:
         _limit_threads()
         self._statistics.clamp_variances()
         logits = np.empty((len(tiles), self.spec.class_count), np.float32)
-        with torch.no_grad(), seed_torch(0), self._enter_evaluation():
+        with torch.no_grad(), fork_global_generators(0), self._enter_evaluation():
             for start in range(0, len(tiles), EVALUATION_CHUNK_SIZE):
-                torch.default_generator.manual_seed(0)
+                seed_global_generators(0)
                 part = slice(start, start + EVALUATION_CHUNK_SIZE)
                 logits[part] = self._module(self._convert_tiles(tiles[part])).float().numpy()
         return logits

@@ -1,8 +1,10 @@
 """Forward passes that show how a module behaves with other weights than its initial ones."""
 
+import random
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+import numpy as np
 import torch
 
 RELATIVE_NOISE = 0.1
@@ -16,6 +18,26 @@ def seed_torch(seed: int) -> Iterator[None]:
     with torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(seed)
         yield
+
+
+def seed_global_generators(seed: int) -> None:
+    """Seed the default generators of PyTorch, Python and NumPy. A probe can miss a rare draw."""
+    torch.default_generator.manual_seed(seed)
+    random.seed(seed)
+    np.random.seed(seed % 2**32)
+
+
+@contextmanager
+def fork_global_generators(seed: int) -> Iterator[None]:
+    """Call seed_global_generators, and restore their states on exit."""
+    python_state, numpy_state = random.getstate(), np.random.get_state()
+    try:
+        with seed_torch(seed):
+            seed_global_generators(seed)
+            yield
+    finally:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)
 
 
 def get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:

@@ -1,0 +1,16 @@
+# A module that draws from `random` gave several models for one seed
+
+**Found by** the independent test of the clients.
+
+**Symptom.** With a layer that is dropped if `random.random() < 0.05`, one of four equal commands exited 2, and the others gave three models.
+
+**Cause.** Only PyTorch's generator was seeded, and two probe passes miss a rare branch.
+
+**Fix.** The global generators of Python and NumPy are seeded for construction, training and evaluation. They are not reseeded between the probes, so a
+module whose probes differ is still refused, now every time.
+
+**Rejected.** Refusing every draw would also refuse a module that draws for a probability of 0.
+
+**Cost.** Two more generators are seeded per update and per evaluation batch. A rare draw from a module's own unseeded generator is still not detected.
+
+**Test.** `test_draws_from_a_global_generator_follow_the_seed` in `tests/training/test_module_state.py`.
