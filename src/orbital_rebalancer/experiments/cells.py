@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
@@ -133,11 +134,14 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
     from orbital_rebalancer.runs.run import run_scenario
 
     variables, roots = dict(os.environ), list_roots(scenario)  # The run may change them.
+    import_path = list(sys.path)
     try:
         with record_read_files(scenario, directory) as read_files:
             summary = run_scenario(load_inputs(scenario), directory)
     except InfeasibleError as error:  # An infeasible job has a summary, so the cluster stalled.
         raise DisturbedRunError(str(error)) from error
+    finally:
+        sys.path[:] = import_path  # The fingerprint covers no directory that user code adds.
     check = build_check_report(directory)
     status = "reached" if summary["reached_target"] else "missed"
     if check["violations"]:

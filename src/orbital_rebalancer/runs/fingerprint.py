@@ -18,7 +18,12 @@ from xxhash import xxh3_128, xxh3_128_hexdigest
 from orbital_rebalancer.datasets.dataset import Dataset
 from orbital_rebalancer.datasets.sources import list_directory
 from orbital_rebalancer.runs.table_comments import remove_comments
-from orbital_rebalancer.runs.user_code import find_user_code, list_root_modules, parse_module
+from orbital_rebalancer.runs.user_code import (
+    find_loaded_modules,
+    find_user_code,
+    list_root_modules,
+    parse_module,
+)
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, validate_files
@@ -41,6 +46,8 @@ class JobDescription(msgspec.Struct, frozen=True):
     """Of the distributions that the modules import."""
     weight_signatures: WeightSignatures | None = None
     """Of a user's model in a launched run. Before format version 4, runs had none."""
+    loaded_module_hashes: dict[str, str] = {}
+    """Of the user's modules that a launch has loaded, although no import statement names them."""
 
 
 def hash_value(value: Any) -> str:
@@ -109,6 +116,12 @@ def add_weight_signatures(
     return msgspec.structs.replace(
         description, input_hashes=input_hashes, weight_signatures=signatures
     )
+
+
+def add_loaded_modules(description: JobDescription) -> JobDescription:
+    paths = find_loaded_modules(description.module_hashes)
+    hashes = {name: _hash_module(path) for name, path in paths.items()}
+    return msgspec.structs.replace(description, loaded_module_hashes=hashes)
 
 
 def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:

@@ -28,6 +28,7 @@ from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_
 from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
+    add_loaded_modules,
     add_weight_signatures,
     hash_product_code,
     hash_value,
@@ -141,10 +142,12 @@ def launch_host(
     has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
     if has_started:
         inputs = restore_recorded_inputs(inputs, directory)
-    description = Fingerprinter().describe_job(inputs.scenario, inputs.dataset)
+    # This imports the user's code first, which may extend sys.path and load further modules.
+    job = build_job(inputs, "", _load_profile(inputs, directory))
+    description = add_loaded_modules(Fingerprinter().describe_job(inputs.scenario, inputs.dataset))
     if is_import_path(inputs.scenario.training.model):
         description = add_weight_signatures(description, inputs.trainer.model.weight_signatures)
-    job = build_job(inputs, compute_job_id(description), _load_profile(inputs, directory))
+    job = dataclasses.replace(job, job_id=compute_job_id(description))
     location = encode_path(os.path.abspath(run_directory))
     code_hash, machine_hash = hash_product_code(), read_machine_hash()
     identity = RunIdentity(

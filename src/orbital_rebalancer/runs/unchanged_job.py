@@ -16,7 +16,7 @@ from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
-from orbital_rebalancer.runs.user_code import find_user_code
+from orbital_rebalancer.runs.user_code import find_loaded_modules, find_user_code
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.weight_signatures import find_changed_tensor
 
@@ -68,6 +68,10 @@ def _list_changes(
         if stored.module_hashes and stored.module_hashes.get(name) != current.module_hashes[name]:
             change = "changed" if name in stored.module_hashes else "been added"
             yield f"the code in {path} has {change}"
+    for name, path in find_loaded_modules(current.module_hashes).items():
+        hashes = {description.loaded_module_hashes.get(name) for description in (stored, current)}
+        if len(hashes - {None}) > 1:
+            yield f"the code in {path} has changed"
 
 
 def _describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:

@@ -5,9 +5,10 @@ import csv
 import functools
 import importlib.metadata
 import importlib.util
+import inspect
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
@@ -17,6 +18,9 @@ from orbital_rebalancer.scenario.imports import is_import_path, list_search_dire
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.loader import IMPORT_KEYS
 from orbital_rebalancer.scenario.schema import Scenario
+
+_IGNORED_PACKAGES = {"", "orbital_rebalancer", *sys.stdlib_module_names}
+_STARTUP_MODULES = {"__main__", "__mp_main__", "sitecustomize", "usercustomize"}
 
 
 class UserCode(NamedTuple):
@@ -62,7 +66,7 @@ def find_user_code(scenario: Scenario) -> UserCode:
     while pending:
         name = pending.pop()
         package = name.partition(".")[0]
-        if name in visited or package in {"", "orbital_rebalancer", *sys.stdlib_module_names}:
+        if name in visited or package in _IGNORED_PACKAGES:
             continue
         visited.add(name)
         pending.append(name.rpartition(".")[0])
@@ -76,6 +80,22 @@ def find_user_code(scenario: Scenario) -> UserCode:
             parent = name if spec.submodule_search_locations else name.rpartition(".")[0]
             pending += _list_imports(path, parent)
     return code
+
+
+def find_loaded_modules(known_names: Collection[str]) -> dict[str, Path]:
+    """Return the user's other modules in sys.modules. known_names are those of find_user_code."""
+    own_packages, paths = {name.partition(".")[0] for name in known_names}, {}
+    for name, module in sorted(sys.modules.copy().items()) if known_names else ():
+        package = name.partition(".")[0]
+        if package in _IGNORED_PACKAGES or package in _STARTUP_MODULES:
+            continue
+        file_name = inspect.getattr_static(module, "__file__", None)  # loads no lazy module
+        if not isinstance(file_name, str) or not (path := Path(file_name)).is_file():
+            continue
+        is_library = is_installed(path) or path.is_relative_to(Path(os.__file__).parent)
+        if name not in known_names and (package in own_packages or not is_library):
+            paths[name] = path
+    return paths
 
 
 def _find_module(name: str, directories: list[str]) -> ModuleSpec | None:

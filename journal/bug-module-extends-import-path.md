@@ -1,0 +1,14 @@
+# A module that extends `sys.path` broke `resume` and grids
+
+**Found by** the independent test of the clients.
+
+**Symptom.** `resume` raised `KeyError`, and a grid marked every run as failed because "the code changed".
+
+**Cause.** The search for the user's modules reads `sys.path`, and so finds more of them after the import. Both commands compared a result from before it with one from after it.
+
+**Fix.** A launch always describes the code after it has loaded it, which is what `run` recorded. A grid's worker restores `sys.path` after the run, and
+records the further modules as files that the run has read. That has no cost.
+
+**Rejected.** Ignoring the added directories would drop those modules from the job id, and stored runs would report them as removed.
+
+**Test.** `tests/runs/test_indirect_imports.py`.

@@ -1,0 +1,43 @@
+"""User code may extend sys.path, or import a module by a computed name."""
+
+import pytest
+from cli_runner import QUICK_OPTIONS, run_command, run_json_command
+
+ALGORITHM = """
+from orbital_rebalancer.training.algorithms.registry import Algorithm, LocalSgd, ServerMomentum
+
+algorithm = Algorithm(LocalSgd, ServerMomentum, {"learning_rate": 0.05})
+"""
+IMPORTS = {
+    "sys_path": "sys.path.insert(0, os.path.dirname(__file__) + '/library')\nimport optimizer",
+    "importlib": "optimizer = importlib.import_module('library.' + 'optimizer')",
+}
+SCENARIO = """
+training = {algorithm = "entry:algorithm", horizon_s = 2, aggregator = "ground"}
+planner = {pilot = false, policy = "none"}
+"""
+
+
+def write_project(directory, statement):
+    (directory / "library").mkdir()
+    (directory / "library/optimizer.py").write_text(ALGORITHM)
+    source = f"import importlib, os, sys\n{statement}\nalgorithm = optimizer.algorithm"
+    (directory / "entry.py").write_text(source)
+    (directory / "scenario.toml").write_text(SCENARIO)
+    return [directory / "scenario.toml", *QUICK_OPTIONS[2:], "--output", directory / "output"]
+
+
+@pytest.mark.parametrize("kind", IMPORTS)
+def test_resume_accepts_only_the_unchanged_module(tmp_path, kind):
+    run_command("run", *write_project(tmp_path, IMPORTS[kind]), exit_status=3)
+    path = tmp_path / "library/optimizer.py"
+    arguments = "resume", tmp_path / "output", "--set=training.horizon_s=4"
+    path.write_text(ALGORITHM.replace("0.05", "0.5"))
+    assert f"{path} has changed" in run_command(*arguments, exit_status=2).stderr
+    path.write_text(ALGORITHM + "# A comment changes no code.")
+    run_command(*arguments, exit_status=3)
+
+
+def test_grid_accepts_a_module_that_extends_sys_path(tmp_path):
+    arguments = *write_project(tmp_path, IMPORTS["sys_path"]), "--policies=none", "--seeds=1"
+    assert run_json_command("compare", *arguments)["status_counts"]["missed"] == 1
