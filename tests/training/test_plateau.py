@@ -59,3 +59,28 @@ def test_growth_of_the_reach_is_measured_in_rounds():
 def test_every_class_must_be_sampled_but_not_in_every_round():
     assert find_plateau_round(lambda _: 10, get_classes=lambda _: [1, 0]) is None
     assert find_plateau_round(lambda _: 10, get_classes=lambda n: [n % 2, 1 - n % 2]) == 200
+
+
+def find_plateau_with_outages(is_silent, get_accuracy=lambda _: 0.7):
+    """Three of ten satellites are silent, and the accuracy is low, in the rounds of is_silent."""
+    detector = PlateauDetector(10, 2)
+    for number in range(1, 3001):
+        silent = (np.arange(10) < 3) & is_silent(number)
+        detector.add_round(COUNTS, silent, ~silent, np.outer(~silent, [1, 1]))
+        accuracy = 0.1 if silent.any() else get_accuracy(number)
+        if plateau := detector.add_version(VersionResult(accuracy, 0, -0.1, 1, 0, number)):
+            return number, round(plateau.accuracy, 6)
+    return None
+
+
+def test_rounds_of_short_outages_are_skipped():
+    def is_silent(number):
+        return number % 100 >= 95
+
+    assert find_plateau_with_outages(is_silent) == (210, 0.7)
+    assert find_plateau_with_outages(is_silent, lambda n: 0.3 + 0.01 * np.log2(n)) is None
+
+
+def test_long_or_frequent_outages_restart_the_window():
+    assert find_plateau_with_outages(lambda number: 180 < number <= 191) == (391, 0.7)
+    assert find_plateau_with_outages(lambda number: number % 10 >= 5) is None

@@ -18,6 +18,9 @@ PLATEAU_TEST_GROWTH = 1.1
 """The plateau test is repeated whenever the round count has grown by this factor."""
 MAX_UNAVAILABLE_SHARE = 0.2
 """Rounds say nothing of a plateau if more of a class is lost, silent or out of reach."""
+MAX_OUTAGE_ROUND_COUNT = 10
+MAX_SKIPPED_RATIO = 0.25
+"""Such rounds are skipped. A longer outage, or a higher ratio to the rest, restarts the window."""
 MAX_RECENT_SHARE = 0.05
 """The data is still changing if the second half of the rounds moved or reached a larger share."""
 REACH_TIMEOUT_S = 86_400.0
@@ -45,7 +48,7 @@ class Plateau(NamedTuple):
 
 
 class PlateauDetector:
-    """Tests the rounds since the last one that lacked data. A version may span many rounds."""
+    """Tests the rounds since the last long lack of data. A version may span many rounds."""
 
     def __init__(self, satellite_count: int, class_count: int) -> None:
         self._was_eligible: BoolArray = np.zeros(satellite_count, bool)
@@ -56,6 +59,7 @@ class PlateauDetector:
         self._versions: list[VersionResult] = []
         self._reached_shares: list[float] = []
         self._version_rounds: list[int] = []
+        self._outage_round_count = self._skipped_round_count = 0
 
     def add_round(
         self, counts: IntArray, silent: BoolArray, eligible: BoolArray, sample_counts: IntArray
@@ -66,15 +70,16 @@ class PlateauDetector:
         unreached_counts = counts[:, ~self._was_eligible].sum(axis=(0, 1))
         self._reached_share = 1 - float((unreached_counts / np.maximum(owned_counts, 1)).max())
         if (counts[0][~silent].sum(axis=0) < (1 - MAX_UNAVAILABLE_SHARE) * owned_counts).any():
-            self._clear_window()
+            self._skip_round()
             return
+        self._outage_round_count = 0
         self._round_count += 1
         is_served = sample_counts.any(axis=0) | (unreached_counts == owned_counts)
         self._last_sampled_rounds[is_served] = self._round_count
 
     def add_version(self, version: VersionResult) -> Plateau | None:
         """Add the version that follows the rounds added so far."""
-        if not self._round_count:
+        if not self._round_count or self._outage_round_count:
             return None
         self._versions.append(version)
         self._reached_shares.append(self._reached_share)
@@ -87,7 +92,17 @@ class PlateauDetector:
         self._next_test_count = round(PLATEAU_TEST_GROWTH * self._round_count)
         return self._find_plateau() if self._is_data_settled() else None
 
+    def _skip_round(self) -> None:
+        self._outage_round_count += 1
+        self._skipped_round_count += bool(self._round_count)
+        if (
+            self._outage_round_count > MAX_OUTAGE_ROUND_COUNT
+            or self._skipped_round_count > MAX_SKIPPED_RATIO * self._round_count
+        ):
+            self._clear_window()
+
     def _clear_window(self) -> None:
+        self._skipped_round_count = 0
         self._round_count, self._next_test_count = 0, MIN_PLATEAU_ROUND_COUNT
         self._last_sampled_rounds.fill(0)
         self._versions, self._reached_shares, self._version_rounds = [], [], []
