@@ -1,10 +1,17 @@
-# Open: an empty replacement cannot join a run of 0.3.0 whose inputs are now read differently
+# An empty replacement could not join a run of 0.3.0 whose inputs are now read differently
 
 **Found by** the independent test of the fixes. The replacement refused the run's move table. With another tile size it computed
-another job id, until it got `data.split_by_tile = true`. It also refuses a factory that shares a trainable backbone. All of these exit 2, and the other hosts go on.
+another job id, until it got `data.split_by_tile = true`. It also refused a factory that shares a trainable backbone. All of these exited 2, and the other hosts went on.
 
-**Cause.** A host selects the old readers from its own history, which a replacement lacks.
+**Cause.** A host selected the old readers from its own history, which a replacement lacks.
 
-**Not fixed.** The starting format could be read from etcd, but `launch` loads its inputs before it connects. That was not attempted.
+**Fix.** Before an empty host loads its inputs, it reads the format version of the Genesis in etcd (`runs/launch_inputs.py`). That selects the readers,
+the split and the model's layout. `run.json` keeps it as `joined_format_version` for later starts. The old ION reader now also computes the old origin,
+since a replacement has no recorded contacts. If the log disappears while the inputs load, the host exits 2, so that no new job begins on the old readers.
 
-**Test.** `tests/known_issues/test_host_limits.py`, an expected failure.
+**Left.** The log of a finished job is in etcd only once host 0 has reopened it. A replacement that starts earlier, or gets no answer from etcd
+within 3 s, may still be refused, and can be repeated.
+
+**Cost.** One more request to etcd at the first `launch` of a host.
+
+**Tests.** `tests/cluster/test_upgraded_replacement.py`, and `test_stored_readers_compute_the_recorded_contacts` in `tests/compatibility/test_recorded_contacts.py`.

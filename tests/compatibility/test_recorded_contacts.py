@@ -16,6 +16,7 @@ from orbital_rebalancer.runs.inputs import load_inputs
 from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.recorded_inputs import restore_recorded_inputs
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
+from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.loader import apply_overrides, load_scenario
 
 
@@ -124,3 +125,10 @@ def test_host_without_the_old_history_takes_the_layout_from_the_log(project, mon
     summary = run_json_command("resume", directory.root, option, exit_status=3)
     assert summary["round_count"] > first["round_count"]
     assert run_json_command("check", directory.root)["verdict"] == "passed"
+
+
+def test_stored_readers_compute_the_recorded_contacts(project):
+    """An empty replacement host has no recorded rows."""
+    with select_stored_readers(directory := RunDirectory(project / "run")):
+        contacts = load_inputs(read_relocated_scenario(directory)).world.contacts
+    assert contacts.rows.tobytes() == directory.contacts.read_bytes()

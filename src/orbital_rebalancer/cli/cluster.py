@@ -47,20 +47,28 @@ def launch_cluster(
 
     from orbital_rebalancer.cli.progress import display_progress
     from orbital_rebalancer.records.run_directory import RunDirectory
-    from orbital_rebalancer.runs.inputs import load_inputs
+    from orbital_rebalancer.runs.launch_inputs import (
+        load_launch_inputs,
+        query_joined_format_version,
+    )
     from orbital_rebalancer.runs.resources import require_host_resources
     from orbital_rebalancer.runs.run import HostOptions, launch_host
-    from orbital_rebalancer.runs.stored_readers import select_stored_readers
     from orbital_rebalancer.transport.credentials import read_secret
 
     host_names = tuple(name.strip() for name in hosts.split(","))
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)
+    directory, secret = RunDirectory(output), read_secret(secret_file)
+    format_version = query_joined_format_version(scenario, directory, options, secret)
     # A user's model or policy may print.
-    with redirect_stdout(sys.stderr), select_stored_readers(RunDirectory(output)):
-        inputs = load_inputs(scenario)
+    with (
+        redirect_stdout(sys.stderr),
+        load_launch_inputs(scenario, directory, format_version) as inputs,
+    ):
         if not output.exists():
             require_host_resources(inputs, output, len(host_names))
         print_settings(inputs)
         with display_progress(scenario.training.target_accuracy) as on_progress:
-            summary = launch_host(inputs, output, options, read_secret(secret_file), on_progress)
+            summary = launch_host(
+                inputs, output, options, secret, on_progress, joined_format_version=format_version
+            )
     finish_run(output, summary, check, as_json)

@@ -36,6 +36,8 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """Of the machine on which scenario.toml was written."""
     is_relocated: bool = False
     """Whether directory or machine_hash has changed while the log in etcd kept its name."""
+    joined_format_version: int | None = None
+    """Of the Genesis, if this host was empty when it joined a job that had begun."""
 
 
 def is_resumable_key(key: str) -> bool:

@@ -34,11 +34,16 @@ def restore_recorded_inputs(inputs: Inputs, directory: RunDirectory) -> Inputs:
             inputs = load_inputs(apply_overrides(inputs.scenario, {"data.split_by_tile": True}))
     if not has_started_before_format_4(directory):
         return inputs
-    if is_import_path(inputs.scenario.training.model):
-        inputs = replace(inputs, has_legacy_layout=True)
     input_hashes = read_identity(directory).description.input_hashes
     if "constellation.contacts" in input_hashes and directory.contacts.exists():
         inputs = _restore_contacts(inputs, directory)
+    return restore_legacy_model(inputs)
+
+
+def restore_legacy_model(inputs: Inputs) -> Inputs:
+    """Return inputs with the model's layout and metadata from before format version 4."""
+    if is_import_path(inputs.scenario.training.model):
+        inputs = replace(inputs, has_legacy_layout=True)
     return _remove_source_unit(inputs)
 
 

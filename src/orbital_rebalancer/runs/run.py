@@ -82,6 +82,7 @@ from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
 from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.paths import encode_path
+from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.transport.credentials import derive_credentials, read_secret
 
 __all__ = [
@@ -90,6 +91,7 @@ __all__ = [
     "Progress",
     "ProgressCallback",
     "launch_host",
+    "open_deployment",
     "run_scenario",
 ]
 
@@ -133,15 +135,18 @@ def launch_host(
     on_progress: ProgressCallback = None,
     mode: LaunchMode = "run",
     polls_satellites: bool = True,
+    joined_format_version: int | None = None,
 ) -> dict[str, Any]:
     """Start or continue one host's part of a run. Only host 0 returns the full summary.
 
     polls_satellites is that of the Continuation, if this start reopens the job.
+    joined_format_version is the one for which an empty host has loaded inputs.
     """
     directory = RunDirectory(Path(os.path.realpath(run_directory)))
     has_started = directory.scenario.exists() and (directory.root / IDENTITY_FILE).exists()
     if has_started:
         inputs = restore_recorded_inputs(inputs, directory)
+        joined_format_version = read_identity(directory).joined_format_version
     # This imports the user's code first, which may extend sys.path and load further modules.
     job = build_job(inputs, "", _load_profile(inputs, directory))
     description = add_loaded_modules(Fingerprinter().describe_job(inputs.scenario, inputs.dataset))
@@ -170,7 +175,7 @@ def launch_host(
     else:
         require_empty_directory(directory.root)
     with contextlib.ExitStack() as stack:
-        deployment = stack.enter_context(_open_deployment(job, options, secret))
+        deployment = stack.enter_context(open_deployment(job.scenario, options, secret))
         topology = stack.enter_context(contextlib.closing(bind_host(job, deployment, fingerprint)))
         stack.enter_context(_lock_directory(directory))
         if mode != "finish":
@@ -194,6 +199,8 @@ def launch_host(
             if not wait_for_open_job(log, verify_log, mode == "reopen", has_new_limits, gauges):
                 _hand_over_after_restart(job, log)
                 return _publish_host_summary(directory, options.host_index)
+        if not has_started:
+            _require_joined_log(log, joined_format_version)
         if needs_legacy_layout(inputs, log):
             inputs = dataclasses.replace(inputs, has_legacy_layout=True)
             job = build_job(inputs, job.job_id, _load_profile(inputs, directory))
@@ -203,7 +210,11 @@ def launch_host(
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         provisioning_wall_s = 0.0
         identity = msgspec.structs.replace(
-            identity, job_id=job.job_id, options=options, is_relocated=log.is_shared
+            identity,
+            job_id=job.job_id,
+            options=options,
+            is_relocated=log.is_shared,
+            joined_format_version=joined_format_version,
         )
         with store_settings(log, identity) as (on_accept, on_refusal):
             # After a stop, the difference from run.json makes `resume` repeat the reopening.
@@ -237,6 +248,15 @@ def launch_host(
         return _write_summary(job, log, provisioning_wall_s)
 
 
+def _require_joined_log(log: StoppedLog, joined_format_version: int | None) -> None:
+    """Raise InputError if a new job would begin on inputs that were read for an older format."""
+    if joined_format_version and joined_format_version < FORMAT_VERSION and log.is_empty():
+        raise InputError(
+            f"the log {log.deployment.run_name!r} of format version {joined_format_version} was "
+            "deleted from etcd while this host loaded its inputs. Repeat the command."
+        )
+
+
 def _load_profile(inputs: Inputs, directory: RunDirectory) -> JobProfile:
     return read_profile(directory) if directory.profile.exists() else inputs.profile
 
@@ -247,7 +267,10 @@ def _has_been_reopened(
     """Return whether host 0 continues a job that this other host has seen finish."""
     if options.host_index == 0 or not directory.summary.exists():
         return False
-    with contextlib.suppress(InfeasibleError), _open_deployment(job, options, secret) as deployment:
+    with (
+        contextlib.suppress(InfeasibleError),
+        open_deployment(job.scenario, options, secret) as deployment,
+    ):
         path = directory.commit_log
         state = query_log_state(job.scenario, deployment, path, SNAPSHOT_TIMEOUT_S)
         if not state.is_open:
@@ -433,9 +456,11 @@ def _publish_summary(directory: RunDirectory, summary: dict[str, Any]) -> None:
 
 
 @contextlib.contextmanager
-def _open_deployment(job: Job, options: HostOptions, secret: str | None) -> Iterator[Deployment]:
+def open_deployment(
+    scenario: Scenario, options: HostOptions, secret: str | None
+) -> Iterator[Deployment]:
     """The key files stay out of the run directory, which users publish."""
-    is_secret_needed = options.hosts or job.scenario.cluster.etcd_endpoints
+    is_secret_needed = options.hosts or scenario.cluster.etcd_endpoints
     with tempfile.TemporaryDirectory() as key_directory:
         credentials = None
         if secret is not None and is_secret_needed:

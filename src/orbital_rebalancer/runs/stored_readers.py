@@ -4,22 +4,43 @@ from contextlib import AbstractContextManager, suppress
 
 import msgspec
 
+from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
+from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.history import EVENT_DECODER, HostStarted
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.identity import read_identity
 
 
-def select_stored_readers(directory: RunDirectory) -> AbstractContextManager[None]:
-    """Inside the block, inputs give the nodes, tiles and splits that the run has used so far."""
-    has_started = any(directory.history.glob("host-*.jsonl"))
-    return select_readers(has_started_before_format_4(directory), has_started)
+def select_stored_readers(
+    directory: RunDirectory, joined_format_version: int | None = None
+) -> AbstractContextManager[None]:
+    """Inside the block, inputs give the nodes, tiles and splits that the run has used so far.
+
+    joined_format_version stands for that of run.json in a directory that is still empty.
+    """
+    version = joined_format_version or _read_first_format_version(directory)
+    return select_readers(_is_before_format_4(version), has_started=version is not None)
 
 
 def has_started_before_format_4(directory: RunDirectory) -> bool:
-    """Only the history shows that on every host, and after a migration."""
+    return _is_before_format_4(_read_first_format_version(directory))
+
+
+def _is_before_format_4(version: int | None) -> bool:
+    return version is not None and version < 4
+
+
+def _read_first_format_version(directory: RunDirectory) -> int | None:
+    """Return None before the first start. A migration changes neither source of the version."""
+    versions = []
+    if directory.scenario.exists():  # A refused launcher leaves only its run.json.
+        with suppress(InputError, OSError):
+            versions.append(read_identity(directory).joined_format_version)
     for path in directory.history.glob("host-*.jsonl"):
+        versions.append(FORMAT_VERSION)  # also for a file whose first event is damaged
         with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError), path.open("rb") as file:
             event = EVENT_DECODER.decode(next(filter(bytes.strip, file), b""))
-            if isinstance(event, HostStarted) and event.format_version < 4:
-                return True
-    return False
+            if isinstance(event, HostStarted):
+                versions.append(event.format_version)
+    return min(filter(None, versions), default=None)

@@ -94,7 +94,9 @@ def read_ion(path: Path, origin: datetime | None) -> ContactList:
         except ValueError as error:
             raise InputError(f"{path}, line {number}: {error}.") from error
 
-    times = references + [time for command in contacts + ranges for time in command.times]
+    times = references + [time for contact in contacts for time in contact.times]
+    if not (is_legacy_reading() and any(is_absolute for _, is_absolute in times)):
+        times += [time for command in ranges for time in command.times]
     absolute_times_s = [seconds for seconds, is_absolute in times if is_absolute]
     if origin is None and absolute_times_s:
         origin = datetime.fromtimestamp(min(absolute_times_s), UTC)
