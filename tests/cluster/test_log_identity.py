@@ -10,7 +10,14 @@ from functools import partial
 import psutil
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
-from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome, list_events, stop_launchers
+from cluster_support import (
+    GATE_EPOCH,
+    HOST_COUNT,
+    build_options,
+    get_outcome,
+    list_events,
+    stop_launchers,
+)
 from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
 from etcd_support import SECRET
 
@@ -630,3 +637,32 @@ def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
         send_signals(reversed(processes), signal.SIGCONT)
     wait_for_exits(launchers[1:], 0, 0)
     assert not count_log_entries(*etcd_access).get(tmp_path.name)
+
+
+def test_hosts_that_were_upgraded_before_the_first_entry_use_one_job_id(start_host, resume_host):
+    launcher = start_host(1, SHORT_JOB)
+    wait_for_stage(launcher, "Waiting for 3 hosts")
+    launcher.process.send_signal(signal.SIGINT)
+    launcher.wait(exit_status=130)
+    path = launcher.directory / "run.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"job_id": "of an earlier release"}))
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    resumed = [resume_host(each.directory, "--set=training.horizon_s=200") for each in launchers]
+    wait_for_exits([resumed[1], resumed[0], resumed[2]], 0, 3, 0)
+
+
+def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
+    start_host, resume_host
+):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    directories = [launcher.directory for launcher in launchers]
+    moved = directories[0].rename(f"{directories[0]}-moved")  # The log then stays in etcd.
+    expected, *_ = wait_for_exits(list(map(resume_host, [moved, *directories[1:]])), 0, 0, 0)
+    shutil.rmtree(moved)
+    (refused := start_host(0, {"cluster.failure_timeout_s": 1})).wait(exit_status=2)
+    assert "the resulting model, is missing" in refused.read_stderr()
+    resumed = [resume_host(path, *build_options(SETTINGS)) for path in directories]
+    summary, *_ = wait_for_exits(resumed, 4, 0, 0)
+    assert (get_outcome(summary), summary["violations"]) == (get_outcome(expected), [])

@@ -17,11 +17,16 @@ from orbital_rebalancer.runtime.cluster import has_executed_plans, mark_provisio
 from orbital_rebalancer.runtime.log_state import LogState
 
 
+def begins_job(job_id: str, payloads: Iterable[bytes]) -> bool:
+    """Return whether the first of payloads is the Genesis of job_id."""
+    genesis = next(map(decode_log_record, payloads), None)
+    return isinstance(genesis, Genesis) and genesis.job_id == job_id
+
+
 def continues_job(job_id: str, payloads: Iterable[bytes]) -> bool:
     """Return whether payloads reopen job_id. A later job may have reused the log's name."""
-    records = map(decode_log_record, payloads)
-    genesis = next(records, None)
-    is_same_job = isinstance(genesis, Genesis) and genesis.job_id == job_id
+    payloads = iter(payloads)
+    is_same_job, records = begins_job(job_id, payloads), map(decode_log_record, payloads)
     return is_same_job and any(isinstance(record, Continuation) for record in records)
 
 

@@ -13,6 +13,8 @@ from orbital_rebalancer.records.log import StoppingLimits, get_stopping_limits
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.fingerprint import describe_settings
 from orbital_rebalancer.runs.identity import STOPPING_KEYS
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runs.stopped_log import POLL_INTERVAL_S, StoppedLog
 from orbital_rebalancer.runs.stopping_limits import (
     contains_lease,
@@ -127,6 +129,20 @@ def prepare_replacement(job: Job, log: StoppedLog) -> bool:
         return False
     _validate_extension(job, log, limits)
     return True
+
+
+def must_fetch_result(job: Job, log: StoppedLog) -> bool:
+    """Return whether host 0 can get the model of a finished job only by reopening it.
+
+    The last leader leaves no model in etcd if host 0 has confirmed it, but that host may be lost.
+    """
+    if log.deployment.host_index > 0 or log.directory.summary.exists():
+        return False
+    limits = get_stopping_limits(job.scenario.training)
+    if not log.directory.world.exists() or log.read_finish_limits() != limits:
+        return False
+    log.copy_from_etcd()
+    return not log.has_resulting_model(summarize_log(LogReader(log.directory)))
 
 
 def validate_late_host_zero(job: Job, log: StoppedLog, can_reopen: bool) -> None:

@@ -38,7 +38,8 @@ def _read_model(job: Job, store: TensorStore, files: TensorFiles) -> bytes:
             return content
     raise InputError(
         f"{store.get_path(files.model)}, the resulting model, is missing or damaged. Copy it from "
-        "another host or a backup, and resume the run."
+        "another host or a backup, and resume the run. On several hosts, a `resume` on each of "
+        "them fetches it."
     )
 
 

@@ -42,7 +42,7 @@ from orbital_rebalancer.runs.identity import (
     read_identity,
 )
 from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
+from orbital_rebalancer.runs.late_host import begins_job, continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.outputs import (
@@ -57,6 +57,7 @@ from orbital_rebalancer.runs.recorded_inputs import needs_legacy_layout, restore
 from orbital_rebalancer.runs.reopening import (
     approve_limits,
     has_changed_limits,
+    must_fetch_result,
     prepare_replacement,
     validate_against_leader_limits,
     validate_late_host_zero,
@@ -71,6 +72,7 @@ from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
 from orbital_rebalancer.runtime.cluster import (
     bind_host,
     hand_over_history,
+    has_executed_plans,
     query_log_state,
     run_host,
     wait_for_result,
@@ -188,8 +190,8 @@ def launch_host(
 
         def verify_log() -> None:
             nonlocal job
-            if not has_started:
-                job = dataclasses.replace(job, job_id=log.resolve_job_alias(identity.job_id))
+            job_id = has_started and _find_binding_job_id(log)
+            job = dataclasses.replace(job, job_id=job_id or log.resolve_job_alias(identity.job_id))
             log.verify_log(job.job_id)
 
         verify_log()
@@ -208,6 +210,8 @@ def launch_host(
         if options.host_index > 0 and mode == "finish":
             log.require_entries()
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
+        if mode == "reopen" and not must_reopen and must_fetch_result(job, log):
+            must_reopen, polls_satellites = True, False
         provisioning_wall_s = 0.0
         identity = msgspec.structs.replace(
             identity,
@@ -246,6 +250,22 @@ def launch_host(
         if mode != "finish":  # The other hosts may have changed the limits during a pause.
             validate_late_host_zero(job, log, can_reopen=False)
         return _write_summary(job, log, provisioning_wall_s)
+
+
+def _find_binding_job_id(log: StoppedLog) -> str | None:
+    """Return the id in run.json, unless this is one of several hosts and has never used it.
+
+    Releases compute different ids, and all hosts of a job that has yet to begin need the same one.
+    """
+    directory = log.directory
+    job_id = read_identity(directory).job_id
+    is_binding = (
+        len(log.deployment.hosts) <= 1
+        or any(map(Path.exists, (directory.summary, directory.progress, directory.commit_log)))
+        or has_executed_plans(directory, log.satellites)
+        or log.inspect_payloads(partial(begins_job, job_id))
+    )
+    return job_id if is_binding else None
 
 
 def _require_joined_log(log: StoppedLog, joined_format_version: int | None) -> None:

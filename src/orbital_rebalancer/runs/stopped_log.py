@@ -336,28 +336,31 @@ class StoppedLog:
                 "`resume` without --finish starts the job."
             )
 
+    def has_resulting_model(self, summary: LogSummary, *other_stores: TensorStore) -> bool:
+        """Return whether the directory or other_stores have the model of summary, or its state."""
+        state = summary.select_model_state()
+        return (
+            state.files.inline_state is not None
+            or self.directory.get_model_path(state.model_version).exists()
+            or any(
+                store.read_file(state.files.model) or store.read_file(state.files.state)
+                for store in (TensorStore(self.directory.tensors), *other_stores)
+            )
+        )
+
     @enter_stage("Waiting for the resulting model from another host")
     def _wait_for_model(self, summary: LogSummary, handover_directory: Path) -> None:
         """Raise InputError unless this host has the model of summary, or a handover brings it."""
-        state, store = summary.select_model_state(), TensorStore(self.directory.tensors)
-        files, settings = state.files, self.scenario.cluster
-        if (
-            files.inline_state is not None
-            or self.directory.get_model_path(state.model_version).exists()
-        ):
-            return
+        settings, handovers = self.scenario.cluster, TensorStore(handover_directory)
         timeout_s = REOPENING_TIMEOUT_FACTOR * settings.failure_timeout_s
         deadline_s = time.monotonic() + min(timeout_s, settings.stall_timeout_s)
-        handovers = TensorStore(handover_directory)
-        while not any(
-            source.read_file(files.model) or source.read_file(files.state)
-            for source in (store, handovers)
-        ):
+        while not self.has_resulting_model(summary, handovers):
             if time.monotonic() > deadline_s:
-                raise InputError(
-                    f"{store.get_path(files.model)}, the resulting model, is missing or damaged. "
-                    "Run `resume --finish` on the other hosts, and then repeat this command."
-                )
+                path = self.directory.tensors / summary.select_model_state().files.model
+                advice = "Run `resume --finish` on the other hosts, and then repeat this command."
+                if self.read_finish_limits():
+                    advice = "The job has finished, so run `resume` on every host."
+                raise InputError(f"{path}, the resulting model, is missing or damaged. {advice}")
             time.sleep(POLL_INTERVAL_S)
             self._use_log(lambda _: collect_handover(self.deployment, self.scenario, handovers))
 
