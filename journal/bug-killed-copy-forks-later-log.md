@@ -13,7 +13,7 @@ of the directory is newer than those terms, the history is incomplete, and the d
 cannot be told from a copy. A term needs only its `Elected` event, which the coordinator now syncs before the term's first append.
 
 **Left.** If the original has finished and is no longer at its recorded path, no source of the log is known, and `resume` exits 1.
-A copy at the original's own path counts as the original. The sync is not tested under a real power loss.
+A copy at the original's own path [is refused](bug-resume-destroys-restored-backup.md). The sync is not tested under a real power loss.
 
 **Cost.** Two syncs in each term of a `run` on etcd.
 

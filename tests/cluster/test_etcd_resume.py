@@ -135,3 +135,19 @@ def test_moved_run_with_an_incomplete_history_keeps_every_commit(
     if is_file_deleted:
         path.unlink()
     assert run_json_command("status", directory) == expected_status
+
+
+def test_backup_at_the_path_of_its_advanced_original_is_refused_and_stays_usable(
+    start_run, start_launcher, resume_host, etcd_settings, tmp_path, monkeypatch, reference
+):
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    launcher = start_run(etcd_settings | SETTINGS, is_gated=True)
+    launcher.wait_for_middle_epoch()
+    launcher.stop(signal.SIGINT)
+    backup = shutil.copytree(directory := launcher.directory, tmp_path / "backup")
+    advance_killed_run(start_launcher, directory)
+    shutil.rmtree(directory)
+    (refused := resume_host(backup.rename(directory))).wait(exit_status=2)
+    summary = resume_host(directory.rename(backup)).wait()
+    assert summary["model_sha256"] == reference["model_sha256"]
+    assert "move this one to another path" in refused.read_stderr()

@@ -16,7 +16,7 @@ from orbital_rebalancer.experiments import grid
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.writer import write_report
 from orbital_rebalancer.runs.resume import resume_run
-from orbital_rebalancer.runs.status import get_cell_lock_path
+from orbital_rebalancer.runs.status import get_cell_lock_path, read_status
 
 POLICY = """
 import os, signal, threading
@@ -94,9 +94,12 @@ def test_resumed_run_is_not_reported_and_is_archived_and_repeated(
     if is_interrupted:
         (directory / "summary.json").unlink()
     assert "Some runs are unfinished" in write_report(tmp_path / "grid").read_text()
+    status = read_status(tmp_path / "grid")
+    assert (status["state"], status["status_counts"]) == ("stopped", {"pending": 1})
     with lock_file(RunDirectory(directory).lock), pytest.raises(InputError, match="in use"):
         run_sweep()
     run_sweep()
+    assert read_status(tmp_path / "grid")["state"] == "finished"
     assert rounds_path.read_text() == expected_rounds != resumed_rounds
     archived_path = tmp_path / "grid/previous-1/runs" / directory.name / "rounds.csv"
     assert archived_path.read_text() == resumed_rounds

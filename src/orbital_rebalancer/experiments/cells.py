@@ -22,7 +22,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter
 from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
-from orbital_rebalancer.runs.status import get_cell_lock_path
+from orbital_rebalancer.runs.status import get_cell_lock_path, is_cell_resumed
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -37,14 +37,6 @@ class DisturbedRunError(RuntimeError):
 def read_cell_record(directory: Path) -> dict[str, Any] | None:
     """Return the content of result.json, or None for a cell without a result."""
     return read_json(directory / RESULT_FILE) if (directory / RESULT_FILE).exists() else None
-
-
-def is_cell_resumed(directory: Path) -> bool:
-    """Whether `resume` has reopened a kept run, so that result.json no longer describes it."""
-    run = RunDirectory(directory)
-    if not run.commit_log.exists() or "check" not in (record := read_cell_record(directory) or {}):
-        return False
-    return not run.summary.exists() or read_json(run.summary) != record["summary"]
 
 
 def is_cell_outdated(scenario: Scenario, directory: Path) -> bool:

@@ -26,7 +26,6 @@ from orbital_rebalancer.experiments.cells import (
     forget_infeasible_cell,
     is_cell_current,
     is_cell_outdated,
-    is_cell_resumed,
     read_cell_record,
     write_infeasible_cell,
 )
@@ -50,6 +49,7 @@ from orbital_rebalancer.runs.outputs import (
     require_writable_directory,
     write_json,
 )
+from orbital_rebalancer.runs.status import is_cell_resumed
 from orbital_rebalancer.runs.unused_keys import require_used_keys
 from orbital_rebalancer.scenario.keys import get_values
 from orbital_rebalancer.scenario.schema import Scenario

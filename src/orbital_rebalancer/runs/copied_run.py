@@ -34,6 +34,12 @@ def separate_from_original(log: StoppedLog) -> StoppedLog:
     if not log.scenario.cluster.etcd_endpoints:
         return log
     if is_at_recorded_path(log.directory, identity):
+        if not identity.options.hosts and log.has_advanced_elsewhere():
+            raise InputError(
+                f"{log.directory.root} is a backup: the log {identity.options.run_name!r} in etcd "
+                "has later model versions. Nothing was changed. Restore the newer directory, or "
+                "move this one to another path to continue from its own last version."
+            )
         is_same_machine = identity.machine_hash in (None, read_machine_hash())
         return dataclasses.replace(log, is_shared=identity.is_relocated or not is_same_machine)
     if not identity.options.hosts:

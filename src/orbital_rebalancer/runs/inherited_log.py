@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from orbital_rebalancer.base.errors import InputError, ViolationError
+from orbital_rebalancer.checker.rollback import LogPosition
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.identity import RunIdentity, read_identity
@@ -56,6 +57,23 @@ def copy_inherited_log(log: CommitLog, directory: RunDirectory, sqlite_path: Pat
                 _copy_inherited_terms(source, directory, sqlite_path)
 
 
+def has_later_versions(log: CommitLog, directory: RunDirectory) -> bool:
+    """Return whether log has committed a model version after the terms of directory."""
+    if (prefix := _find_inherited_prefix(log, directory)) is None:
+        return False
+    inherited, current = (
+        _verify_entries(log, directory, count) for count in (prefix.entry_count, None)
+    )
+    return current.model_version > inherited.model_version
+
+
+def _verify_entries(
+    log: CommitLog, directory: RunDirectory, entry_count: int | None
+) -> LogPosition:
+    payloads = (entry.payload for entry in islice(log.read_entries(), entry_count))
+    return verify_log(payloads, read_identity(directory).job_id, collect_evidence(directory))
+
+
 def _copy_inherited_terms(log: CommitLog, directory: RunDirectory, sqlite_path: Path) -> None:
     prefix = _find_inherited_prefix(log, directory)
     if prefix is None or prefix.entry_count:
@@ -71,9 +89,8 @@ def _find_inherited_prefix(log: CommitLog, directory: RunDirectory) -> LogPrefix
     if term_count >= len(terms):
         return None
     prefix = LogPrefix(term_count, terms[term_count].first_index)
-    payloads = (entry.payload for entry in islice(log.read_entries(), prefix.entry_count))
     try:
-        verify_log(payloads, read_identity(directory).job_id, collect_evidence(directory))
+        _verify_entries(log, directory, prefix.entry_count)
     except ViolationError:  # Other files are newer, so the history is incomplete.
         return None
     return prefix

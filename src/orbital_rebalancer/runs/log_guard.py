@@ -65,13 +65,14 @@ def build_violation(cause: str) -> ViolationError:
     )
 
 
-def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> None:
+def verify_log(payloads: Iterable[bytes], job_id: str, evidence: Evidence) -> LogPosition:
     """Raise InputError for another job's log, and ViolationError for a damaged or older one."""
     position = _replay_payloads(payloads, job_id)
     if cause := describe_rollback(position, evidence):
         if position.entry_count == 0:
             cause = f"the commit log is empty, although the job has begun: {cause}"
         raise build_violation(cause)
+    return position
 
 
 def read_stored_payloads(directory: RunDirectory) -> Iterator[bytes]:

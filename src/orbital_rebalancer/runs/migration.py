@@ -11,6 +11,7 @@ from orbital_rebalancer.records.contact_file import upgrade_contacts_v1
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_checkpoint import restore_fault_checkpoint
 from orbital_rebalancer.runs.identity import read_identity, write_identity
+from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
 
@@ -40,4 +41,8 @@ def migrate_run(directory: RunDirectory) -> None:
         for migrate in VERSION_1_STEPS:
             migrate(directory)
         sync_path(directory.root)
+        # Format version 1 has its settings only in scenario.toml, which an extension replaces.
+        settings = read_accepted_settings(directory)
+        description = msgspec.structs.replace(identity.description, settings=settings)
+        identity = msgspec.structs.replace(identity, description=description)
         write_identity(directory, msgspec.structs.replace(identity, format_version=FORMAT_VERSION))

@@ -100,8 +100,18 @@ def _read_grid_status(directory: Path) -> dict[str, Any]:
     }
 
 
+def is_cell_resumed(directory: Path) -> bool:
+    """Whether `resume` has reopened a kept run, so that result.json no longer describes it."""
+    run = RunDirectory(directory)
+    if not (run.commit_log.exists() and (directory / RESULT_FILE).exists()):
+        return False
+    if "check" not in (record := read_json(directory / RESULT_FILE)):
+        return False
+    return not run.summary.exists() or read_json(run.summary) != record["summary"]
+
+
 def _read_cell_status(directory: Path) -> str:
-    if (directory / RESULT_FILE).exists():
+    if (directory / RESULT_FILE).exists() and not is_cell_resumed(directory):
         return str(read_json(directory / RESULT_FILE)["status"])
     if is_locked(get_cell_lock_path(directory)):
         return "running"
