@@ -10,7 +10,8 @@ import pytest
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
-from orbital_rebalancer.storage.sqlite_log import SqliteLog
+from orbital_rebalancer.storage.memory_log import MemoryLog
+from orbital_rebalancer.storage.sqlite_log import SqliteLog, copy_log
 
 WRITER = """
 import itertools, os, sys
@@ -96,3 +97,36 @@ def test_missing_and_corrupt_files_are_named(tmp_path):
     path.write_bytes(b"not a database" * 100)
     with pytest.raises(LogCorruptError, match=r"log\.sqlite"):
         SqliteLog(path)
+
+
+def build_memory_log(payload):
+    log = MemoryLog()
+    log.append(log.acquire_term(0, "a"), 0, payload)
+    return log
+
+
+def test_interrupted_first_copy_leaves_no_log(tmp_path, monkeypatch):
+    def raise_interrupt(first_index):
+        raise KeyboardInterrupt
+
+    source, path = build_memory_log(b"zero"), tmp_path / "log.sqlite"
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(source, "read_entries", raise_interrupt)
+        copy_log(source, path)
+    assert not path.exists()
+    copy_log(source, path)
+    assert list(tmp_path.iterdir()) == [path]
+    with closing(SqliteLog(path)) as log:
+        assert list(log.read_entries()) == list(source.read_entries())
+
+
+def test_first_copy_ignores_the_wal_of_a_deleted_log(tmp_path):
+    path, wal_path = tmp_path / "log.sqlite", tmp_path / "log.sqlite-wal"
+    with closing(SqliteLog(path)) as log:
+        log.import_log(build_memory_log(b"old"))
+        wal_data = wal_path.read_bytes()
+    path.unlink()
+    wal_path.write_bytes(wal_data)
+    copy_log(build_memory_log(b"new"), path)
+    with closing(SqliteLog(path)) as log:
+        assert [entry.payload for entry in log.read_entries()] == [b"new"]

@@ -7,11 +7,12 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
-from itertools import islice
+from itertools import islice, product
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.files import sync_path
 from orbital_rebalancer.records.chain import compute_entry_checksum, matches_checksum
 from orbital_rebalancer.storage.commit_log import (
     CommitLog,
@@ -41,6 +42,7 @@ CREATE TABLE IF NOT EXISTS checksums (entry_index INTEGER PRIMARY KEY, checksum 
 _RETRY_INTERVAL_S = 0.005
 _LOCK_ERROR_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
 _WRITE_RETRY_S = 2.0
+_WRITE_ADVICE = "Check the free disk space, the disk quota and `ulimit -f`, then resume the run."
 
 
 class LogPrefix(NamedTuple):
@@ -208,8 +210,7 @@ class SqliteLog:
                 if is_write and not is_locked:
                     if waited_s >= min(_WRITE_RETRY_S, self._timeout_s):
                         raise LogUnwritableError(
-                            f"cannot write the commit log {self._path}: {error}. Check the free "
-                            "disk space, the disk quota and `ulimit -f`, then resume the run."
+                            f"cannot write the commit log {self._path}: {error}. {_WRITE_ADVICE}"
                         ) from error
                 elif not is_locked or waited_s >= self._timeout_s:
                     raise LogUnavailableError(f"{self._path}: {error}") from error
@@ -222,6 +223,20 @@ class SqliteLog:
 
 
 def copy_log(source: CommitLog, sqlite_path: Path | str, prefix: LogPrefix | None = None) -> None:
-    """Copy `source`, or its `prefix`, to a SQLite log, or bring an earlier copy up to date."""
-    with closing(SqliteLog(sqlite_path)) as destination:
+    """Copy `source`, or its `prefix`, to a SQLite log, or bring an earlier copy up to date.
+
+    An interrupted call leaves the earlier copy, or no file at sqlite_path.
+    """
+    path = Path(sqlite_path)
+    written_path = path if path.exists() else path.with_name(f".{path.name}.partial")
+    if written_path != path:
+        # SQLite would apply the WAL of a deleted log to the renamed file.
+        for stem, suffix in product((path, written_path), ("", "-wal", "-shm")):
+            Path(f"{stem}{suffix}").unlink(missing_ok=True)
+    with closing(SqliteLog(written_path)) as destination:
         destination.import_log(source, prefix)
+    if written_path != path:
+        if Path(f"{written_path}-wal").exists():  # close does not report a failed checkpoint
+            raise LogUnwritableError(f"cannot write the commit log {path}. {_WRITE_ADVICE}")
+        written_path.replace(path)
+        sync_path(path.parent)
