@@ -85,3 +85,28 @@ def test_model_without_a_recorded_unit_is_judged_by_its_range(tmp_path):
     for pixels in (REFLECTANCES, NUMBERS.astype(np.float32) * 50):
         with pytest.raises(InputError, match="unit"):
             load_tiles(write_images(tmp_path, [pixels]), spec)
+
+
+def load_with_range_from_zero(directory, images, high):
+    spec = TileSpec(("a", "b"), 8, 1, (0.0,), (1.0,), None, ((0.0, high),))
+    return load_tiles(write_images(directory, images), spec)
+
+
+@pytest.mark.parametrize(
+    ("images", "high"),
+    [
+        ([REFLECTANCES], 3000.0),
+        ([NUMBERS], 0.3),
+        ([NUMBERS, NUMBERS, REFLECTANCES], 3000.0),
+        ([NUMBERS.astype(np.float32) * 50], 3000.0),
+    ],
+)
+def test_model_with_only_a_range_from_zero_refuses_another_unit(tmp_path, images, high):
+    with pytest.raises(InputError, match=r"0\.tif.*unit"):
+        load_with_range_from_zero(tmp_path, images, high)
+
+
+def test_model_with_only_a_range_from_zero_accepts_dark_scenes(tmp_path):
+    assert load_with_range_from_zero(tmp_path, [NUMBERS // 200], 3000.0).max() == 1
+    for pixels in (0 * REFLECTANCES, REFLECTANCES / 20_000):
+        assert load_with_range_from_zero(tmp_path, [pixels], 0.3).max() == 0

@@ -29,6 +29,7 @@ from orbital_rebalancer.datasets.units import ImageValues, describe_mixed_units
 _IMAGES_PER_WORKER = 500
 _LISTED_ERROR_COUNT = 10
 _MAX_SCALE_RATIO = 100  # between images in the same unit
+_MIN_DIGITAL_NUMBER_RANGE = 255.0
 _MAX_BRIGHTNESS_RATIO = 20  # of an image's median to the top of the training range
 _DARKEST_PERCENT = 0.5  # of the training images
 _VISIBLE_BAND_COUNTS = {1, 3, 4}  # grayscale, RGB and RGB+NIR, whose bands 0 to 2 correspond
@@ -230,6 +231,8 @@ def _require_training_unit(images: Sequence[LoadedImage], spec: TileSpec) -> Non
     lows, highs = np.array(spec.source_ranges).T
     darkest, brightest = spec.source_levels or (lows.max(), 0.0)
     expected = float(np.abs([*lows, *highs, brightest]).max())
+    if not spec.source_levels and darkest == 0 and expected > _MIN_DIGITAL_NUMBER_RANGE:
+        darkest = _MIN_DIGITAL_NUMBER_RANGE  # A range from 0 shows only that some pixels are black.
     peak = float(np.median([abs(image.pixels).max() for image in images]))
     median = float(np.median([np.median(abs(image.pixels)) for image in images]))
     is_small = 0 < _MAX_SCALE_RATIO * peak < darkest and any(image.is_float for image in images)
