@@ -16,4 +16,4 @@ model and the mission time do not change. A job that `--finish` ended is not reo
 **Cost.** `resume` of a finished run of several hosts replays its log. If `tensors/` was deleted, it reopens the job and needs the other hosts.
 
 **Test.** `test_resume_fetches_the_models_that_exceeded_the_handover` in `tests/cluster/test_log_identity.py`. It replaces a
-mock test that required an unlimited handover.
+mock test that required an unlimited handover. `tests/runtime/test_tensor_handover.py` keeps that test's check of the first 512 MiB.

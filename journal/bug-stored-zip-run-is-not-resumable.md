@@ -15,4 +15,5 @@ the correct names sort in another order, or if a table or key names a garbled cl
 None.
 
 ## Test
-`test_names_in_a_unix_zip_are_decoded_as_cp437` in `tests/datasets/test_legacy_readers.py`.
+`test_names_in_a_unix_zip_are_decoded_as_cp437` in `tests/datasets/test_legacy_readers.py`, and for the whole `resume`
+`test_stored_run_keeps_class_names_that_were_decoded_as_cp437` in `tests/compatibility/test_misread_inputs.py`.

@@ -23,6 +23,9 @@ were not free of faults. In that one job with slow downlinks, the production pla
 That was first done for all seeds, in the belief that the planner picks standbys that stay connected. The independent test of the fixes showed that it picks none in
 fleets this small, so all other seeds have their random standbys again.
 
+The exception is still needed in that job. Without it, 24 of its first 40 seeds exceed the bound. Without the bound too, 10 of the first 12 recover, in up to 197 epochs,
+and two reach the simulator's step limit. `check` finds no violation in any of the 12.
+
 Seed 7000107 then needed 67 epochs. Its four forks used 24 of them in 90 s. Checkpoints then arrived at least 43 s, or four epochs,
 apart, and the job needed three more to end. No promise gives a bound in epochs, but the limit was not raised.
 That seed has passed since later fixes, which may only have reordered its events. None of 3,160 seeds has exceeded the bound since.

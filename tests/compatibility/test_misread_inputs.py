@@ -54,6 +54,13 @@ def test_edited_input_is_still_refused(project):
     assert "has changed" in process.stderr
 
 
+def run_with_legacy_readers(arguments, output_directory):
+    process = subprocess.run([sys.executable, "-c", LEGACY_PROGRAM, *arguments], check=False)
+    assert process.returncode == 3
+    (history,) = output_directory.glob("history/*.jsonl")
+    history.write_text(history.read_text().replace('"format_version":5', '"format_version":3', 1))
+
+
 def test_ambiguous_move_table_is_still_read(tmp_path):
     workbook = openpyxl.Workbook()
     workbook.active.append(["source", "target", "class", "tile_count", "Notes"])
@@ -63,8 +70,18 @@ def test_ambiguous_move_table_is_still_read(tmp_path):
     options = ["--set=training.horizon_s=50", "--set=data.tiles_per_satellite=100"]
     arguments = ["run", SCENARIO, f"--policy=table:{path}", "--output", tmp_path / "run", *options]
     assert "ambiguous" in run_command(*arguments, exit_status=2).stderr
-    process = subprocess.run([sys.executable, "-c", LEGACY_PROGRAM, *arguments], check=False)
-    assert process.returncode == 3
-    (history,) = tmp_path.glob("run/history/*.jsonl")
-    history.write_text(history.read_text().replace('"format_version":5', '"format_version":3', 1))
+    run_with_legacy_readers(arguments, tmp_path / "run")
     run_command("resume", tmp_path / "run", "--set=training.horizon_s=100", exit_status=3)
+
+
+def test_stored_run_keeps_class_names_that_were_decoded_as_cp437(project):
+    path, directory = project / "images.zip", project / "cp437"
+    data = path.read_bytes()
+    path.write_bytes(data.replace(b"Forest", "Forêt".encode()))
+    run_with_legacy_readers(["run", project / "scenario.toml", "--output", directory], directory)
+    summary = run_json_command("resume", directory, EXTENSION, exit_status=3)
+    assert list(summary["test_recalls"]) == ["For├¬t", "River"]
+    assert run_json_command("check", directory)["verdict"] == "passed"
+    path.write_bytes(data.replace(b"Forest", "Forét".encode()))
+    process = run_command("resume", directory, "--set=training.horizon_s=9", exit_status=2)
+    assert "has changed" in process.stderr

@@ -302,8 +302,13 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
     run_until(cluster)
     assert "unreported leases" in list_records(cluster, Finish)[0].reason
     assert get_violation_codes(cluster) == set()
-    expected = run_job(job, [build_fault("partition", (0, 1), 15, 400)]).leader.committed
-    committed = cluster.leader.committed
+    reference = run_job(job, [build_fault("partition", (0, 1), 15, 400)])
+    leases, expected_leases = (
+        [(lease.holder, lease.time_s) for lease in list_records(item, Lease)]
+        for item in (cluster, reference)
+    )
+    assert leases == expected_leases
+    committed, expected = cluster.leader.committed, reference.leader.committed
     assert (committed.spent_wh, committed.reserved_wh) == (expected.spent_wh, expected.reserved_wh)
 
 
