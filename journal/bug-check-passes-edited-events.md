@@ -15,7 +15,7 @@ decoder.
 
 ## No bug
 A duplicated `ParcelSent` is what a rewind records. It names the same mission time on the same link and the same debit,
-so it is one transmission. A copy at any other time needs its own debit.
+so it is one transmission. A copy at any other time needs its own debit. More copies than terms are [now a violation](bug-check-passes-mutated-records.md).
 
 Events after a NUL hole are not replayed, because the store's and the battery's state between is unknown, and each later
 event would be a false violation. The verdict equals that of a file cut at the hole: what the log needs from there on is

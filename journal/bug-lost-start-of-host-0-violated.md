@@ -9,7 +9,9 @@ leads throughout, and two restarts of host 0 that skip no epoch.
 `HostZeroSeen`. An id without a file is a gap between the files around it. Without that event, or if the file exists, absent
 events remain violations.
 
-**Cost.** One event per host and start of host 0. A replacement whose clock is behind the lost start gets no gap.
+**Cost.** One event per host and start of host 0.
+
+**Failed attempt.** At first only the ids placed a lost start, so a replacement whose clock was behind got no gap. The order of the `HostZeroSeen` events now places it too.
 
 **Tests.** `test_start_of_host_0_that_only_another_host_recorded_is_a_gap` in `tests/checker/test_verdicts.py`, and
 `test_extension_replaces_each_inventory_and_every_host_exits_0` in `tests/cluster/test_host_restarts.py` for the real events.

@@ -14,7 +14,6 @@ from orbital_rebalancer.records.history import (
     BundleReceived,
     EpochStarted,
     HostStopped,
-    Sent,
     read_events,
 )
 from orbital_rebalancer.records.log import Commit, Plan, decode_log_record
@@ -182,7 +181,7 @@ def split_hosts(run):
         replace(start, host_index=1, first_satellite=FIRST_REMOTE_SATELLITE, checksum_sums=zeros)
     ]
     for event in events:
-        node = event.source if type(event) is Sent else getattr(event, "satellite", 0)
+        node = getattr(event, "source", getattr(event, "satellite", 0))
         (remote if FIRST_REMOTE_SATELLITE <= node < len(run.stores) else local).append(event)
         if isinstance(event, EpochStarted | HostStopped):
             remote.append(event)

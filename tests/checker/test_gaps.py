@@ -144,3 +144,13 @@ def test_repeat_whose_rewind_event_may_be_lost_is_unverified(run):
     result = run.check()
     assert "uncharged-repeat" not in get_codes(result)
     assert result.unverified["uncharged-repeat"] == 1
+
+
+@pytest.mark.parametrize("has_initial_tiles", [True, False])
+def test_file_that_ends_before_epoch_1_needs_only_the_initial_tiles(run, has_initial_tiles):
+    initial_ranges = list_initial_ranges(run.records[0].initial_counts)[FIRST_REMOTE_SATELLITE]
+    lose_power(run, initial_ranges, 0, False)
+    run.files[1][1:] = [Recovered(FIRST_REMOTE_SATELLITE, initial_ranges * has_initial_tiles, 0)]
+    result = run.check()
+    assert get_codes(result) == (set() if has_initial_tiles else {"tile-lost"})
+    assert result.unverified["tile-lost"] == 1

@@ -373,6 +373,31 @@ def repeat_steps_without_debit(run):
     run.remove_events(LoadDebited, lambda event: event.key.startswith("step"))
 
 
+def delay_load_debit(run, key_prefix):
+    index, _ = run.find_event(LoadDebited, lambda event: event.key.startswith(key_prefix))
+    run.events.insert(-1, run.events.pop(index))
+
+
+@expect_code("action-before-debit")
+def send_parcel_before_its_debit(run):
+    delay_load_debit(run, "send")
+
+
+@expect_code("action-before-debit")
+def repeat_step_before_its_debit(run):
+    delay_load_debit(run, "step")
+
+
+@expect_code("uncharged-repeat")
+def send_parcel_twice_in_one_term(run):
+    run.events.insert(*run.find_event(ParcelSent))
+
+
+@expect_code("log-malformed")
+def grant_lease_to_an_unknown_satellite(run):
+    run.edit_record(run.find_record(Lease), holder=len(run.stores))
+
+
 @expect_code("below-reserve")
 def spend_reserve_on_parcel(run):
     run.events.insert(-1, LoadDebited(0, "send", [(100.0, 101.0, 1e6)]))
@@ -591,3 +616,11 @@ def test_lost_end_of_the_history_is_unverified(run):
     result = run.check()
     assert result.violations == []
     assert result.unverified.keys() >= {"commit-before-arrival", "wrong-server-step"}
+
+
+def test_deletion_whose_notice_may_be_lost_is_unverified(run):
+    delete_without_notice(run)
+    split_hosts(run)
+    del run.files[1]
+    result = run.check()
+    assert "delete-before-commit" in result.unverified.keys() - get_codes(result)

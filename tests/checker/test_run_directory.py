@@ -18,6 +18,8 @@ from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.history import AnyEvent, read_events
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import TilesRemoved
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.scenario.loader import format_scenario
 from orbital_rebalancer.scenario.stored import read_stored_scenario
@@ -213,6 +215,12 @@ def test_inventory_stands_in_for_another_hosts_stores(directory, run, change, ve
     )
     for satellite in range(8, 16):
         shutil.rmtree(directory.get_satellite_directory(satellite))
+    summary = json.loads(directory.summary.read_text())
+    current_summary = summarize_log(LogReader(directory)).build_summary()  # with that inventory
+    summary |= {
+        key: current_summary[key] for key in ("missing_tile_counts", "recoverable_tile_count")
+    }
+    directory.summary.write_text(json.dumps(summary))
     result = check_run(directory.root)
     assert get_codes(result) == ({"final-store-incomplete"} if change == "removal" else set())
     assert result.verdict == verdict

@@ -95,11 +95,32 @@ def test_empty_log_is_a_violation_only_after_the_run_began(directory, witness, h
         ("silenced_count", -1),
         ("amendment_count", 1),
         ("unscheduled_fault_count", -1),
+        ("recoverable_tile_count", 1),
+        ("abandoned_round_count", 1),
+        ("restoration_s", 1),
     ],
 )
 def test_edited_count_of_faults_or_losses_fails(directory, key, change):
     summary = json.loads(directory.summary.read_text())
     directory.summary.write_text(json.dumps(summary | {key: summary[key] + change}))
+    (violation,) = check_run(directory.root).violations
+    assert violation.code == "summary-mismatch"
+    assert key in violation.message
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [
+        ("outcome", "reached"),
+        ("missing_tile_counts", {"sat0": 1}),
+        ("silent_satellites", ["sat0"]),
+        ("test_accuracy", 1.0),
+        ("min_class_recall", 1.0),
+    ],
+)
+def test_edited_result_fails(directory, key, value):
+    summary = json.loads(directory.summary.read_text())
+    directory.summary.write_text(json.dumps(summary | {key: value}))
     (violation,) = check_run(directory.root).violations
     assert violation.code == "summary-mismatch"
     assert key in violation.message
@@ -173,19 +194,22 @@ def test_start_of_host_0_that_a_restored_backup_lacks_is_a_gap(run):
     assert result.unverified["contribution-not-trained"] > 0
 
 
-def test_start_of_host_0_that_only_another_host_recorded_is_a_gap(run):
+@pytest.mark.parametrize("lost_id", [2, 4], ids=["monotonic clock", "restored clock is behind"])
+def test_start_of_host_0_that_only_another_host_recorded_is_a_gap(run, lost_id):
     split_hosts(run)
     events = run.files[0]
     # No tile arrives in this epoch, so the later start needs no Recovered events.
     epoch = max(event.epoch for event in events if type(event) is EpochStarted) - 1
     stop, start = (events.index(EpochStarted(1, epoch + offset)) for offset in (0, 1))
-    starts = [replace(events[0], checksum_sums=None, start_id=start_id) for start_id in (2, 3)]
+    starts = [
+        replace(events[0], checksum_sums=None, start_id=start_id) for start_id in (lost_id, 3)
+    ]
     run.files[:1] = [
         [replace(events[0], start_id=1), *events[1 : stop + 1], HostStopped()],
         [starts[0], *events[stop:start], HostStopped()],
         [starts[1], *events[start:]],
     ]
-    run.files[3][1:1] = map(HostZeroSeen, (1, 2, 3))
+    run.files[3][1:1] = map(HostZeroSeen, (1, lost_id, 3))
     assert not get_codes(run.check())
     run.files[1] = [starts[0], events[stop], HostStopped()]  # The file exists without its events.
     assert "contribution-not-trained" in get_codes(run.check())
@@ -193,7 +217,7 @@ def test_start_of_host_0_that_only_another_host_recorded_is_a_gap(run):
     result = run.check()
     assert not get_codes(result)
     assert result.unverified["contribution-not-trained"] > 0
-    run.files[2].remove(HostZeroSeen(2))
+    run.files[2].remove(HostZeroSeen(lost_id))
     assert "contribution-not-trained" in get_codes(run.check())
 
 

@@ -27,7 +27,7 @@ from orbital_rebalancer.records.history import (
     Stored,
     Trained,
 )
-from orbital_rebalancer.records.log import Admission
+from orbital_rebalancer.records.log import Admission, Plan
 from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.records.tensor_files import build_file_name, decode_tensors, encode_tensors
 from orbital_rebalancer.records.tiles import compute_checksums, get_stored_checksums
@@ -575,6 +575,26 @@ def debit_unknown_plan(run):
     run.events.insert(-1, replace(run.find_event(Debited)[1], attempt=1))
 
 
+@expect_code("causality")
+def uplink_before_the_plan_starts(run):
+    plan, _ = find_round(run)
+    start_s = float(plan.schedule.hops["start_s"].min()) + 1e-3
+    run.edit_record(plan, schedule=replace(plan.schedule, start_s=start_s))
+
+
+@expect_code("log-malformed")
+def plan_training_of_an_unknown_satellite(run):
+    plan, _ = find_round(run)
+    training = plan.schedule.training.copy()
+    training["satellite"][0] = len(run.stores)
+    run.edit_record(plan, schedule=replace(plan.schedule, training=training))
+
+
+@expect_code("log-malformed")
+def commit_missed_hop_of_an_unknown_node(run):
+    run.edit_record(find_round(run)[1], missed_hops=(((HopKind.REDUCE, 0, 10**6),),))
+
+
 @pytest.mark.parametrize(("code", "edit"), EDITS)
 def test_edit_raises_its_code(run, code, edit):
     edit(run)
@@ -629,6 +649,32 @@ def test_disk_fault_explains_a_truncated_journal(run):
     truncate_journal(run)
     run.events.insert(-1, DiskDamaged(run.find_event(Stored)[1].satellite, "journal"))
     assert run.check().verdict == "passed"
+
+
+def test_genesis_may_not_claim_an_archive_that_the_scenario_lacks(faulty_run):
+    faulty_run.edit_scenario("ground", archive=False)
+    assert get_codes(faulty_run.check()) == {"restored-without-archive"}
+
+
+def test_handoff_needs_the_report_of_its_target(run):
+    _, commit = find_handoff(run)
+    run.edit_record(commit, missed_hops=(None,), reported=np.zeros_like(commit.reported))
+    assert get_codes(run.check()) == {"unreported-knowledge"}
+
+
+def test_report_without_a_sum_must_arrive_before_the_deadline(faulty_run):
+    def find_reports(plan):
+        hops = plan.schedule.hops
+        is_report = (hops["target"] >= len(faulty_run.stores)) & ~hops["has_model"]
+        return np.flatnonzero(is_report & np.isin(hops["end_s"], sent_ends_s))
+
+    sent_ends_s = [event.end_s for event in faulty_run.events if type(event) is Sent]
+    plan = faulty_run.find_record(Plan, lambda plan: len(find_reports(plan)))
+    hops, index, contacts = plan.schedule.hops, find_reports(plan)[0], faulty_run.contacts
+    contact = contacts[[hops["contact"][index]]]
+    contact["light_s"] = plan.schedule.deadline_s - hops["end_s"][index] + 1e-3
+    hops["contact"][index], faulty_run.contacts = len(contacts), np.append(contacts, contact)
+    assert get_codes(faulty_run.check()) == {"causality"}
 
 
 def test_every_code_is_tested_and_documented():

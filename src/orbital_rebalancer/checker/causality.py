@@ -33,6 +33,7 @@ class CausalityCheck:
 
     def check_order(self, trainings: RecordArray, findings: Findings) -> None:
         """Check every used hop, and the (satellite, epoch, start_s, end_s) rows of trainings."""
+        self._check_attempt_bounds()
         self._check_plans()
         self._check_reports()
         self._check_tiles()
@@ -42,6 +43,17 @@ class CausalityCheck:
     def _find_used(self, end: str) -> IntArray:
         """Return the used hops that have a satellite at end."""
         return np.flatnonzero(self._traffic.is_used & (self._hops[end] < self._log.satellite_count))
+
+    def _check_attempt_bounds(self) -> None:
+        """No hop precedes its plan, and a report reaches the leader by the plan's deadline."""
+        traffic, hops, report = self._traffic, self._hops, self._routes.report_hops
+        bounds_s = [(plan.schedule.start_s, plan.schedule.deadline_s) for plan in self._plans]
+        starts_s, deadlines_s = np.reshape(bounds_s, (-1, 2))[traffic.hop_plans].T
+        is_early = traffic.used_start_s < starts_s - TIME_TOLERANCE_S
+        report("causality", np.flatnonzero(is_early), "precedes the start_s of its plan")
+        is_late = traffic.used_end_s + self.light_s > deadlines_s
+        is_late &= (hops["kind"] == HopKind.REDUCE) & (hops["target"] >= self._log.satellite_count)
+        report("causality", np.flatnonzero(is_late), "arrives after the deadline_s of its plan")
 
     def _check_plans(self) -> None:
         traffic, routes, used = self._traffic, self._routes, self._find_used("source")

@@ -23,6 +23,7 @@ from orbital_rebalancer.checker.rollback import (
     collect_file_evidence,
     describe_rollback,
 )
+from orbital_rebalancer.checker.stated_losses import check_stated_losses
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import check_summary
 from orbital_rebalancer.records.codec import FORMAT_VERSION
@@ -159,6 +160,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
         check_summary(summary, log, history, scenario, world.reserve_wh, debits, findings)
+        check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")
         _check_published_models(directory, log, summary.get("model_version"), findings)

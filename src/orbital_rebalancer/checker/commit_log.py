@@ -167,6 +167,7 @@ class LogReplay:
                 (transfers["source"], node_count),
                 (transfers["target"], satellite_count),
                 (record.shipments["transfer"], len(transfers)),
+                (record.schedule.training["satellite"], satellite_count),
             ]
         elif isinstance(record, Commit):
             handoffs, epochs = record.handoffs, record.handoff_epochs
@@ -182,6 +183,10 @@ class LogReplay:
                 columns.append((outcome.contributions["satellite"], satellite_count))
             holders = [row[0] for row in (*record.returns, *record.unlisted_copies)]
             columns.append((np.array(holders), satellite_count))
+            nodes = [hop[1:] for attempt in record.missed_hops for hop in attempt or ()]
+            columns.append((np.array(nodes), node_count))
+        elif isinstance(record, Lease):
+            return 0 <= (record.holder or 0) < satellite_count
         return all(((column >= 0) & (column < stop)).all() for column, stop in columns)
 
     def add_entry(self, record: LogRecord, parent: ChainState, digest: bytes, term: int) -> None:

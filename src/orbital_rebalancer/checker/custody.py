@@ -270,11 +270,11 @@ class Custody:
         if commit_epoch <= self._log.ground_epoch_count or self._epoch > len(self._log.epochs):
             return True
         schedule = self._log.epochs[self._epoch - 1].plans[0].schedule
-        return (
-            schedule.leader is None
-            or self._leases.has_uplink(durability.time_s, schedule.start_s)
-            or self._history.has_gap_between(durability.last_epoch, self._epoch)
-        )
+        if schedule.leader is None or self._leases.has_uplink(durability.time_s, schedule.start_s):
+            return True
+        is_in_gap = self._history.has_gap_between(durability.last_epoch, self._epoch)
+        self._findings.unverified["delete-before-commit"] += is_in_gap
+        return is_in_gap
 
     def _check_release(self, ranges: Ranges, base_epoch: int) -> None:
         """After a handoff in orbit is committed, a later owner must still verify its copy."""

@@ -1,4 +1,4 @@
-"""Checks that the commits record only the failures that delivered reports revealed."""
+"""Checks that the commits record only what delivered reports revealed."""
 
 from collections import defaultdict
 from collections.abc import Container
@@ -13,6 +13,7 @@ from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.log import Commit, Lease, MissedHop, Plan
+from orbital_rebalancer.records.transfers import ROW_BITS
 
 LINK_AVOIDANCE_S = 120.0
 
@@ -94,6 +95,7 @@ class FailureCheck:
         for plan, missed_hops in zip(plans, commit.missed_hops, strict=False):
             if missed_hops is not None:
                 has_responded |= self._add_attempt(plan, missed_hops)[:count]
+        self._check_reporters(commit, has_responded)
         expiries_s = {
             link: end_s for link, end_s in self._expiries_s.items() if end_s > commit.time_s
         }
@@ -106,6 +108,21 @@ class FailureCheck:
             if not is_implied:
                 message = f"epoch {commit.epoch}: {field} does not follow from the reports"
                 self._findings.add_violation("unreported-knowledge", message)
+
+    def _check_reporters(self, commit: Commit, has_responded: BoolArray) -> None:
+        """Receipts, losses and copies reach the leader only in their satellite's report."""
+        reporters = {row[0] for row in (*commit.lost.tolist(), *commit.returns)}
+        reporters |= {row[0] for row in commit.unlisted_copies}
+        epochs = commit.get_handoff_ids() >> ROW_BITS
+        for epoch in np.unique(epochs).tolist():
+            targets = self._log.plans[epoch, 0].plan.schedule.transfers["target"]
+            reporters.update(targets[commit.handoffs["transfer"][epochs == epoch]].tolist())
+        for satellite in sorted(reporters.difference(has_responded.nonzero()[0].tolist())):
+            self._findings.add_violation(
+                "unreported-knowledge",
+                f"epoch {commit.epoch}: the commit has a receipt, loss or copy of satellite "
+                f"{satellite}, but no report of that satellite reached the leader",
+            )
 
     def _add_attempt(self, plan: Plan, missed_hops: tuple[MissedHop, ...]) -> BoolArray:
         """Apply what one attempt revealed, and return the nodes whose reports were delivered."""

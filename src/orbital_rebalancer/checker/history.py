@@ -22,6 +22,8 @@ from orbital_rebalancer.records.history import (
     HostStarted,
     HostStopped,
     HostZeroSeen,
+    LoadDebited,
+    ParcelSent,
     Published,
     Rewound,
     SatelliteEvent,
@@ -47,9 +49,10 @@ class HostFile(NamedTuple):
 
 
 class Restart(NamedTuple):
-    """Precedes a satellite's events of one file. The log had not passed epoch yet."""
+    """Precedes a satellite's events of one file."""
 
     epoch: int
+    """The log had not passed it yet. 0 if the stores are as the previous file left them."""
     follows_gap: bool
     follows_lost_file: bool
 
@@ -165,6 +168,7 @@ class History:
                 self.leader_events.append(event)
             else:
                 self._events_by_type[type(event)].append(event)
+        self._check_load_debits(event for _, event in host_events)
         first_epoch = next((mark for _, mark in sorted(epoch_marks) if mark), None)
         is_stopped = host_events[-1] == (self.event_count - 1, HostStopped())
         terms = {event.term for _, event in host_events if isinstance(event, EpochStarted)}
@@ -173,6 +177,22 @@ class History:
         )
         self._file_offsets.append(self.event_count)
         self.hosts[start.host_index].append(self._files[-1])
+
+    def _check_load_debits(self, events: Iterable[HistoryEvent]) -> None:
+        """Report the parcels and standbys' steps of one file that precede their debit."""
+        debits = set()
+        for event in events:
+            if type(event) is LoadDebited:
+                debits.add((event.satellite, event.key.partition(" at ")[0]))
+            if type(event) is ParcelSent and event.source < self._satellite_count:
+                satellite, key = event.source, f"send {event.bundle}.{event.index}"
+            elif type(event) is StepRepeated:
+                satellite, key = event.satellite, f"step {event.epoch}"
+            else:
+                continue
+            if (satellite, key) not in debits:
+                message = f"satellite {satellite} has no debit before {event}"
+                self._findings.add_violation("action-before-debit", message)
 
     def _compute_keys(self, rows: RecordArray, node_column: str = "satellite") -> IntArray:
         """Return keys that sort rows by node, and then by index."""
@@ -281,9 +301,14 @@ class History:
         if self.is_single_host or files[0].start.host_index or not 0 < index < len(files):
             return False
         previous_id, next_id = (file.start.start_id for file in files[index - 1 : index + 1])
-        absent_ids = {event.start_id for event in self.list_events(HostZeroSeen)}
-        absent_ids -= {file.start.start_id for file in files}
-        if any(previous_id < start_id < next_id for start_id in absent_ids):
+        seen_ids = [event.start_id for event in self.list_events(HostZeroSeen)]
+        absent_ids = set(seen_ids) - {file.start.start_id for file in files}
+        # If the restored host's clock is behind, only the order of these events places the start.
+        if any(
+            previous_id < start_id
+            and (start_id < next_id or (start_id, next_id) in pairwise(seen_ids))
+            for start_id in absent_ids
+        ):
             return True
         earlier, file = [other for other in files[:index] if other.terms], files[index]
         if not (earlier and file.terms and files[index - 1].is_stopped):
@@ -300,6 +325,9 @@ class History:
             if current is file:
                 follows_gap = not previous.is_stopped
         is_lost = self._follows_lost_file(files, index)
+        precedes_gap = not file.is_stopped or self._follows_lost_file(files, index + 1)
+        if file.first_epoch is None and precedes_gap and not (follows_gap or is_lost):
+            return Restart(0, False, False)  # the gap, and its epochs, follow this file's events
         return Restart(_find_first_epoch(files[index:]), follows_gap or is_lost, is_lost)
 
     def has_gap(self, node: int | None, epoch: int) -> bool:

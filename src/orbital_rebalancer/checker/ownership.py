@@ -156,6 +156,16 @@ class Ownership:
             missing += tiles.missing.find_present(owned)
         return sorted(missing)
 
+    def list_missing_tiles(self, satellite: int, intact: Ranges | None) -> Ranges:
+        """Return the tiles that satellite finally owns, and has reported lost or lacks in intact.
+
+        intact is None without an inventory. All tiles of a silent satellite are then missing.
+        """
+        owned, commit = self.owned[satellite].list_ranges(), self._log.head.commit
+        if intact is None:
+            intact = [] if commit is not None and commit.silent[satellite] else owned
+        return TileSet(self.missing[satellite].find_absent(intact)).find_absent(owned)
+
     def _seek_base(self, satellite: int, commit: Commit) -> TileSet:
         return self.tiles[satellite].seek_commit(self.tree.parents[commit.epoch])
 

@@ -8,10 +8,11 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
+from orbital_rebalancer.checker.bundles import describe_parcel
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.records.history import Published, Rewound
+from orbital_rebalancer.records.history import ParcelSent, Published, Rewound
 
 
 def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
@@ -53,3 +54,11 @@ def check_repeats(log: LogReplay, history: History, findings: Findings) -> None:
         if count > 1 + rewind_counts[epoch]:
             is_in_gap = count <= 1 + rewind_counts[epoch] + unrecorded_counts[epoch]
             report_repeat(epoch, 0, f"satellite {satellite} trained {count} times", is_in_gap)
+
+
+def check_parcel_repeats(history: History, term_count: int, findings: Findings) -> None:
+    """Equal ParcelSent events share one debit, and only a new term may repeat a transmission."""
+    for parcel, count in Counter(map(describe_parcel, history.list_events(ParcelSent))).items():
+        if count > term_count:
+            message = f"{parcel} is sent {count} times in {term_count} terms"
+            findings.add_violation("uncharged-repeat", message)

@@ -33,7 +33,7 @@ from orbital_rebalancer.checker.processors import (
     list_step_intervals,
     list_training_intervals,
 )
-from orbital_rebalancer.checker.repeats import check_repeats
+from orbital_rebalancer.checker.repeats import check_parcel_repeats, check_repeats
 from orbital_rebalancer.checker.routes import RouteCheck
 from orbital_rebalancer.checker.steps import StepCheck
 from orbital_rebalancer.checker.summary import select_results
@@ -106,6 +106,7 @@ class Replay:
             StepCheck(log, history, findings).check_rounds(set(self._intervals["epoch"].tolist()))
             check_processors(self._scenario, log, self._intervals, self._steps, findings)
             check_repeats(log, history, findings)
+            check_parcel_repeats(history, len(terms), findings)
             rates = self._world.tiles_per_s
             min_participation = self._scenario.training.min_contributor_share
             check_contributions(log, history, self._trainings, rates, min_participation, findings)
@@ -118,6 +119,9 @@ class Replay:
                 findings.merge_findings(batch_findings)
                 summaries.append(summary)
         total = merge_summaries(summaries)
+        if log.genesis.has_archive and not self._scenario.ground.archive:
+            message = "the Genesis entry has an archive, but ground.archive is false"
+            findings.add_violation("restored-without-archive", message)
         check_checksum_sums(log, history, verified.stores, findings)
         debited_wh, budget_wh = total.debited_wh, self._scenario.training.energy_budget_wh
         if budget_wh is not None and debited_wh > budget_wh + ENERGY_TOLERANCE_WH:
@@ -165,9 +169,7 @@ class Replay:
         return findings, merge_summaries(summaries)
 
     def _count_uninventoried_tiles(self, satellite: int, findings: Findings) -> None:
-        """Without an inventory, a satellite's last report counts, unless it is silent since."""
-        owned, commit = self._ownership.owned[satellite].list_ranges(), self._log.head.commit
-        is_silent = commit is not None and commit.silent[satellite]
-        missing = owned if is_silent else self._ownership.missing[satellite].find_present(owned)
+        owned = self._ownership.owned[satellite].list_ranges()
+        missing = self._ownership.list_missing_tiles(satellite, None)
         findings.counts["missing_tile_count"] += count_tiles(missing)
         findings.counts["unverified_tile_count"] += count_tiles(owned) - count_tiles(missing)

@@ -3,7 +3,9 @@
 import math
 from collections.abc import Mapping
 from itertools import pairwise
+from statistics import fmean
 
+import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray
@@ -17,6 +19,15 @@ from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.records.log import Commit, Succession
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.schema import Scenario
+
+_ZERO_DEFAULT_KEYS = (
+    "leader_change_count",
+    "abandoned_round_count",
+    "surplus_round_count",
+    "restoration_s",
+    "restoration_energy_wh",
+)
+"""These are 0 in a run without a lease, or without an epoch after its target."""
 
 
 def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, int]:
@@ -133,6 +144,20 @@ def select_results(log: LogReplay, horizon_s: float) -> tuple[list[ChainState], 
     return [], 0.0
 
 
+def has_earlier_format(summary: Mapping[str, object]) -> bool:
+    """Whether summary precedes format version 4."""
+    return summary.get("format_version") in (1, 2, 3)
+
+
+def _derive_test_scores(summary: Mapping[str, object]) -> dict[str, float]:
+    """The checker evaluates no model, but both scores must follow from test_recalls."""
+    try:
+        recalls = msgspec.convert(summary.get("test_recalls"), dict[str, float]).values()
+        return {"test_accuracy": fmean(recalls), "min_class_recall": min(recalls)}
+    except ValueError:
+        return {"test_accuracy": math.nan}
+
+
 def check_summary(
     summary: Mapping[str, object],
     log: LogReplay,
@@ -153,7 +178,7 @@ def check_summary(
     round_epochs = {state.round_epoch for state in states}
     rounds = [epoch.round for epoch in log.epochs if epoch.round and epoch.number in round_epochs]
     # Before format version 4, a summary omitted the handoffs after its result.
-    is_earlier_format = summary.get("format_version") in (1, 2, 3)
+    is_earlier_format = has_earlier_format(summary)
     moved_states = states if is_earlier_format else log.head.list_ancestors()
     moved_tile_count, tile_hop_count, restored_count = _count_moves(log, moved_states)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
@@ -188,12 +213,20 @@ def check_summary(
             findings.add_violation("summary-mismatch", message)
     if finish.format_version == 1:
         expected.pop("model_version", None)
+    if not is_earlier_format:
+        expected |= dict.fromkeys(_ZERO_DEFAULT_KEYS, 0.0) | _derive_test_scores(summary)
+        if (outcome := summary.get("outcome")) != finish.status:
+            message = f"summary.json has outcome = {outcome}, but the log gives {finish.status}"
+            findings.add_violation("summary-mismatch", message)
     if log.first_lease:
         leaders = [state.leader for state in states if isinstance(state.record, Succession)]
         expected["leader_change_count"] = sum(old != new for old, new in pairwise(leaders))
         expected |= _count_uncommitted_rounds(log)
-    for epoch in log.epochs if log.target_version else ():
-        if epoch.commit and epoch.commit.leader is None and epoch.base.time_s >= mission_time_s:
+    for epoch in log.epochs:
+        is_restoration = epoch.plans[0].schedule.is_restoration
+        if log.target_version:
+            is_restoration = epoch.base.time_s >= mission_time_s
+        if epoch.commit and epoch.commit.leader is None and is_restoration:
             for key, value in (
                 ("restoration_s", epoch.commit.time_s - epoch.base.time_s),
                 ("restoration_energy_wh", epoch.commit.energy_wh),
