@@ -14,7 +14,7 @@ from orbit_support import (
     list_records,
 )
 
-from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import count_tiles, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol import committed_state
 from orbital_rebalancer.protocol.retention import list_intervals
 from orbital_rebalancer.records.arrays import HopKind
@@ -24,6 +24,7 @@ from orbital_rebalancer.records.log import Commit, Continuation, Finish, Plan
 from orbital_rebalancer.records.store import get_segment_name
 
 SENDER, RECEIVER = 1, 3
+DELIVERY_POLICY = "orbital_rebalancer.simulation.jobs:DeliveryPolicy"
 
 
 @dataclasses.dataclass
@@ -83,7 +84,7 @@ def replace_disk(cluster, satellite, files):
 def build_move(directory, aggregator, **settings):
     settings |= {
         "ground.archive": False,
-        "planner.policy": "orbital_rebalancer.simulation.jobs:DeliveryPolicy",
+        "planner.policy": DELIVERY_POLICY,
         "training.aggregator": aggregator,
         "training.horizon_s": 260,
         "training.max_contact_wait_s": 5,
@@ -196,6 +197,22 @@ def test_tiles_count_again_once_their_owner_holds_them(move):
     assert not cluster.leader.committed.ownership.is_missing.any()
     last_round = [commit for commit in list_records(cluster, Commit) if commit.get_round()][-1]
     assert RECEIVER in last_round.get_round().contributions["satellite"]
+
+
+def test_missing_tiles_fit_in_the_storage_when_they_verify_again(tmp_path):
+    settings = {"data.tile_bytes": 1e6, "data.storage_bytes": 41e6, "ground.archive": False}
+    settings |= {"planner.policy": DELIVERY_POLICY, "training.aggregator": "ground"}
+    job = build_mesh_job(tmp_path, **settings)
+    cluster = build_cluster(job, planner=job.planner)
+    file = cluster.disks[RECEIVER]._files[get_segment_name(0)]
+    data = bytes(file.data)
+    cluster.record_event(DiskDamaged(RECEIVER, "bit_rot"))
+    file.data[:] = file.synced = bytes(len(data))
+    cluster.satellites[RECEIVER] = cluster.start_satellite(RECEIVER)
+    assert run_until(cluster, 60).leader.committed.ownership.counts[1].sum() == 40
+    file.data[:] = file.synced = data
+    assert count_tiles(run_until(cluster).satellites[RECEIVER]._store.held) == 41
+    assert get_violation_codes(cluster) == set()
 
 
 def test_job_that_has_lost_every_tile_continues_once_the_disks_are_back(move):

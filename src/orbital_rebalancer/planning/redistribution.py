@@ -54,6 +54,8 @@ class Redistributor:
         owned_counts = (snapshot.held_counts + snapshot.missing_counts).sum(1)
         if snapshot.retained_counts is not None:
             owned_counts += snapshot.retained_counts
+        if snapshot.unrestorable_counts is not None:
+            owned_counts += snapshot.unrestorable_counts
         return np.asarray(np.maximum(self._capacities.astype(np.int64) - owned_counts, 0))
 
     def solve_beside_round(

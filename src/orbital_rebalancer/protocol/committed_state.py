@@ -183,6 +183,7 @@ class CommittedState:
             retained_counts = np.bincount(satellites, stops - firsts, len(self.silent)).astype(int)
         return PlannerInput(
             retained_counts=retained_counts,
+            unrestorable_counts=None if self.has_archive else self.ownership.counts[1].sum(axis=1),
             has_trained=self.has_trained,
             version_rounds=self.version_rounds[:-1] if self.lease else None,
             epoch=self.epoch + 1,

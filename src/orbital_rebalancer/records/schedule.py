@@ -59,6 +59,8 @@ class PlannerInput(msgspec.Struct, frozen=True, kw_only=True):
     """Per satellite, whether it has contributed to a round since it last lost tiles."""
     follows_outage: bool = False
     """Whether leader has just restarted or replaced another. It may have missed a contact."""
+    unrestorable_counts: IntArray | None = None
+    """Per satellite, the missing tiles without an archive. They need storage if they come back."""
 
 
 class Schedule(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,17 @@
+# Suspected bugs of the store that got no fix
+
+## An older account after a truncated journal
+If the journal has lost no segment, a running store does adopt its older account and transfer buffer. That refunds no energy. The
+state machine keeps its own account, and saves it with the next debit. After a restart, the case is that of `stale_disk`: the plan's
+bound limits the level under a ground leader, and the gauge under a lease. A receipt covers only held tiles, whatever the buffer says.
+
+Forty jobs in one process each had seven random truncations, with either leader, with and without moves, and with and without a
+restart. The stores adopted an older account 195 times. No tile was missing, and `check` found no violation. Without moves, every final
+gauge equalled that of the undisturbed job. With moves, jobs ended up to 16 microseconds apart, and no gauge was over 1.1e-6 Wh higher.
+
+## Superseded segments that stay on the disk
+`storage_bytes` limits the held tiles, and a [kept segment](bug-unverified-copy-supersedes-intact.md) adds none. Tiles that verify again
+[could exceed it](bug-returning-tiles-exceed-storage.md), and that is fixed.
+
+By reading, such a file can occupy the space that a restoration needs on a real, full device, as can the released tiles of a segment that is still in use.
+The tile then stays missing until there is space. This was not reproduced. Removing the file could destroy the only copy of that tile.
