@@ -6,8 +6,8 @@ import shutil
 import signal
 
 import pytest
-from cli_runner import run_json_command, wait_until
-from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome
+from cli_runner import run_command, run_json_command, wait_until
+from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome, stop_launchers
 from etcd_support import SECRET
 
 import orbital_rebalancer as orbital
@@ -151,3 +151,20 @@ def test_backup_at_the_path_of_its_advanced_original_is_refused_and_stays_usable
     summary = resume_host(directory.rename(backup)).wait()
     assert summary["model_sha256"] == reference["model_sha256"]
     assert "move this one to another path" in refused.read_stderr()
+
+
+def test_status_and_report_say_that_the_copy_of_the_log_may_be_outdated(start_host, monkeypatch):
+    launchers = [
+        start_host(index, SETTINGS | {"cluster.standby_count": 2}, is_gated=True)
+        for index in range(HOST_COUNT)
+    ]
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    directory, warning_counts = launchers[0].directory, []
+    for secret in SECRET, SECRET[::-1]:
+        monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", secret)
+        warnings = run_json_command("status", directory)["warnings"]
+        warning_counts.append(sum("the log may be ahead" in text for text in warnings))
+    run_command("report", directory)
+    has_caveat = "may have committed later rounds" in (directory / "report.html").read_text()
+    assert (warning_counts, has_caveat) == ([0, 1], True)

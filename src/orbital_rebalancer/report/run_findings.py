@@ -195,6 +195,10 @@ def list_caveats(
             advice = "They cannot be restored, because ground.archive is false."
         tiles = format_count(missing_count, "tile")
         caveats.append(f"The satellites lack {tiles} that they own. {advice}")
+    if scenario.cluster.etcd_endpoints and scenario.cluster.standby_count and not _is_finished(run):
+        caveats.append(
+            "A standby on another host may have committed later rounds. Use status to read them."
+        )
     if check and check["unverified_count"]:
         caveats.append(f"Evidence for {format_count(check['unverified_count'], 'check')} is lost.")
     if fault_count := summary.get("unscheduled_fault_count"):

@@ -8,7 +8,7 @@ import contextlib
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -34,10 +34,13 @@ class SnapshotDirectory(RunDirectory):
 
 
 @contextlib.contextmanager
-def open_current_log(directory: RunDirectory) -> Iterator[RunDirectory]:
+def open_current_log(
+    directory: RunDirectory, on_fallback: Callable[[InputError], None] = lambda _: None
+) -> Iterator[RunDirectory]:
     """Yield directory, with a temporary commit_log if etcd may have entries that its own lacks.
 
     Raise InputError if the log cannot be copied and directory has none. No file of it changes.
+    If directory has one, on_fallback gets that error instead.
     """
     if not _may_lag_behind_etcd(directory):
         yield directory
@@ -50,10 +53,13 @@ def open_current_log(directory: RunDirectory) -> Iterator[RunDirectory]:
         if process.returncode == 0 and (path.exists() or not directory.commit_log.exists()):
             path.touch()
             yield SnapshotDirectory(directory.root, path)
-        elif directory.commit_log.exists():  # The run may also have finished meanwhile.
-            yield directory
-        else:
-            raise InputError(f"{directory.root}: cannot read the commit log from etcd: {cause}")
+            return
+        error = InputError(f"{directory.root}: cannot read the commit log from etcd: {cause}")
+        if not directory.commit_log.exists():  # It also exists if the run has finished meanwhile.
+            raise error
+        if process.returncode:
+            on_fallback(error)
+        yield directory
 
 
 def _may_lag_behind_etcd(directory: RunDirectory) -> bool:

@@ -48,16 +48,18 @@ def _read_logged_progress(directory: RunDirectory, is_running: bool) -> dict[str
     from orbital_rebalancer.runs.etcd_snapshot import open_current_log
     from orbital_rebalancer.runs.logged_progress import update_progress
 
-    progress = read_progress(directory.root)
+    progress, errors = read_progress(directory.root), list[InputError]()
     with contextlib.ExitStack() as stack:
         try:
             if not is_running:
-                directory = stack.enter_context(open_current_log(directory))
+                directory = stack.enter_context(open_current_log(directory, errors.append))
         except InputError as error:
-            warning = f"the log may be ahead of these values: {error}"
-            return progress and progress | {"warnings": [*progress.get("warnings", ()), warning]}
+            errors.append(error)
         if directory.commit_log.exists() and directory.commit_log.stat().st_size:
-            return update_progress(directory, progress, is_running)
+            progress = update_progress(directory, progress, is_running)
+    if progress and errors:
+        warning = f"the log may be ahead of these values: {errors[0]}"
+        return progress | {"warnings": [*progress.get("warnings", ()), warning]}
     return progress
 
 
