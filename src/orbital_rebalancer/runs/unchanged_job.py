@@ -8,6 +8,8 @@ import numpy as np
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import open_log, read_contacts, read_world
+from orbital_rebalancer.constellation.world import build_world
+from orbital_rebalancer.datasets.layout import summarize_names
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.records.store import get_segment_name
@@ -17,6 +19,7 @@ from orbital_rebalancer.runs.log_reader import read_genesis
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
 from orbital_rebalancer.runs.user_code import find_loaded_modules, find_user_code
+from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.weight_signatures import find_changed_tensor
 
@@ -30,6 +33,7 @@ def require_unchanged_job(directory: RunDirectory, identity: RunIdentity, job: J
     if not changes and stored.format_version == 1:
         changes += _list_changed_tiles(directory, job)
     if not changes and directory.world.exists() and not _has_same_world(directory, job):
+        _require_no_decayed_satellite(directory, job)
         changes.append(_describe_changed_inputs(job, "the contacts or batteries", "constellation."))
     if changes:
         raise InputError(
@@ -72,6 +76,20 @@ def _list_changes(
         hashes = {description.loaded_module_hashes.get(name) for description in (stored, current)}
         if len(hashes - {None}) > 1:
             yield f"the code in {path} has changed"
+
+
+def _require_no_decayed_satellite(directory: RunDirectory, job: Job) -> None:
+    """Raise InputError if the new horizon skips a satellite that the earlier one did not."""
+    scenario, horizon_s = job.scenario, read_accepted_settings(directory)["training.horizon_s"]
+    if not scenario.constellation.elements or scenario.training.horizon_s == horizon_s:
+        return
+    world = build_world(apply_overrides(scenario, {"training.horizon_s": horizon_s}))
+    if names := sorted(set(world.node_names) - set(job.world.node_names)):
+        raise InputError(
+            f"{scenario.constellation.elements}: SGP4 cannot propagate {summarize_names(names)} to "
+            f"training.horizon_s = {scenario.training.horizon_s:g} plus two periods, and a run "
+            f"keeps its satellites. Choose a horizon nearer to {horizon_s:g}, or start a new run."
+        )
 
 
 def _describe_changed_inputs(job: Job, subject: str, *key_prefixes: str) -> str:
