@@ -10,7 +10,7 @@ import pytest
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.parallel import call_in_worker
-from orbital_rebalancer.runtime import children, supervisor, tensor_transfer
+from orbital_rebalancer.runtime import supervisor, tensor_transfer
 from orbital_rebalancer.runtime.activity import allocate_counters
 from orbital_rebalancer.runtime.control import FetchTensors, StopRun
 from orbital_rebalancer.runtime.tasks import Task
@@ -68,10 +68,12 @@ def test_failures_with_progress_between_them_do_not_end_the_task():
 
 
 def test_child_closes_only_the_range_of_open_descriptors(monkeypatch):
-    monkeypatch.setattr(children.os, "closerange", close_range := mock.Mock(wraps=os.closerange))
+    monkeypatch.setattr(os, "closerange", close_range := mock.Mock(wraps=os.closerange))
+    monkeypatch.setattr(os, "close", close := mock.Mock(wraps=os.close))
 
     def get_last_stop():
-        return str(close_range.call_args.args[1]).encode()
+        calls = close_range.call_args_list + close.call_args_list
+        return str(max(call.args[-1] for call in calls)).encode()
 
     max_descriptor = max(map(int, os.listdir("/proc/self/fd")))
     assert int(Task("the task", get_last_stop, 60, 60).wait_for_outcome(60)) <= max_descriptor + 4

@@ -15,6 +15,7 @@ from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
+from orbital_rebalancer.base.descriptors import separate_read_offsets
 from orbital_rebalancer.base.process_tree import PROCESS_ERRORS, list_process_tree
 from orbital_rebalancer.base.worker_monitor import (
     allocate_call_state,
@@ -128,6 +129,7 @@ class _Worker:
         self._pid: int | None = os.fork()
         if self._pid == 0:
             os.close(self._size_reader)
+            separate_read_offsets()
             register_call_state(self._call)
             _run_worker(function, items, self._file, size_writer, parent_pid)
         os.close(size_writer)

@@ -1,7 +1,5 @@
 """The `calibrate` command."""
 
-import sys
-from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated
 
@@ -16,6 +14,7 @@ from orbital_rebalancer.cli.options import (
     resolve_scenario,
 )
 from orbital_rebalancer.cli.output import print_json, print_message, print_table
+from orbital_rebalancer.cli.user_code import isolate_user_code
 
 
 def calibrate_predictor(
@@ -40,8 +39,8 @@ def calibrate_predictor(
     from orbital_rebalancer.experiments.calibrate import calibrate
 
     print_message(f"Training up to {9 * repeats} trials per algorithm. This can take minutes.")
-    with redirect_stdout(sys.stderr):  # A user's model may print.
-        report = calibrate(scenario, output, repeats, satellites, max_steps, jobs)
+    with isolate_user_code():
+        report = calibrate(scenario, output.absolute(), repeats, satellites, max_steps, jobs)
     for notice in report["notices"]:
         print_message(f"Notice: {notice}")
     if as_json:

@@ -1,7 +1,5 @@
 """The `launch` command: one host's part of a run on several hosts."""
 
-import sys
-from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +15,7 @@ from orbital_rebalancer.cli.options import (
     resolve_scenario,
 )
 from orbital_rebalancer.cli.run import CheckOption, finish_run, print_settings
+from orbital_rebalancer.cli.user_code import isolate_user_code
 
 
 def launch_cluster(
@@ -57,18 +56,22 @@ def launch_cluster(
 
     host_names = tuple(name.strip() for name in hosts.split(","))
     options = HostOptions(run_name or output.absolute().name, host_names, index, bind)
-    directory, secret = RunDirectory(output), read_secret(secret_file)
+    directory, secret = RunDirectory(output.absolute()), read_secret(secret_file)
     format_version = query_joined_format_version(scenario, directory, options, secret)
-    # A user's model or policy may print.
     with (
-        redirect_stdout(sys.stderr),
+        isolate_user_code(),
         load_launch_inputs(scenario, directory, format_version) as inputs,
     ):
-        if not output.exists():
-            require_host_resources(inputs, output, len(host_names))
+        if not directory.root.exists():
+            require_host_resources(inputs, directory.root, len(host_names))
         print_settings(inputs)
         with display_progress(scenario.training.target_accuracy) as on_progress:
             summary = launch_host(
-                inputs, output, options, secret, on_progress, joined_format_version=format_version
+                inputs,
+                directory.root,
+                options,
+                secret,
+                on_progress,
+                joined_format_version=format_version,
             )
     finish_run(output, summary, check, as_json)

@@ -1,7 +1,5 @@
 """The `predict` command."""
 
-import sys
-from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +8,7 @@ import typer
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.cli.options import JsonOption
 from orbital_rebalancer.cli.output import print_json, print_message, print_table
+from orbital_rebalancer.cli.user_code import isolate_user_code
 
 MODEL_FILE = "model.safetensors"
 
@@ -31,7 +30,7 @@ def predict_classes(
 
     if output is not None:
         require_replaceable(output, "predict", is_own_kind=has_columns(output, Prediction._fields))
-    with redirect_stdout(sys.stderr), enter_stage("Classifying"):  # A user's model may print.
+    with isolate_user_code(), enter_stage("Classifying"):
         predictions = predict_images(
             model / MODEL_FILE if model.is_dir() else model, images, factory
         )

@@ -1,8 +1,6 @@
 """The `plan` command."""
 
-import sys
 from collections import Counter
-from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -25,6 +23,7 @@ from orbital_rebalancer.cli.output import (
     print_message,
     print_table,
 )
+from orbital_rebalancer.cli.user_code import isolate_user_code
 
 SHOWN_MOVE_COUNT = 10
 TIME_USE_NAMES = {
@@ -53,7 +52,8 @@ def plan_moves(
     from orbital_rebalancer.runs.inputs import load_inputs
     from orbital_rebalancer.runs.plan import build_plan_report
 
-    with redirect_stdout(sys.stderr):  # A user's policy or predictor may print.
+    output = output and output.absolute()
+    with isolate_user_code():
         report = build_plan_report(load_inputs(scenario), output)
     for notice in report["notices"]:
         print_message(f"Notice: {notice}")

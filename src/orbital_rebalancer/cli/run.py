@@ -1,7 +1,6 @@
 """The `run` and `resume` commands."""
 
-import sys
-from contextlib import redirect_stdout
+from contextlib import chdir
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -28,6 +27,7 @@ from orbital_rebalancer.cli.output import (
     select_summary_fields,
 )
 from orbital_rebalancer.cli.run_files import print_verdict
+from orbital_rebalancer.cli.user_code import isolate_user_code
 
 if TYPE_CHECKING:
     from orbital_rebalancer.runs.inputs import Inputs
@@ -58,13 +58,15 @@ def run_job(
     from orbital_rebalancer.runs.resources import prepare_run
     from orbital_rebalancer.runs.run import run_scenario
 
-    with redirect_stdout(sys.stderr):  # A user's model or policy may print.
-        inputs = prepare_run(scenario, output)
-        directory = output or choose_run_directory(scenario_path.stem if scenario_path else "small")
+    working_directory, name = Path.cwd(), scenario_path.stem if scenario_path else "small"
+    with isolate_user_code():
+        inputs = prepare_run(scenario, output and working_directory / output)
+        with chdir(working_directory):
+            directory = output or choose_run_directory(name)
         print_settings(inputs)
         print_message(f"Output: {directory}")
         with display_progress(scenario.training.target_accuracy) as on_progress:
-            summary = run_scenario(inputs, directory, on_progress)
+            summary = run_scenario(inputs, working_directory / directory, on_progress)
     finish_run(directory, summary, check, as_json)
 
 
@@ -94,11 +96,12 @@ def resume_job(
     from orbital_rebalancer.scenario.stored import read_stored_scenario
 
     scenario = read_stored_scenario(require_run_directory(directory).scenario)
+    path, secret_file = directory.absolute(), secret_file and secret_file.absolute()
     with (
-        redirect_stdout(sys.stderr),
+        isolate_user_code(),
         display_progress(scenario.training.target_accuracy) as on_progress,
     ):
-        summary = resume_run(directory, on_progress, assignments or (), finish, secret_file)
+        summary = resume_run(path, on_progress, assignments or (), finish, secret_file)
     finish_run(directory, summary, check, as_json)
 
 

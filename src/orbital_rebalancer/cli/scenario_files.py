@@ -1,8 +1,6 @@
 """The commands that work on a scenario without running it."""
 
 import os
-import sys
-from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -22,6 +20,7 @@ from orbital_rebalancer.cli.options import (
     resolve_scenario,
 )
 from orbital_rebalancer.cli.output import print_json, print_message
+from orbital_rebalancer.cli.user_code import isolate_user_code
 
 
 def write_scenario(
@@ -82,7 +81,8 @@ def validate_scenario(
     from orbital_rebalancer.runs.resources import format_bytes
     from orbital_rebalancer.runs.validate import validate_inputs
 
-    with redirect_stdout(sys.stderr):  # A user's model or policy may print.
+    output = output and output.absolute()
+    with isolate_user_code():
         inputs = load_inputs(scenario)
         report = validate_inputs(inputs, output)
     print_settings(inputs)

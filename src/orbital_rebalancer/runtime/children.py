@@ -21,6 +21,7 @@ from typing import NoReturn
 
 import psutil
 
+from orbital_rebalancer.base.descriptors import close_other_descriptors, separate_read_offsets
 from orbital_rebalancer.base.errors import (
     DivergenceError,
     InfeasibleError,
@@ -176,12 +177,8 @@ def _close_other_descriptors(kept: Iterable[socket.socket]) -> None:
     # cannot close descriptor numbers that this process reuses.
     gc.freeze()
     signal.set_wakeup_fd(-1)
-    first = 3
-    for descriptor in sorted(kept_socket.fileno() for kept_socket in kept):
-        os.closerange(first, descriptor)
-        first = descriptor + 1
-    # Python builds without close_range(2) close each number in turn, so the range must be tight.
-    os.closerange(first, max(map(int, os.listdir("/proc/self/fd"))) + 1)
+    close_other_descriptors(kept_socket.fileno() for kept_socket in kept)
+    separate_read_offsets()
 
 
 def _run_child(
@@ -221,7 +218,7 @@ def _wait_for_forker(process_id: int) -> None:
 
 
 def fork_children(entries: Sequence[tuple[Main, Iterable[socket.socket]]]) -> list[Child]:
-    """Run each main(control socket) in a process that has no other descriptors than its sockets.
+    """Run each main(control socket) in a process that has only its sockets and the user's files.
 
     A fork takes milliseconds and copies every descriptor. So short-lived processes, which keep only
     the descriptors of their share, fork a long list, and this process adopts their children

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, cast
 
 import msgspec
 
+from orbital_rebalancer.base.descriptors import retain_open_descriptors
 from orbital_rebalancer.base.errors import (
     DivergenceError,
     InfeasibleError,
@@ -125,6 +126,7 @@ def bind_host(job: Job, deployment: Deployment, fingerprint: Fingerprint) -> Clu
 
     The ports refuse every host with another fingerprint, or with another etcd cluster.
     """
+    retain_open_descriptors()
     satellite_count = job.world.satellite_count
     host_count = max(len(deployment.hosts), 1)
     if shortfall := describe_descriptor_shortfall(satellite_count, host_count):

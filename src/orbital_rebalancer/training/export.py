@@ -1,5 +1,6 @@
 """Trained models as safetensors files, and prediction from such a file."""
 
+from contextlib import chdir
 from pathlib import Path
 from typing import NamedTuple
 
@@ -118,7 +119,8 @@ def predict_images(
     from orbital_rebalancer.datasets.images import load_tiles
     from orbital_rebalancer.datasets.sources import IMAGE_SUFFIXES, find_images
 
-    model, spec = load_model(Path(model_path), factory)
+    with chdir("."):  # The factory's module may change the working directory.
+        model, spec = load_model(Path(model_path).absolute(), factory)
     paths = [Path(directory)] if Path(directory).is_file() else find_images(Path(directory))
     if not paths:
         raise InputError(f"{directory}: has no image file ({', '.join(IMAGE_SUFFIXES)}).")

@@ -27,6 +27,7 @@ from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, load_alg
 from orbital_rebalancer.training.augmentation import orient_randomly, shift_randomly
 from orbital_rebalancer.training.broadcast import Broadcast, BroadcastCodec
 from orbital_rebalancer.training.class_balance import compute_class_balance, compute_class_weights
+from orbital_rebalancer.training.global_random import seed_python_and_numpy
 from orbital_rebalancer.training.layout import ParameterLayout
 from orbital_rebalancer.training.model import Model, Tensors
 from orbital_rebalancer.training.model_codec import (
@@ -246,6 +247,8 @@ def train_on_broadcast(
     freezes_statistics = recipe.freezes_statistics or len(labels) < MIN_NORMALIZED_SAMPLE_COUNT
     model.start_training(rng, components.client.get_batch_size(len(labels)), freezes_statistics)
     model.parameters[:] = received.parameters
+    if recipe.algorithm not in ALGORITHMS:
+        seed_python_and_numpy(repr(rng.bit_generator.state).encode())
     with np.errstate(all="ignore"):
         try:
             change = components.client.train(task)

@@ -4,6 +4,8 @@ import numpy as np
 
 from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.training.algorithms.interface import ServerOptimizer, ServerTask
+from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
+from orbital_rebalancer.training.global_random import seed_python_and_numpy
 from orbital_rebalancer.training.initialization import condition_weights
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout
 from orbital_rebalancer.training.recovery import get_backoff
@@ -77,6 +79,8 @@ def _apply_optimizer(
         weight=schedule.weight,
         whitening=state.get("whitening/matrix"),
     )
+    if recipe.algorithm not in ALGORITHMS:
+        seed_python_and_numpy(b"%d" % step_count + previous.tobytes())
     proposed_step, step = server.compute_step(task), np.zeros_like(previous)
     for part in layout.trainable:
         shrinkage = scheduled_rate * recipe.weight_decay * isinstance(part, Matrix)

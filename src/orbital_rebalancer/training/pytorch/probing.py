@@ -7,6 +7,8 @@ from contextlib import contextmanager
 import numpy as np
 import torch
 
+from orbital_rebalancer.training.global_random import seed_python_and_numpy
+
 RELATIVE_NOISE = 0.1
 LOGIT_TOLERANCE = 1e-3
 """Relative to the largest logit."""
@@ -23,8 +25,7 @@ def seed_torch(seed: int) -> Iterator[None]:
 def seed_global_generators(seed: int) -> None:
     """Seed the default generators of PyTorch, Python and NumPy. A probe can miss a rare draw."""
     torch.default_generator.manual_seed(seed)
-    random.seed(seed)
-    np.random.seed(seed % 2**32)
+    seed_python_and_numpy(b"%d" % seed)
 
 
 @contextmanager

@@ -1,0 +1,19 @@
+# A plug-in's log lines overwrote the commit log
+
+**Found by** the independent test of the clients. A module that called `logging.basicConfig(filename=...)` wrote its lines into
+`history/*.jsonl`, and `check` reported 72 violations. With four log files, they replaced the header of `commit-log.sqlite`.
+
+**Cause.** Each forked process closed all descriptors but its sockets, while the plug-in's file objects kept their numbers. The process
+then opened its own files under those numbers. The code guarded against the objects' finalizers, but not against their use.
+
+**Fix** (`base/descriptors.py`). The descriptors that are open once the job is loaded stay open in the children, unless they hold a file lock.
+Every other file's number is occupied by the null device. A read-only file is opened anew in each process, also in the workers of
+the pilot, because a shared offset would give a plug-in other bytes than it asked for.
+
+**Rejected.** Only the null device: it ends the damage, but silently discards the user's log. Comparing the descriptors around each call
+of user code: a solve calls a predictor thousands of times. Occupying the numbers of sockets too: a launcher has 1,800, which every satellite
+would then carry.
+
+**Cost.** One `fstat` for each inherited descriptor at a fork.
+
+**Test.** The first two tests of `tests/cli/test_plugin_side_effects.py`.

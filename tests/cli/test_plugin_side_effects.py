@@ -1,0 +1,100 @@
+"""A plug-in's open files, output, working directory and global random generators."""
+
+import json
+
+import pytest
+from cli_runner import QUICK_OPTIONS, run_json_command
+
+PLUGIN = """
+import logging, os, random
+import numpy as np
+from orbital_rebalancer import Algorithm, ClientAlgorithm, ServerOptimizer
+from orbital_rebalancer.planning.demand import Demand
+{on_import}
+
+def compute_demand(context):
+    {on_call}
+    return Demand.from_targets(context.held_counts, 20)
+
+class Client(ClientAlgorithm):
+    def train(self, task):
+        role = "client" if task.tiles.any() else "probe"
+        {on_train}
+        for batch in task.iterate_batches(self.recipe.batch_size):
+            task.model.parameters -= task.learning_rate * task.compute_gradient(batch)
+        return task.model.parameters - task.start_parameters
+
+class Server(ServerOptimizer):
+    def compute_step(self, task):
+        role = "server"
+        {on_train}
+        return task.change
+
+algorithm = Algorithm(Client, Server)
+"""
+OPTIONS = [*QUICK_OPTIONS, "--policy", "plugin:compute_demand", "--set", "planner.pilot=false"]
+OPTIONS += ["--set", "training.algorithm=plugin:algorithm"]
+
+
+def write_plugin(directory, on_import="", on_call="", on_train=""):
+    text = PLUGIN.format(on_import=on_import, on_call=on_call, on_train=on_train)
+    (directory / "plugin.py").write_text(text)
+
+
+def run_job(directory, output="run"):
+    return run_json_command("run", *OPTIONS, "--output", output, "--check", cwd=directory)
+
+
+def test_log_lines_reach_only_the_plugins_files(tmp_path):
+    handlers = '[logging.FileHandler(f"{index}.log") for index in range(8)]'
+    on_import = f"logging.basicConfig(level=logging.INFO, handlers={handlers})"
+    write_plugin(tmp_path, on_import, 'logging.info("policy")', "logging.info(os.getpid())")
+    summary = run_job(tmp_path)
+    paths = [path for path in (tmp_path / "run").rglob("*") if path.is_file()]
+    assert [path for path in paths if b"INFO:root" in path.read_bytes()] == []
+    for index in range(8):
+        lines = set((tmp_path / f"{index}.log").read_text().splitlines())
+        assert len(lines) > summary["satellite_count"]
+
+
+def test_processes_read_an_inherited_file_at_their_own_offsets(tmp_path):
+    (tmp_path / "input.bin").write_bytes(bytes(range(256)) * 100)
+    on_import = 'file, values = open("input.bin", "rb", buffering=0), []'
+    on_train = "values.extend(file.read(1)); assert values[-1] == (len(values) - 1) % 256"
+    write_plugin(tmp_path, on_import, on_train=on_train)
+    assert run_job(tmp_path)["reached_target"]
+
+
+@pytest.mark.parametrize("command", ["validate", "plan", "run"])
+def test_native_output_goes_to_standard_error(tmp_path, command):
+    on_import = 'import ctypes; ctypes.CDLL(None).puts(b"buffered"); os.system("echo subprocess")'
+    write_plugin(tmp_path, on_import, 'os.write(1, b"policy")')
+    assert run_json_command(command, *OPTIONS, cwd=tmp_path)["satellite_count"] == 16
+
+
+def test_outputs_ignore_a_changed_working_directory(tmp_path):
+    (other_directory := tmp_path / "other").mkdir()
+    write_plugin(tmp_path, f"os.chdir({str(other_directory)!r})")
+    run_json_command("plan", *OPTIONS, "--output", "moves.csv", cwd=tmp_path)
+    assert (tmp_path / "moves.csv").exists()
+    for output in (["--output", "run"], []):
+        options = [*OPTIONS, *output, "--set", "training.horizon_s=1"]
+        directory = run_json_command("run", *options, cwd=tmp_path, exit_status=3)["directory"]
+        assert (tmp_path / directory / "summary.json").exists()
+    run_json_command("resume", "run", "--set", "training.horizon_s=9000", "--check", cwd=tmp_path)
+    assert json.loads((tmp_path / "run/summary.json").read_text())["reached_target"]
+    assert list(other_directory.iterdir()) == []
+
+
+def test_global_generators_follow_the_seed_and_differ_between_satellites(tmp_path):
+    on_train = (
+        "values = np.random.random(), random.random(); task.learning_rate *= 1 + sum(values) / 9; "
+        'print(*values, file=open(role, "a"), flush=True); '
+        'role == "server" and np.multiply(task.change, 1 + sum(values) / 9, out=task.change)'
+    )
+    write_plugin(tmp_path, on_train=on_train)
+    summary = run_job(tmp_path)
+    draws = [line.split() for line in (tmp_path / "client").read_text().splitlines()]
+    for values in zip(*draws, strict=True):
+        assert len(set(values)) > 0.8 * len(values) > summary["satellite_count"] / 2
+    assert run_job(tmp_path, "second-run")["model_sha256"] == summary["model_sha256"]
