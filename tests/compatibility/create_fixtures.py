@@ -2,10 +2,11 @@
 
 From version 3 on, the project has a second pair of runs, which a satellite leads.
 
-Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-ion | -misread]
+Usage: python create_fixtures.py N SOURCE_DIRECTORY_OF_THE_RELEASE [-ion | -misread | -rotated]
 
 With -ion, version-N-ion.tar.xz has one run on an ION plan instead. With -misread, it has one on
-images and a contact table that later releases read differently or refuse.
+images and a contact table that later releases read differently or refuse. With -rotated, it has one
+on images with an orientation tag.
 """
 
 import io
@@ -154,6 +155,21 @@ def create_misread_project(project, format_version, source_directory):
     run_to_horizon(project, source_directory)
 
 
+def create_rotated_project(project, format_version, source_directory):
+    """A run that ends at its horizon. Releases before 0.3.0 have no training.aggregator."""
+    scenario = MISREAD_SCENARIO.replace('aggregator = "ground", ', "").replace("NA", "gs0")
+    (project / "scenario.toml").write_text(scenario)
+    contacts = MISREAD_CONTACTS.partition("Total")[0].replace("NA", "gs0")
+    (project / "contacts.csv").write_text(contacts)
+    random = np.random.default_rng(0)
+    with zipfile.ZipFile(project / "images.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, index in itertools.product(("Forest", "River"), range(40)):
+            pixels, file = random.integers(0, 256, (5, 5), np.uint8), io.BytesIO()
+            tifffile.imwrite(file, pixels, extratags=[("Orientation", "H", 1, 6)])
+            archive.writestr(f"{name}/{index}.tif", file.getvalue())
+    run_to_horizon(project, source_directory)
+
+
 def replace_paths(project):
     for path in (*project.glob("run*/**/scenario.toml"), *project.glob("run*/**/run.json")):
         text = path.read_text().replace(str(project), "/original/project")
@@ -165,7 +181,11 @@ def replace_paths(project):
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
         suffix = "".join(sys.argv[3:])
-        variants = {"-ion": create_ion_project, "-misread": create_misread_project}
+        variants = {
+            "-ion": create_ion_project,
+            "-misread": create_misread_project,
+            "-rotated": create_rotated_project,
+        }
         create = variants.get(suffix, create_project)
         create(Path(directory), int(sys.argv[1]), os.path.abspath(sys.argv[2]))
         with tarfile.open(

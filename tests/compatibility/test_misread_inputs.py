@@ -1,4 +1,4 @@
-"""A run of release 0.3.0 continues on inputs that this release reads differently or refuses."""
+"""An earlier run continues on inputs that this release reads differently or refuses."""
 
 import subprocess
 import sys
@@ -11,6 +11,7 @@ from cli_runner import run_command, run_json_command
 from cluster_support import SCENARIO
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.report.baselines import rebuild_world
@@ -85,3 +86,18 @@ def test_stored_run_keeps_class_names_that_were_decoded_as_cp437(project):
     path.write_bytes(data.replace(b"Forest", "Forét".encode()))
     process = run_command("resume", directory, "--set=training.horizon_s=9", exit_status=2)
     assert "has changed" in process.stderr
+
+
+def test_run_of_format_2_continues_without_its_orientation_tags(tmp_path):
+    with tarfile.open(Path(__file__).with_name("version-2-rotated.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    directory = tmp_path / "project/run"
+    with select_readers(is_legacy=True):  # A run of format 3 has cached the rotated images.
+        load_dataset(load_scenario(tmp_path / "project/scenario.toml"))
+    round_count = run_json_command("status", directory)["round_count"]
+    for horizon_s in (6, 12):  # The second extension follows the migration.
+        option = f"--set=training.horizon_s={horizon_s}"
+        summary = run_json_command("resume", directory, option, "--check", exit_status=3)
+        assert summary["verdict"] == "passed"
+        assert summary["round_count"] > round_count
+        round_count = summary["round_count"]

@@ -1,29 +1,43 @@
-"""Selects the input readers of format version 3, for the runs that started on their results."""
+"""Selects the input readers of an earlier release, for the runs that started on their results."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import NamedTuple
 
-_IS_LEGACY = ContextVar("is_legacy", default=False)
-_IS_RESUMING = ContextVar("is_resuming", default=False)
+
+class _Selection(NamedTuple):
+    is_legacy: bool = False
+    has_started: bool = False
+    ignores_orientation: bool = False
+
+
+_DEFAULT_SELECTION = _Selection()
+_SELECTION = ContextVar("selection", default=_DEFAULT_SELECTION)
 
 
 def is_legacy_reading() -> bool:
     """Whether a reader must return what release 0.3.0 returned, even where that was wrong."""
-    return _IS_LEGACY.get()
+    return _SELECTION.get().is_legacy
 
 
 def is_resuming() -> bool:
     """Whether the inputs are those of a started run, which a newer check must not refuse."""
-    return _IS_LEGACY.get() or _IS_RESUMING.get()
+    return is_legacy_reading() or _SELECTION.get().has_started
+
+
+def is_orientation_ignored() -> bool:
+    """Whether an image's orientation tag has no effect, as before release 0.3.0."""
+    return _SELECTION.get().ignores_orientation
 
 
 @contextmanager
-def select_readers(is_legacy: bool, has_started: bool = False) -> Iterator[None]:
-    """Set is_legacy_reading() and is_resuming() in this thread, and in processes that it forks."""
-    token, resuming_token = _IS_LEGACY.set(is_legacy), _IS_RESUMING.set(has_started)
+def select_readers(
+    is_legacy: bool, has_started: bool = False, ignores_orientation: bool = False
+) -> Iterator[None]:
+    """Set the results of the functions above in this thread, and in processes that it forks."""
+    token = _SELECTION.set(_Selection(is_legacy, has_started, ignores_orientation))
     try:
         yield
     finally:
-        _IS_LEGACY.reset(token)
-        _IS_RESUMING.reset(resuming_token)
+        _SELECTION.reset(token)

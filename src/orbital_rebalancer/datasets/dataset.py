@@ -15,7 +15,11 @@ from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 from orbital_rebalancer.base.arrays import ByteArray, IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.files import publish_file
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
+from orbital_rebalancer.base.legacy_readers import (
+    is_legacy_reading,
+    is_orientation_ignored,
+    is_resuming,
+)
 from orbital_rebalancer.datasets import synthetic
 from orbital_rebalancer.datasets.cache import lock_entry, reserve_space
 from orbital_rebalancer.datasets.images import (
@@ -130,7 +134,8 @@ def _compute_cache_key(data: DataSettings, initial_ranges: tuple[bytes, ...]) ->
                 raise InputError(f"data.source: {error.filename}: {error.strerror}") from error
             versions.append((name, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns))
     settings = (FORMAT_VERSION, data.source, data.tile_size, data.bands, data.split_seed)
-    options = (data.class_depth, data.split_by_tile, is_legacy_reading(), initial_ranges)
+    readers = is_legacy_reading(), is_orientation_ignored()
+    options = (data.class_depth, data.split_by_tile, readers, initial_ranges)
     return xxh3_128_hexdigest(ascii((settings, options, versions)).encode())
 
 

@@ -13,7 +13,7 @@ import numpy as np
 from PIL import ExifTags, Image, UnidentifiedImageError
 
 from orbital_rebalancer.base.arrays import BoolArray
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_orientation_ignored
 from orbital_rebalancer.datasets.jpeg import (
     JPEG_SIGNATURE,
     decode_deep_jpeg,
@@ -78,7 +78,8 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
         is_missing = is_missing | _match_nodata(image.pixels, nodata_texts.pop().decode())
     if mask_content := read_file(".msk"):
         is_missing = is_missing | (decode_image(mask_content).pixels == 0)
-    return apply_orientation(image._replace(is_missing=is_missing))
+    orientation = 1 if is_orientation_ignored() else image.orientation
+    return apply_orientation(image._replace(is_missing=is_missing, orientation=orientation))
 
 
 def decode_image(content: bytes) -> SourceImage:

@@ -20,7 +20,11 @@ def select_stored_readers(
     joined_format_version stands for that of run.json in a directory that is still empty.
     """
     version = joined_format_version or _read_first_format_version(directory)
-    return select_readers(_is_before_format_4(version), has_started=version is not None)
+    return select_readers(
+        _is_before_format_4(version),
+        has_started=version is not None,
+        ignores_orientation=version in (1, 2),
+    )
 
 
 def has_started_before_format_4(directory: RunDirectory) -> bool:
