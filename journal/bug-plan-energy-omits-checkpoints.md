@@ -13,7 +13,7 @@ handovers and the checkpoints by the leader's rule, whose constants both now rea
 up to the third checkpoint after the target, and the reserve. `plan` now predicts 13.3 Wh, refuses 2 and 6.3 Wh, and approves 10 and 12 Wh,
 which suffice. Predicted times are unchanged. The predicted energy rises by 1.6% for `ocean`, 0.3% for `water_only` and 26% for `pairwise`.
 
-**What remains.** `plan` approves 8 Wh, which the run exhausts: it predicts 13 rounds, and the accuracy is still too low after 17.
+**What remains.** `plan` still approved 8 Wh, until it got [a margin](bug-plan-budget-lacks-margin.md).
 A forecast is a median. Heartbeats and the standbys' copies are not counted.
 
 **Cost.** Up to three route searches for each checkpoint that is due, up to an orbit after the last scheduled epoch: 0.2 s of a

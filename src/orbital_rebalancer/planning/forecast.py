@@ -29,6 +29,8 @@ from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 MAX_EPOCH_COUNT = 160
 MAX_HOP_COUNT = 150_000
 """The work after which the rest of a run comes from the cost model instead of from schedules."""
+IDLE_EPOCH_RATIO = 4
+"""Including those without a round or a transfer, the epochs may be this many times as many."""
 SPLIT_HOP_COUNT, BASELINE_SPLIT_HOP_COUNT = 2.5, 4.5
 """An epoch that reaches under half of the fleet counts as this many hops per satellite."""
 SLOT_SATELLITE_COUNT = 800
@@ -194,8 +196,10 @@ def _schedule_epochs(
     while planner.restore_state(snapshot := snapshots[-1]).progress.progress < 1:
         if snapshot.time_s >= planner.scenario.training.horizon_s:
             return snapshots, schedules, "the horizon has passed"
-        max_count = max_epoch_count if snapshot.round_count else MAX_IDLE_EPOCH_COUNT
-        if len(schedules) >= max_count or (snapshot.round_count and hop_count >= MAX_HOP_COUNT):
+        active_count = sum(bool(epoch.recipe or len(epoch.transfers)) for epoch in schedules)
+        work_count = max(active_count, len(schedules) / IDLE_EPOCH_RATIO)
+        is_exhausted = work_count >= max_epoch_count or hop_count >= MAX_HOP_COUNT
+        if is_exhausted if snapshot.round_count else len(schedules) >= MAX_IDLE_EPOCH_COUNT:
             break
         try:
             schedules.append(planner.schedule_epoch(snapshot))

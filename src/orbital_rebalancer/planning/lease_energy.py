@@ -13,6 +13,7 @@ from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
+from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.progress import STREAK_LENGTH
 from orbital_rebalancer.records.lease_rules import (
     CHECKPOINT_SHARE,
@@ -39,9 +40,12 @@ class LeaseEnergy(NamedTuple):
     """Until the last checkpoint that the target needs is sent, with the reserve for reports."""
 
     def compute_min_budget(self, energy_wh: float) -> float:
-        """Return the training.energy_budget_wh for rounds and transfers that spend energy_wh."""
+        """Return the training.energy_budget_wh for rounds and transfers that spend energy_wh.
+
+        The search has applied its margin to energy_wh, but not to required_wh.
+        """
         withheld_share = (NOTICE_BUDGET_SHARE + HEARTBEAT_BUDGET_SHARE) * (self.required_wh > 0)
-        return (energy_wh + self.required_wh) / (1 - withheld_share)
+        return (energy_wh + TUNING.budget_margin * self.required_wh) / (1 - withheld_share)
 
 
 def predict_lease_energy(
