@@ -1,4 +1,4 @@
-# A job of 8 satellites with 50 tiles each had no plateau: not resolved
+# A job of 8 satellites with 50 tiles each had no plateau: no bug found
 
 ## Symptom
 An earlier job with `shards`, `mlp`, `fedavg` and `none` had no plateau after 43,370 rounds. Its curve was not kept.
@@ -17,6 +17,10 @@ documented rule:
 A round takes a fraction of a second here, so one wait for sunlight spans thousands of rounds. Stopping during it would
 report a plateau that the missing class may end.
 
+A second job with these settings was led from the ground, so that every round was evaluated, for 14,575 rounds. The mean accuracy of the second half of its rounds was
+0.566 at round 1,791, 0.601 at 3,838, 0.626 at 7,479 and 0.646 at 14,575. That is 0.02 or more for each doubling, four times the rule's
+threshold, and it extrapolates to the reported 0.68 at round 43,370. `fedavg` is still learning, slowly, so the rule is right not to stop.
+
 ## Not shown
-The run was stopped there, so it is not shown that the job ends. If each eclipse moves the accuracy like this, the windows
+Both runs were stopped there, so it is not shown that the job ends. If each eclipse moves the accuracy like this, the windows
 may have to span several orbits, which is over 100,000 rounds. Nothing was changed.

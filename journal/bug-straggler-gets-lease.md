@@ -12,6 +12,6 @@ limited to the rate at which that link carries the job's models and sums. The jo
 The default link rates differ by at most 2.5 times, so their paths do not change.
 
 **Cost.** One maximum over the links for each path search. Only the leader's own links count: two satellites with a fast link between
-them and slow links to all others are not recognized.
+them and slow links to all others need [a second rule](bug-slow-transmitter-gets-lease.md).
 
 **Test.** `test_satellite_with_only_slow_crosslinks_gets_no_lease` in `tests/planning/test_forecast.py`.

@@ -6,6 +6,8 @@ from functools import cached_property
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.planning.subnets import sum_groups
@@ -36,6 +38,9 @@ HISTORY_SLOT_COUNT = 32
 
 STRAGGLER_RATE_RATIO = 4.0
 """A straggler's fastest link is this many times slower than its component's geometric mean."""
+
+BOTTLENECK_RATE_RATIO = 16.0
+"""A link is slow if, with its light time, it takes this multiple of its component's fastest."""
 
 
 class Isolation(msgspec.Struct, frozen=True):
@@ -121,6 +126,8 @@ class PathModel:
     """Each satellite's subnet, or None if no tile may move."""
     job_bits: float = 0.0
     """The models and sums that cross the leader's links during a whole job."""
+    round_bits: float = np.inf
+    """Those of one round."""
     last_departures_s: FloatArray | float = np.inf
     """From then on, a satellite has no route to the ground, so its progress does not count."""
 
@@ -226,8 +233,45 @@ def _compute_rate_limits(timeline: Timeline, model: PathModel) -> FloatArray:
     means = timeline.sum_components(log_rates) / timeline.sum_components(np.ones_like(log_rates))
     # model.progress_rates already includes the time on links of the median rate.
     is_straggler = log_rates < means - np.log(STRAGGLER_RATE_RATIO)
-    limits = np.where(is_straggler, fastest_bps / (model.job_bits + 1e-18), np.inf)
+    limits_bps = np.where(is_straggler, fastest_bps, _compute_bottleneck_rates(timeline, model))
+    limits = limits_bps / (model.job_bits + 1e-18)
     return np.where(timeline.bounds_s[:-1, None] < model.last_departures_s, limits, 0.0)
+
+
+def _compute_bottleneck_rates(timeline: Timeline, model: PathModel) -> FloatArray | float:
+    """Return the rates[slot, satellite] between a minor group and the rest of its component.
+
+    Fast links connect a group in both directions. A group is minor if another one in its component
+    has twice the satellites, the most classes, and a downlink in some slot. Others get infinity.
+    """
+    (targets, sources), labels = timeline.edges, timeline.labels.ravel()
+    slot_count, size = len(timeline.labels), len(labels)
+    latency_ratios = 2 * timeline.light_s * timeline.rates_bps / model.round_bits
+    rates_bps = timeline.rates_bps / (1 + latency_ratios)
+    fastest_bps = _compute_maxima(labels[targets], rates_bps, size)[labels[targets]]
+    if (is_fast := BOTTLENECK_RATE_RATIO * rates_bps > fastest_bps).all():
+        return np.inf
+    graph = csr_array((rates_bps[is_fast], (targets[is_fast], sources[is_fast])), (size, size))
+    groups = connected_components(graph, connection="strong")[1].astype(np.int64)
+    cut_rates_bps = rates_bps * (groups[sources] != groups[targets])
+    inbound_bps = _compute_maxima(groups[targets], cut_rates_bps, size)
+    outbound_bps = _compute_maxima(groups[sources], cut_rates_bps, size)
+    held_counts = sum_groups(groups, np.tile(model.held_counts, (slot_count, 1)))
+    class_counts = np.count_nonzero(held_counts, axis=1)[groups]
+    has_downlink = np.tile(timeline.downlink_bps.any(0), slot_count)
+    is_candidate = np.isin(groups, groups[has_downlink])
+    is_candidate &= class_counts == _compute_maxima(labels, class_counts, size)[labels]
+    member_counts = np.bincount(groups)[groups]
+    max_counts = _compute_maxima(labels, member_counts * is_candidate, size)[labels]
+    limits_bps = np.minimum(inbound_bps, outbound_bps)[groups]
+    return np.where(2 * member_counts <= max_counts, limits_bps, np.inf).reshape(slot_count, -1)
+
+
+def _compute_maxima(indices: IntArray, values: FloatArray | IntArray, count: int) -> FloatArray:
+    """Return the maximum of values for each index below count, or 0 without a value."""
+    maxima = np.zeros(count)
+    np.maximum.at(maxima, indices, values)
+    return maxima
 
 
 def _compute_presence(model: PathModel, counts: FloatArray) -> FloatArray:

@@ -271,6 +271,7 @@ class LeaderPlanner:
         cohort_speed = speeds.sum() / np.median(world.tiles_per_s)
         round_count = 2 * np.interp(cohort_speed, sizes, round_counts)
         class_sample_count = sample_counts[0] / snapshot.held_counts.shape[1]
+        round_bits = demand.cost.broadcast_bits + demand.cost.update_bits
         return PathModel(
             remaining_progress=max(remaining_progress, MIN_REMAINING_PROGRESS),
             speeds=speeds * snapshot.held_counts.any(1) / np.median(world.tiles_per_s),
@@ -281,10 +282,11 @@ class LeaderPlanner:
             scarce_tile_count=max(class_sample_count / SCARCE_DRAW_COUNT, MIN_SCARCE_TILE_COUNT),
             tile_bits=8 * scenario.data.tile_bytes,
             state_bits=self._state_bits,
-            job_bits=round_counts.min() * (demand.cost.broadcast_bits + demand.cost.update_bits),
+            job_bits=round_counts.min() * round_bits,
+            round_bits=round_bits,
             last_departures_s=self._last_departures_s,
         )
 
     @cached_property
     def _last_departures_s(self) -> FloatArray:
-        return find_last_departures_s(self._world)
+        return find_last_departures_s(self._world, self._scenario.training.horizon_s)

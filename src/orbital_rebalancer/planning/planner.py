@@ -290,7 +290,7 @@ class Planner:
         draft = (
             self._draft_around_faults(snapshot, state, reservation) if state.is_training else None
         )
-        if draft and not self._should_skip_round(snapshot, state, draft):
+        if draft and not self._should_skip_round(snapshot, state, draft, plan):
             return draft, plan
         wait_s = choose_wait(self._training, self.world, snapshot, start_s - state.busy_until_s)
         wait_s = max(wait_s, plan.end_s - start_s)
@@ -305,12 +305,15 @@ class Planner:
         return budget.get_direct_budget(action.is_in_orbit) if action.is_direct else budget
 
     def _should_skip_round(
-        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft, plan: FlowPlan
     ) -> bool:
-        """Return whether the round has so few classes or tiles that it would undo progress."""
+        """Return whether the round blocks plan, or has so little data that it undoes progress."""
         max_wait_s = min(self.world.energy.period_s.max(), BACKOFF_SHARE * snapshot.time_s)
         if snapshot.time_s - state.busy_until_s > max_wait_s:
             return False  # The target needs further versions, and the prediction may be wrong.
+        unreached_sources = {route.source for route in plan.routes} - {*draft.forest.members}
+        if unreached_sources and self.strategy.has_direct_move(snapshot.leader, state.decision):
+            return True  # Only the satellites in an epoch's forest can send tiles.
         recipe, predictor, _ = self.strategy.get_option(state.decision.action)
         may_wait = snapshot.leader is not None or sends_one_gradient(recipe.algorithm)
         if not may_wait or self._training.min_participation != "auto":

@@ -101,6 +101,9 @@ class Redistributor:
             budgets_wh = self._budget.compute_spare_energy(snapshot, end_s).clip(0)
             if not is_planned and state.is_training and (2 * surplus_wh < budgets_wh).any():
                 floor_count = int(state.decision.action.floor_count)
+        if self._strategy.has_direct_move(snapshot.leader, state.decision):
+            # A round of the leader alone can be too short for its plan to reach any sender.
+            draft = draft_control_epoch(self._world, self._budget, snapshot, interval_s)
         routing = self._build_state(snapshot, draft, budgets_wh)
         routing = replace(routing, waits_for_contacts=not state.is_training)
         if not (hop_cost_s := self.router.estimate_hop_cost(routing)) and state.is_training:
@@ -161,8 +164,14 @@ class Redistributor:
         spare_wh = max(spare_wh - TUNING.budget_margin * training_wh, decided_wh, 0)
         if (energy_wh := float(self.compute_plan_energy(plan).sum())) <= spare_wh:
             return plan
-        share = spare_wh / energy_wh
-        routes = [replace(route, tile_count=int(share * route.tile_count)) for route in plan.routes]
+        share, remainder_wh, routes = spare_wh / energy_wh, 0.0, []
+        for route in plan.routes:
+            route_wh = float(self.compute_plan_energy(replace(plan, routes=(route,))).sum())
+            tile_wh = max(route_wh / route.tile_count, 1e-30)
+            count, remainder_wh = divmod(remainder_wh + share * route_wh, tile_wh)
+            routes.append(replace(route, tile_count=min(int(count), route.tile_count)))
+            if state.decision.reason is None:
+                remainder_wh = 0.0  # The move saves no time, so training gets the remainder.
         return replace(plan, routes=tuple(route for route in routes if route.tile_count))
 
     def pack(

@@ -155,9 +155,8 @@ class Strategy:
             search = self.build_search(snapshot, state, min(decision.outcome.time_s, 8 * time_s))
             decision = self._constrain_search(snapshot, state, search)
         outlasts_pass = decision.outcome.round_s > self._scenario.training.contact_wait_s
-        can_downlink = can_downlink_update(
-            self._world, self.get_option(decision.action).demand.cost
-        )
+        cost = self.get_option(decision.action).demand.cost
+        can_downlink = can_downlink_update(self._world, cost, self._scenario.training.horizon_s)
         outlasts_pass |= not can_downlink
         if outlasts_pass and True in search.models and not decision.action.is_in_orbit:
             in_orbit = self._constrain_search(snapshot, state, Search({True: search.models[True]}))
@@ -225,6 +224,19 @@ class Strategy:
             state.overrun,
         )
 
+    def has_direct_move(self, leader: int | None, decision: Decision) -> bool:
+        """Return whether leader trains alone to save energy, and awaits its absent classes."""
+        training = self._scenario.training
+        if leader is None or decision.reason is None or not decision.action.is_direct:
+            return False
+        return (
+            self._scenario.planner.policy == "planned"
+            and bool(training.energy_budget_wh)
+            and training.min_participation == "auto"
+            and not self.initial_counts[leader, self.initial_counts.any(0)].all()
+            and self.budget.get_direct_budget(False) is self.budget  # The mesh is not slow.
+        )
+
     def may_move(self, state: PlannerState) -> bool:
         """Return whether compute_demand can be other than empty."""
         has_stock = state.decision.action.is_in_orbit and state.path.stock_count
@@ -241,6 +253,8 @@ class Strategy:
             span_s = MIN_SPAN_S  # A built-in fixed policy reads no contacts.
         model = self.build_model(snapshot, state, snapshot.leader is not None, span_s)
         if self._policy is None:
+            if self.has_direct_move(snapshot.leader, decision):
+                model = model.direct
             targets = model.compute_targets(decision.action, start_s, start_s)
             demand = Demand.from_targets(snapshot.held_counts, targets)
             return msgspec.structs.replace(demand, reason=decision.reason)

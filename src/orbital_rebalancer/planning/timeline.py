@@ -25,6 +25,10 @@ class Timeline(NamedTuple):
     """Summed over the satellite's links from stations, to stations and from satellites."""
     graph: csr_array
     """The inter-satellite rates, as [target, source] with the vertex slot * N + satellite."""
+    edges: tuple[IntArray, IntArray]
+    rates_bps: FloatArray
+    light_s: FloatArray
+    """Per inter-satellite contact and slot: its target and source vertex, rate and light time."""
 
     def sum_components(self, values: FloatArray) -> FloatArray:
         """Return, for each slot and satellite, the sum of values over its component."""
@@ -56,4 +60,5 @@ def build_timeline(
         )
     )
     labels = connected_components(graph, directed=False)[1].astype(np.int64).reshape(-1, count)
-    return Timeline(bounds_s, labels, uplink_bps, downlink_bps, mesh_bps, graph)
+    columns = edges, rates_bps[is_mesh], links.light_s[rows[is_mesh]]
+    return Timeline(bounds_s, labels, uplink_bps, downlink_bps, mesh_bps, graph, *columns)

@@ -72,11 +72,16 @@ def _get_feasibility_span(training: TrainingSettings) -> float:
     return max(training.horizon_s, MAX_WAIT_S)
 
 
-def can_downlink_update(world: World, cost: RoundCost) -> bool:
-    """Return False if no contact of a table can carry an update, which needs a single hop."""
+def can_downlink_update(world: World, cost: RoundCost, horizon_s: float) -> bool:
+    """Return False if no contact of a table can carry an update, which needs a single hop.
+
+    Contacts that start after horizon_s count only if no downlink starts before it.
+    """
     if world.contacts.is_computed:
         return True
     rows = world.contacts.rows[world.contacts.rows["target"] >= world.satellite_count]
+    if (is_before_horizon := rows["start_s"] < horizon_s).any():
+        rows = rows[is_before_horizon]
     return bool(((rows["end_s"] - rows["start_s"]) * rows["rate_bps"] >= cost.update_bits).any())
 
 

@@ -1,0 +1,47 @@
+"""A move that the search has chosen takes place under a tight energy budget."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
+
+import orbital_rebalancer as orbital
+from orbital_rebalancer.planning.actions import Decision
+from orbital_rebalancer.planning.leader_path import LeaderPath
+from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.routing.flow_plan import FlowPlan, Route
+from orbital_rebalancer.planning.supply import explain_supply
+from orbital_rebalancer.scenario import loader
+
+OVERRIDES = """data.tiles_per_satellite=600 data.skew=hot_spot data.tile_bytes=27e6
+    data.tile_size=12 training.target_accuracy=0.5 training.horizon_s=50
+    training.energy_budget_wh=1 planner.pilot=false"""
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_planned_policy_reaches_the_target_within_a_sufficient_budget(tmp_path, seed):
+    path = Path(loader.__file__).with_name("builtin.toml")
+    scenario = orbital.load_scenario(path, [*OVERRIDES.split(), f"seed={seed}"])
+    assert orbital.run(scenario, output=tmp_path / "run").summary["reached_target"]
+
+
+def build_budget_planner(budget_wh):
+    overrides = {"training.energy_budget_wh": budget_wh}
+    scenario, world = build_table_world(2, connect_pairs([(0, 1), (2, 0)]), overrides)
+    return build_planner(scenario, world, np.full((2, 10), 100))
+
+
+def test_scaling_small_routes_keeps_the_affordable_tiles():
+    planner = build_budget_planner(1e6)
+    rows = planner.world.contacts.rows
+    contacts = tuple(np.flatnonzero((rows["source"] == 0) & (rows["target"] == 1)).tolist())
+    plan = FlowPlan(routes=tuple(Route(index, 0, 1, index, 1, contacts) for index in range(10)))
+    planner = build_budget_planner(
+        0.45 * float(planner.redistributor.compute_plan_energy(plan).sum())
+    )
+    snapshot = planner.build_initial_snapshot()
+    reason = explain_supply(snapshot, LeaderPath(), "fedavgm", 0.0)
+    state = PlannerState(decision=Decision(reason=reason))
+    scaled = planner.redistributor._fit_energy_budget(plan, snapshot, state)
+    assert sum(route.tile_count for route in scaled.routes) == 4

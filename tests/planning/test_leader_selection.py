@@ -1,0 +1,61 @@
+"""The first leader, given slow links and passes after the horizon."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
+
+from orbital_rebalancer.planning.bundle_routing import find_last_departures_s
+
+SLOW_LINK_CASES = [(5e6, 0), (2e9, 5)]
+
+
+def select_first_leader(outbound_bps, light_s, gateway):
+    """The links of sat0 have outbound_bps and light_s. Only gateway has a ground contact."""
+    contacts = connect_pairs([*combinations(range(1, 6), 2), (6, gateway)], rate_bps=2e9)
+    for other in range(1, 6):
+        contacts += [(0, other, 0, 1e4, outbound_bps, light_s), (other, 0, 0, 1e4, 2e9, light_s)]
+    settings = {"training.aggregator": "orbit", "training.algorithm": "kfac"}
+    settings |= {"training.target_accuracy": 0.6, "training.tiles_per_s": 50}
+    planner = build_planner(*build_table_world(6, contacts, settings), np.full((6, 10), 500))
+    return planner.schedule_epoch(planner.build_initial_snapshot()).successor
+
+
+@pytest.mark.parametrize(("outbound_bps", "light_s"), SLOW_LINK_CASES)
+def test_slow_transmitter_or_distant_satellite_gets_no_lease(outbound_bps, light_s):
+    assert select_first_leader(outbound_bps, light_s, gateway=5) == 1
+
+
+def test_pair_with_slow_links_to_all_others_gets_no_lease():
+    contacts = connect_pairs([(0, 1), *combinations(range(2, 8), 2)], rate_bps=2e9)
+    contacts += connect_pairs([(0, other) for other in range(2, 8)], rate_bps=5e6)
+    contacts += connect_pairs([(8, 0), (8, 2)], rate_bps=2e7)
+    overrides = {"training.algorithm": "kfac", "training.min_participation": "auto"}
+    overrides |= {"training.aggregator": "orbit", "training.tiles_per_s": 50}
+    planner = build_planner(*build_table_world(8, contacts, overrides), np.full((8, 10), 500))
+    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor in range(2, 8)
+
+
+def test_satellite_leads_if_only_a_pass_after_the_horizon_can_carry_an_update():
+    contacts = connect_pairs([*combinations(range(4), 2)], 0, 5e4, 2e9)
+    for start_s, duration_s in [*((start_s, 20) for start_s in range(0, 20_000, 40)), (3e4, 600)]:
+        end_s = start_s + duration_s
+        contacts += [(4, 1, start_s, end_s, 1e6), (1, 4, start_s, end_s, 8e6)]
+    settings = {"training.aggregator": "auto", "training.max_contact_wait_s": 300}
+    settings |= {"training.algorithm": "auto", "training.min_participation": "auto"}
+    settings |= {"training.target_accuracy": 0.5, "training.tiles_per_s": 5}
+    settings |= {"training.samples_per_round": 64, "training.model": "mlp", "data.tile_size": 8}
+    settings |= {"training.horizon_s": 900}
+    planner = build_planner(*build_table_world(4, contacts, settings), np.full((4, 10), 30))
+    assert planner.schedule_epoch(planner.build_initial_snapshot()).successor is not None
+
+
+@pytest.mark.parametrize(
+    ("horizon_s", "expected_s"), [(5, [900, 800]), (300, [100, 800]), (1000, [900, 800])]
+)
+def test_downlink_after_the_horizon_counts_only_for_the_last_served_group(horizon_s, expected_s):
+    contacts = connect_pairs([(2, 0)], 10, 100) + connect_pairs([(2, 0)], 850, 900)
+    contacts += connect_pairs([(2, 1)], 150, 200) + connect_pairs([(2, 1)], 750, 800)
+    _, world = build_table_world(2, contacts)
+    assert find_last_departures_s(world, horizon_s).tolist() == expected_s
