@@ -11,7 +11,8 @@ from typing import Any, TypeAlias
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import Ranges, RecordArray
+from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.checker.inventory import read_inventories
 from orbital_rebalancer.checker.run_files import find_last_event, list_history_files
 from orbital_rebalancer.records.arrays import HOP, LOAD, HopKind
@@ -86,6 +87,18 @@ def read_disk_damage(
             begun[event.fault_id] = event
         else:
             yield event, list(begun.values())
+
+
+def read_undamaged_tiles(directory: RunDirectory, satellites: set[int]) -> dict[int, Ranges]:
+    """Return the tiles that each of satellites has verified or stored since its last damage."""
+    tiles: dict[int, Ranges] = {satellite: [] for satellite in satellites}
+    events = _find_events(directory, "host-*.jsonl", DiskDamaged, Recovered, Stored)
+    for event in events if satellites else ():
+        if event.satellite in tiles:
+            earlier = tiles[event.satellite] if isinstance(event, Stored) else []
+            added = [] if isinstance(event, DiskDamaged) else event.ranges
+            tiles[event.satellite] = merge_ranges(earlier + added)
+    return tiles
 
 
 def read_debits(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> Debits:

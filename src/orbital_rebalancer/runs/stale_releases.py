@@ -29,7 +29,7 @@ from orbital_rebalancer.records.log import (
     Plan,
     Succession,
 )
-from orbital_rebalancer.runs.fault_history import read_injected_faults
+from orbital_rebalancer.runs.fault_history import read_injected_faults, read_undamaged_tiles
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.cluster import wait_for_result
 from orbital_rebalancer.runtime.tasks import Task
@@ -70,15 +70,21 @@ def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, 
     ownership, retained = replay.committed.ownership, replay.committed.retained
     owners = set(np.flatnonzero(find_new_owners(ownership, retained)).tolist())
     # An unfinished job meets its scheduled faults exactly as it would without the stop.
+    damaged_owners: set[int] = set()
     for fault in () if replay.has_finished else read_injected_faults(log.directory, "*"):
         if fault.kind in DISK_FAULT_KINDS and fault.kind != "full_disk":
-            owners -= {
+            damaged_owners |= {
                 node for node in fault.targets if replay.report_times_s[node] <= fault.time_s
             }
     copies = merge_ranges(map(tuple, retained[:, :2].tolist()))
+    verifiable = {
+        owner: intersect_ranges(copies, tiles)
+        for owner, tiles in read_undamaged_tiles(log.directory, damaged_owners).items()
+    }
     return {
         owner: intersect_ranges(
-            copies, list_intervals(ownership, (ownership.owners == owner) & ~ownership.is_missing)
+            verifiable.get(owner, copies),
+            list_intervals(ownership, (ownership.owners == owner) & ~ownership.is_missing),
         )
         for owner in owners.intersection(log.satellites)
     }

@@ -1,0 +1,16 @@
+# `resume` deleted last copies if their owner had an earlier scheduled disk fault
+
+**Found by** the independent test of the core. Without an archive, three satellites had a `corrupt_disk` fault, and their directories
+were deleted during a later stop. `resume` deleted the last copies of over 400 tiles.
+
+**Cause.** [The verification before a resume](bug-resume-deletes-recoverable-tiles.md) skipped every owner with a scheduled disk fault since its last
+committed report. Under a lease, that report can be many epochs old.
+
+**Fix.** Such an owner's tiles are verified if it has found them intact, or stored them, since the damage (`runs/stale_releases.py`).
+Only the fault's own losses are exempt, so an undamaged stop still changes no result.
+
+**Rejected.** The times of provisional reports would miss an owner that has recovered but not reported, and take the fault's losses for new damage.
+
+**Cost.** One more scan of the history in that case. An owner that has not yet recovered from its scheduled fault is still exempt.
+
+**Test.** `tests/runs/test_stale_releases_after_faults.py`.

@@ -1,0 +1,30 @@
+"""`resume` verifies the tiles that an owner's scheduled disk fault has spared."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from protocol.test_last_copies import RECEIVER, build_move
+
+from orbital_rebalancer.records.history import DiskDamaged, FaultInjected, Recovered
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.stale_releases import _list_copied_tiles
+
+
+@pytest.mark.parametrize("has_recovered", [False, True])
+def test_only_the_damage_of_an_unreported_fault_is_exempt(tmp_path, has_recovered):
+    move, directory = build_move(tmp_path, "ground"), RunDirectory(tmp_path)
+    (cluster := move.build_cluster()).run_until_epoch(move.deletion_epoch - 1)
+    ((first, stop),) = move.tiles
+    spared, time_s = [(first + 1, stop)], cluster.leader.committed.time_s
+    events = [
+        Recovered(RECEIVER, move.tiles),
+        FaultInjected("0", "corrupt_disk", (RECEIVER,), False, time_s, 0),
+        DiskDamaged(RECEIVER, "corrupt_disk"),
+        *[Recovered(RECEIVER, spared)] * has_recovered,
+    ]
+    directory.history.mkdir()
+    (directory.history / "host-0-1.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(events))
+    log = SimpleNamespace(directory=directory, satellites=range(4))
+    tiles = _list_copied_tiles(log, (entry.payload for entry in cluster.log.read_entries()))
+    assert tiles.get(RECEIVER, []) == (spared if has_recovered else [])
