@@ -66,6 +66,8 @@ class GroundLog:
     def add_entry(self, entry: ChainEntry, payload: bytes) -> None:
         """Take note of the log's next entry."""
         self.journal.add_entry(entry, payload)
+        if isinstance(entry.record, Commit) and entry.record.leader is not None:
+            self.stopping.add_provisional_commit(entry.record)
         for record, digest in self._resolver.add_entry(entry):
             if not isinstance(record, Genesis) and record.previous_hash != self.head_hash:
                 raise ConflictError(f"log entry {self.entry_count} breaks the hash chain")

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.arrays import BoolArray, Ranges
 from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals, list_reclaimable
@@ -43,6 +43,8 @@ class StoppingRule:
         self._has_failures = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
         self._unreported: BoolArray = np.zeros_like(committed.silent)
         """The satellites that may have lost tiles which the job can still restore or return."""
+        self._provisional_losses: dict[int, tuple[int, Ranges]] = {}
+        """By satellite, the epoch and lost tiles of a report after its last committed one."""
         self._unsearched: BoolArray = np.zeros_like(committed.silent)
         """Without an archive, the satellites that may hold an unlisted copy of a missing tile."""
         self._lost_copies: set[tuple[int, int, int]] = set()
@@ -85,6 +87,9 @@ class StoppingRule:
         if 2 * committed.time_s >= first_absence_s + self._settings.horizon_s:
             return set()
         is_awaited = self._unreported | committed.restorable_counts.any(axis=1)
+        missing = list_intervals(committed.ownership, committed.ownership.is_missing)
+        for satellite, (_, lost) in self._provisional_losses.items():
+            is_awaited[satellite] |= bool(subtract_ranges(lost, missing))
         is_awaited |= self._unsearched & committed.ownership.is_missing.any()
         awaited = {*np.flatnonzero(is_awaited).tolist(), *(row[2] for row in self._find_copies())}
         expired_s = committed.time_s - self._settings.contact_wait_s
@@ -113,6 +118,9 @@ class StoppingRule:
             self._unreported |= commit.silent & ~previous.silent
         self._unreported &= ~is_complete
         self._unsearched &= ~is_complete
+        for satellite, (epoch, _) in list(self._provisional_losses.items()):
+            if is_complete[satellite] and epoch <= commit.epoch:
+                del self._provisional_losses[satellite]
         if len(commit.lost):
             lost = merge_ranges(commit.lost[["first", "stop"]].tolist())
             missing = list_intervals(previous.ownership, previous.ownership.is_missing)
@@ -144,6 +152,12 @@ class StoppingRule:
                 owners = find_new_owners(committed.ownership, committed.retained)
                 owners[committed.ledger.transfers.rows["source"]] = True
                 self._unreported |= owners & ~reported
+
+    def add_provisional_commit(self, commit: Commit) -> None:
+        """Await the satellites with losses in commit, which may never reach the committed chain."""
+        for satellite in set(commit.lost["satellite"].tolist()):
+            rows = commit.lost[commit.lost["satellite"] == satellite][["first", "stop"]]
+            self._provisional_losses[satellite] = commit.epoch, merge_ranges(rows.tolist())
 
     def poll_satellites(self) -> None:
         """Await a report from every satellite, since any may have lost tiles after its last."""

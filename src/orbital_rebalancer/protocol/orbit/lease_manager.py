@@ -264,7 +264,8 @@ class LeaseManager:
         if report.lease in self._ledger.list_unsettled():
             state.unanswered = sorted({*state.unanswered, report.leader})
         state.due_s = self._courier.time_s
-        state.keepers = state.keepers if report.is_expired or is_outdated else []
+        # After report.stop, `resume` may raise a limit and grant a new lease.
+        state.keepers = state.keepers if report.is_expired or report.stop else []
 
     def _save_state(self) -> Effects[None]:
         """Append a Delivery, which also commits a report if one extends the head."""

@@ -1,0 +1,44 @@
+"""What the ground still knows when a job that a satellite led has ended."""
+
+from orbit_support import (
+    build_cluster,
+    build_mesh_job,
+    get_violation_codes,
+    run_job,
+    write_contacts,
+)
+
+from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
+from orbital_rebalancer.records.history import DiskDamaged
+
+
+def test_loss_that_only_surplus_epochs_report_is_restored(tmp_path):
+    contacts = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e6", "gs1,sat0,0,1,1e9"])
+    settings = {"training.target_accuracy": 0.4, "training.horizon_s": 3000, "data.tile_bytes": 1e4}
+    job = build_mesh_job(tmp_path, **contacts, **settings | {"planner.policy": "none"})
+    target_epoch = run_job(job).leader._stopping.target_epoch
+    cluster = build_cluster(job)
+    while cluster.leader.journal.epoch <= target_epoch:
+        assert cluster.run_step()
+    cluster.record_event(DiskDamaged(1, "bit_rot"))
+    cluster.disks[1].remove("segment-0.tiles")
+    cluster.satellites[1] = cluster.start_satellite(1)
+    while cluster.run_step():
+        pass
+    assert cluster.leader._stopping.target_epoch == target_epoch
+    assert cluster.satellites[1]._store.held == job.initial_ranges[1]
+    assert get_violation_codes(cluster) == set()
+
+
+def test_relays_of_the_last_checkpoint_are_known_after_the_budget_is_spent(tmp_path):
+    settings = {
+        "training.energy_budget_wh": 3,
+        "training.horizon_s": 3000,
+        "planner.policy": "none",
+        "training.target_accuracy": 0.99,
+    }
+    cluster = run_job(build_mesh_job(tmp_path, **settings))
+    manager = LeaseManager(cluster.leader_config, cluster.leader._log)
+    assert "training.energy_budget_wh" in cluster.leader._log.finish.reason
+    assert cluster.leader.committed.model_version > 0
+    assert manager._list_keepers()
