@@ -159,7 +159,7 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
-        check_summary(summary, log, history, scenario, world.reserve_wh, debits, findings)
+        check_summary(summary, log, history, scenario, world, debits, findings)
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")

@@ -14,9 +14,11 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT, HopKind
 from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.records.log import Commit, Succession
+from orbital_rebalancer.records.run_directory import WorldRecord
+from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.transfers import ROW_BITS
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -101,21 +103,45 @@ def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
     return counts
 
 
+def _compute_started_shares(world: WorldRecord, schedule: Schedule, time_s: float) -> FloatArray:
+    """Return the shares of the planned energy, in all and of tile hops, begun before time_s."""
+    hops, training = schedule.hops[schedule.hops["contact"] != LOOPBACK_CONTACT], schedule.training
+    loads = [(training, world.compute_w[training["satellite"]], np.zeros(len(training), bool))]
+    for end, ratings_w in ("source", world.transmit_w), ("target", world.receive_w):
+        rows = hops[hops[end] < len(ratings_w)]
+        loads.append((rows, ratings_w[rows[end]], rows["kind"] == HopKind.TILES))
+    started_j, total_j = np.zeros((2, 2))
+    for rows, powers_w, is_tiles in loads:
+        energies_j = powers_w * (rows["end_s"] - rows["start_s"])
+        parts_j = np.stack((energies_j, energies_j * is_tiles))
+        total_j += parts_j.sum(axis=1)
+        started_j += parts_j[:, rows["start_s"] < time_s].sum(axis=1)
+    if schedule.leader is not None:
+        step_j = world.compute_w[schedule.leader] * schedule.step_s
+        total_j[0] += step_j
+        started_j[0] += step_j * (schedule.deadline_s - schedule.step_s < time_s)
+    return np.asarray(started_j / np.where(total_j > 0, total_j, 1.0))
+
+
 def _sum_energy(
-    log: LogReplay, bundle_loads: FloatArray, mission_time_s: float
+    log: LogReplay, bundle_loads: FloatArray, mission_time_s: float, shares: dict[int, FloatArray]
 ) -> tuple[dict[str, float], bool]:
-    """Return the energy of all forks, and whether it lacks a plan that has no commit."""
+    """Return the energy of all forks, and whether it lacks a plan that has no commit.
+
+    shares holds _compute_started_shares for the epochs that count only in part.
+    """
     commits = {commit.epoch: commit for commit in reversed(log.list_commits())}
     charges = [
         epoch.commit or commits.get(epoch.number)
         for epoch in log.epochs
         if epoch.plans[0].schedule.start_s < mission_time_s
     ]
-    bundle_wh = sum_energy_wh(bundle_loads[bundle_loads[:, 0] < mission_time_s])
-    return {
-        "energy_wh": bundle_wh + sum(commit.energy_wh for commit in charges if commit),
-        "transfer_energy_wh": sum(commit.transfer_energy_wh for commit in charges if commit),
-    }, not all(charges)
+    energy_wh, transfer_wh = sum_energy_wh(bundle_loads[bundle_loads[:, 0] < mission_time_s]), 0.0
+    for commit in filter(None, charges):
+        share, transfer_share = shares.get(commit.epoch, (1.0, 1.0))
+        energy_wh += share * commit.energy_wh
+        transfer_wh += transfer_share * commit.transfer_energy_wh
+    return {"energy_wh": energy_wh, "transfer_energy_wh": transfer_wh}, not all(charges)
 
 
 def _find_missing_debits(log: LogReplay, history: History, commits: list[Commit]) -> BoolArray:
@@ -163,7 +189,7 @@ def check_summary(
     log: LogReplay,
     history: History,
     scenario: Scenario,
-    reserve_wh: FloatArray,
+    world: WorldRecord,
     debits: DebitSummary,
     findings: Findings,
 ) -> None:
@@ -182,7 +208,15 @@ def check_summary(
     moved_states = states if is_earlier_format else log.head.list_ancestors()
     moved_tile_count, tile_hop_count, restored_count = _count_moves(log, moved_states)
     levels_wh = np.array([log.genesis.levels_wh, *(commit.min_levels_wh for commit in commits)])
-    energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s)
+    # Before format version 5, a surplus epoch that began before mission_time_s counted in full.
+    splits_epochs = summary.get("format_version") not in (1, 2, 3, 4)
+    result_epochs = {commit.epoch for commit in commits}
+    shares = {
+        epoch.number: _compute_started_shares(world, epoch.plans[0].schedule, mission_time_s)
+        for epoch in log.epochs
+        if splits_epochs and epoch.number not in result_epochs
+    }
+    energies_wh, is_lower_bound = _sum_energy(log, debits.bundle_loads, mission_time_s, shares)
     expected = energies_wh | {
         "reached_target": finish.status == "reached",
         "mission_time_s": mission_time_s,
@@ -197,7 +231,7 @@ def check_summary(
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    margins_wh = levels_wh.min(axis=0) - reserve_wh
+    margins_wh = levels_wh.min(axis=0) - world.reserve_wh
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
         expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]

@@ -20,13 +20,27 @@ def compute_hop_energy(world: WorldRecord, hops: RecordArray) -> float:
     return float((powers_w * (hops["end_s"] - hops["start_s"])).sum()) / 3600
 
 
-def compute_planned_energy(world: WorldRecord, schedule: Schedule) -> float:
-    """Return the watt-hours of schedule if no satellite refuses an action."""
-    rows = schedule.training
+def compute_planned_energy(
+    world: WorldRecord, schedule: Schedule, before_s: float = np.inf
+) -> float:
+    """Return the watt-hours of the actions that start before before_s, if none is refused."""
+    rows, hops = (rows[rows["start_s"] < before_s] for rows in (schedule.training, schedule.hops))
     joules = float((world.compute_w[rows["satellite"]] * (rows["end_s"] - rows["start_s"])).sum())
-    if schedule.leader is not None:
+    if schedule.leader is not None and schedule.deadline_s - schedule.step_s < before_s:
         joules += float(world.compute_w[schedule.leader]) * schedule.step_s
-    return joules / 3600 + compute_hop_energy(world, schedule.hops)
+    return joules / 3600 + compute_hop_energy(world, hops)
+
+
+def compute_started_shares(
+    world: WorldRecord, schedule: Schedule, time_s: float
+) -> tuple[float, float]:
+    """Return the shares of the energy of schedule, and of its tile hops, begun before time_s."""
+    hops = schedule.select_tile_hops()
+    total_wh, transfer_wh = compute_planned_energy(world, schedule), compute_hop_energy(world, hops)
+    return (
+        compute_planned_energy(world, schedule, time_s) / (total_wh or 1.0),
+        compute_hop_energy(world, hops[hops["start_s"] < time_s]) / (transfer_wh or 1.0),
+    )
 
 
 def compute_move_energy(world: WorldRecord, epoch: LoggedEpoch) -> float:

@@ -10,12 +10,14 @@ from orbital_rebalancer.checker.run_files import has_started_log, read_world
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import replace_missing_count
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.log import Finish
+from orbital_rebalancer.records.log import Finish, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
 from orbital_rebalancer.runs.batteries import compute_min_levels
 from orbital_rebalancer.runs.epoch_costs import (
     compute_move_energy,
+    compute_started_shares,
     count_missed_updates,
 )
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
@@ -86,8 +88,8 @@ class LogSummary:
         self._last_round: LoggedEpoch | None = None
         self._last_silent = self.committed.silent
         """Of the last commit, so that the next one counts a leader whose lease was revoked."""
-        self._late_charges: list[tuple[float, float, float]] = []
-        """(start_s, energy_wh, transfer_energy_wh) of orbit epochs delivered after the result."""
+        self._late_charges: list[tuple[Schedule, float, float]] = []
+        """(schedule, energy_wh, transfer_energy_wh) of orbit epochs delivered after the result."""
 
     @property
     def transfers(self) -> list[TransferRow]:
@@ -117,7 +119,7 @@ class LogSummary:
             self.restoration_hop_energy_wh += commit.transfer_energy_wh - move_energy_wh
         if not epoch.is_in_results:
             if commit.leader is not None:
-                charge = schedule.start_s, commit.energy_wh, commit.transfer_energy_wh
+                charge = schedule, commit.energy_wh, commit.transfer_energy_wh
                 self._late_charges.append(charge)
             return
         self.committed, self.mission_time_s = epoch.committed, epoch.ground_time_s
@@ -259,25 +261,31 @@ class LogSummary:
 
     def _summarize_orbit_work(self) -> dict[str, float]:
         """Return the totals that include the work outside the committed epochs."""
-        reader, totals = self._reader, self.totals
+        reader, totals, time_s = self._reader, self.totals, self.mission_time_s
         epochs = list_uncommitted_epochs(reader, self._world)
         loads = read_unplanned_loads(reader.directory) if reader.orbit_head_hash else []
-        charges = [
-            *self._late_charges,
-            *((row.start_s, row.energy_wh, row.transfer_energy_wh) for row in epochs),
-            *(
-                (start_s, (end_s - start_s) * power_w / 3600, 0)
-                for start_s, end_s, power_w in loads
-            ),
+        plans = (record for record in reader.provisional.values() if isinstance(record, Plan))
+        schedules = {plan.epoch: plan.schedule for plan in plans}
+        charges = self._late_charges + [
+            (schedules[row.epoch], row.energy_wh, row.transfer_energy_wh)
+            for row in epochs
+            if row.epoch in schedules
         ]
-        starts_s, energies_wh, transfers_wh = np.array(charges).reshape(-1, 3).T
-        is_before = starts_s < self.mission_time_s
+        rows = [
+            (energy_wh, transfer_wh, *compute_started_shares(self._world, schedule, time_s))
+            for schedule, energy_wh, transfer_wh in charges
+        ]
+        rows += [
+            ((end_s - start_s) * power_w / 3600, 0.0, float(start_s < time_s), 0.0)
+            for start_s, end_s, power_w in loads
+        ]
+        energies_wh, transfers_wh, shares, transfer_shares = np.array(rows).reshape(-1, 4).T
         epochs_s = sum(totals[name] for name in EPOCH_TIME_NAMES)
         return {
-            "energy_wh": totals["energy_wh"] + float(energies_wh[is_before].sum()),
+            "energy_wh": totals["energy_wh"] + float((energies_wh * shares).sum()),
             "transfer_energy_wh": totals["transfer_energy_wh"]
-            + float(transfers_wh[is_before].sum()),
-            "energy_after_target_wh": float(energies_wh[~is_before].sum()),
+            + float((transfers_wh * transfer_shares).sum()),
+            "energy_after_target_wh": float((energies_wh * (1 - shares)).sum()),
             "store_and_forward_s": max(0.0, round(self.mission_time_s - epochs_s, 6)),
             "abandoned_round_count": sum(row.has_round and row.is_abandoned for row in epochs),
             "surplus_round_count": sum(row.has_round and not row.is_abandoned for row in epochs),
