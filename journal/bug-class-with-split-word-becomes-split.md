@@ -10,6 +10,7 @@
 
 **Cost.** Such a source needs `data.class_depth`.
 
-**Left.** Resuming a stored run of such a source caches its reading, which a new run then gets too.
+**A gap in the first fix.** Resuming a stored run of such a source cached its reading, which a new run then got too. A started run now writes
+an entry of its own (`test_started_run_does_not_cache_an_ambiguous_tree_for_new_runs`).
 
 **Test.** `test_dates_below_a_class_with_a_split_word_do_not_become_classes` in `tests/datasets/test_directory_layouts.py`.

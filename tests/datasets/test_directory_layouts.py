@@ -2,11 +2,13 @@ import shutil
 from pathlib import Path
 
 import pytest
+from PIL import Image
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.layout import find_classes
+from orbital_rebalancer.scenario.loader import load_scenario
 
 CLASS_NAMES = ("Forest", "SeaLake", "train_station")
 
@@ -185,3 +187,14 @@ def test_dates_below_a_class_with_a_split_word_do_not_become_classes(tmp_path, d
     assert find_classes(tmp_path, names, [], 1) == {name: name.split("/")[0] for name in names}
     with select_readers(is_legacy=False, has_started=True):
         assert set(find_classes(tmp_path, names, []).values()) == {"2020", "2021"}
+
+
+def test_started_run_does_not_cache_an_ambiguous_tree_for_new_runs(tmp_path):
+    for index, name in enumerate(["test_site/2020", "test_site/2021", "forest"] * 4):
+        (tmp_path / name).mkdir(parents=True, exist_ok=True)
+        Image.new("L", (8, 8), 10 * index).save(tmp_path / name / f"{index}.png")
+    scenario = load_scenario(overrides={"data.source": str(tmp_path)})
+    with select_readers(is_legacy=False, has_started=True):
+        assert load_dataset(scenario).spec.class_names == ("2020", "2021")
+    with pytest.raises(InputError, match="test_site may be a split or a class"):
+        load_dataset(scenario)

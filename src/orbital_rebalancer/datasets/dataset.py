@@ -54,6 +54,7 @@ FORMAT_VERSION = 15
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
 _PEAK_COPY_COUNT = 5  # copies of the resized images that are in memory at once while building
+_CACHE_FILE = "dataset.msgpack"
 _DIGEST_BYTES = 16
 
 
@@ -109,8 +110,13 @@ def load_dataset(scenario: Scenario, initial_ranges: tuple[bytes, ...] = ()) -> 
 
     initial_ranges is passed to split_images.
     """
-    with lock_entry(_compute_cache_key(scenario.data, initial_ranges)) as entry:
-        path = entry / "dataset.msgpack"
+    key = _compute_cache_key(scenario.data, initial_ranges)
+    if is_resuming():  # It skips checks, so a new run must not get an entry that it builds.
+        with lock_entry(key) as entry:
+            if not (entry / _CACHE_FILE).exists():
+                key = xxh3_128_hexdigest(key.encode())
+    with lock_entry(key) as entry:
+        path = entry / _CACHE_FILE
         with suppress(FileNotFoundError, ValueError):  # absent or empty
             # Mapped pages, unlike allocated ones, add nothing to the cost of a fork.
             content = np.memmap(path, mode="r").data
