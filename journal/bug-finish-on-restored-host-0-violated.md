@@ -12,6 +12,9 @@ so `check` reported 85 violations. A plain `resume` that ended before any other 
 of the log and the handovers (`runs/stopped_log.py`). A start of host 0 that took part in no term and fetched no file saves only the entries that
 its copy had before (`runs/run.py`). The checker is unchanged.
 
+**Regression.** The independent test of the fixes found that this also dropped host 0's own Continuation, if no other host joined an extension.
+The copy is now cut only if it has the history's last term (`test_extension_that_only_host_zero_has_started_is_no_violation`).
+
 **Cost.** `--finish` on etcd copies the log twice, once into the temporary directory. Host 0 alone no longer updates its tables to the rounds that
 the others committed without it. `status` and `open_run` still read those from etcd.
 

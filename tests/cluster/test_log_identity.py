@@ -21,6 +21,7 @@ from cluster_support import (
 from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
 from etcd_support import SECRET
 
+import orbital_rebalancer as orbital
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, list_log_names
 from orbital_rebalancer.transport.credentials import derive_credentials
@@ -666,3 +667,10 @@ def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
     resumed = [resume_host(path, *build_options(SETTINGS)) for path in directories]
     summary, *_ = wait_for_exits(resumed, 4, 0, 0)
     assert (get_outcome(summary), summary["violations"]) == (get_outcome(expected), [])
+
+
+def test_extension_that_only_host_zero_has_started_is_no_violation(start_host, resume_host):
+    wait_for_exits(launchers := start_hosts(start_host, SHORT_JOB), 3, 0, 0)
+    options = "--set=training.horizon_s=200", "--set=cluster.stall_timeout_s=2"
+    resume_host(launchers[0].directory, *options).wait(exit_status=3)
+    assert orbital.check(launchers[0].directory).violations == []

@@ -110,6 +110,7 @@ def test_energy_is_complete_after_the_history_has_lost_its_tail(tmp_path):
 def test_frozen_disk_of_one_busy_satellite_blocks_its_host_under_a_lease():
     def measure_blocked_s(is_led_by_ground):
         watchdog, _ = build_watchdog("D..")
+        watchdog._host.topology.host_count = 3
         watchdog.is_led_by_ground = is_led_by_ground
         for _ in range(60):
             watchdog.inspect_processes(0.25)

@@ -373,6 +373,8 @@ def _run_cluster(
             on_progress(progress)
 
     copied_prefix = log.read_copied_prefix() if topology.host_count > 1 else None
+    if copied_prefix and copied_prefix.term_count < max([0, *find_last_terms(directory).values()]):
+        copied_prefix = None  # The history has a later term, such as that of a reopening.
     initial_activity = copied_prefix and _describe_activity(directory)
     log.discard_copy()
     with contextlib.ExitStack() as stack:
