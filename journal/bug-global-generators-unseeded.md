@@ -14,3 +14,6 @@ module whose probes differ is still refused, now every time.
 **Cost.** Two more generators are seeded per update and per evaluation batch. A rare draw from a module's own unseeded generator is still not detected.
 
 **Test.** `test_draws_from_a_global_generator_follow_the_seed` in `tests/training/test_module_state.py`.
+
+**A regression,** found by the test of the fix. Seeding the construction replaced the state that a module's import had seeded. A cached constant then changed, and `predict`
+scored 0.11 instead of 0.38 with an earlier model. The factory's calls now continue the import's state (`test_factory_draws_from_the_state_that_its_import_has_seeded`).

@@ -7,3 +7,6 @@
 **Fix** (`cli/user_code.py`). They also redirect the descriptor, and flush the C library's buffers before they restore it. It costs nothing.
 
 **Test.** `test_native_output_goes_to_standard_error` in `tests/cli/test_plugin_side_effects.py`.
+
+**Regressions.** The first version crashed with a closed standard output, sent `plan --output /dev/stdout` to standard error, and missed exit handlers.
+The test of the fix found all three, and the same test file covers them.

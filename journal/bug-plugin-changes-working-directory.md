@@ -10,3 +10,5 @@ import would have been shorter, but would break a module that later opens its ow
 **Cost.** `plan` and `calibrate` print the absolute path of their output.
 
 **Test.** `test_outputs_ignore_a_changed_working_directory` in `tests/cli/test_plugin_side_effects.py`.
+
+**A regression.** The first version restored the directory by name, so a finished run exited 2 if that directory had been renamed. It now uses a descriptor.

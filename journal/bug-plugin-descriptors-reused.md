@@ -6,9 +6,13 @@
 **Cause.** Each forked process closed all descriptors but its sockets, while the plug-in's file objects kept their numbers. The process
 then opened its own files under those numbers. The code guarded against the objects' finalizers, but not against their use.
 
-**Fix** (`base/descriptors.py`). The descriptors that are open once the job is loaded stay open in the children, unless they hold a file lock.
-Every other file's number is occupied by the null device. A read-only file is opened anew in each process, also in the workers of
+**Fix** (`base/descriptors.py`). The descriptors that are open once the job is loaded stay open in the children, apart from the package's own locks.
+Every other file's number is occupied by the null device. A readable file is opened anew in each process, also in the workers of
 the pilot, because a shared offset would give a plug-in other bytes than it asked for.
+
+**What the test of the fix found.** The first version turned two loud errors into silent wrong models: satellites shared the offset of a file in mode `r+b`, and
+the replies of a subprocess. Readable pipes and connections now get the null device, so their use fails. It also dropped every locked file, and so
+an open HDF5 file.
 
 **Rejected.** Only the null device: it ends the damage, but silently discards the user's log. Comparing the descriptors around each call
 of user code: a solve calls a predictor thousands of times. Occupying the numbers of sockets too: a launcher has 1,800, which every satellite

@@ -1,9 +1,10 @@
 """A plug-in's open files, output, working directory and global random generators."""
 
 import json
+import subprocess
 
 import pytest
-from cli_runner import QUICK_OPTIONS, run_json_command
+from cli_runner import COMMAND, QUICK_OPTIONS, run_command, run_json_command
 
 PLUGIN = """
 import logging, os, random
@@ -57,9 +58,11 @@ def test_log_lines_reach_only_the_plugins_files(tmp_path):
         assert len(lines) > summary["satellite_count"]
 
 
-def test_processes_read_an_inherited_file_at_their_own_offsets(tmp_path):
+@pytest.mark.parametrize(("mode", "lock"), [("rb", "UN"), ("r+b", "UN"), ("rb", "SH")])
+def test_processes_read_an_inherited_file_at_their_own_offsets(tmp_path, mode, lock):
     (tmp_path / "input.bin").write_bytes(bytes(range(256)) * 100)
-    on_import = 'file, values = open("input.bin", "rb", buffering=0), []'
+    on_import = f'file, values = open("input.bin", "{mode}", buffering=0), []; '
+    on_import += f"import fcntl; fcntl.flock(file, fcntl.LOCK_{lock})"
     on_train = "values.extend(file.read(1)); assert values[-1] == (len(values) - 1) % 256"
     write_plugin(tmp_path, on_import, on_train=on_train)
     assert run_job(tmp_path)["reached_target"]
@@ -68,6 +71,7 @@ def test_processes_read_an_inherited_file_at_their_own_offsets(tmp_path):
 @pytest.mark.parametrize("command", ["validate", "plan", "run"])
 def test_native_output_goes_to_standard_error(tmp_path, command):
     on_import = 'import ctypes; ctypes.CDLL(None).puts(b"buffered"); os.system("echo subprocess")'
+    on_import += '; import atexit; atexit.register(print, "exit")'
     write_plugin(tmp_path, on_import, 'os.write(1, b"policy")')
     assert run_json_command(command, *OPTIONS, cwd=tmp_path)["satellite_count"] == 16
 
@@ -98,3 +102,29 @@ def test_global_generators_follow_the_seed_and_differ_between_satellites(tmp_pat
     for values in zip(*draws, strict=True):
         assert len(set(values)) > 0.8 * len(values) > summary["satellite_count"] / 2
     assert run_job(tmp_path, "second-run")["model_sha256"] == summary["model_sha256"]
+
+
+def test_satellites_do_not_share_the_replies_of_a_subprocess(tmp_path):
+    on_import = (
+        'import subprocess; solver = subprocess.Popen("cat", stdin=-1, stdout=-1, bufsize=0)'
+    )
+    on_train = 'solver.stdin.write(b"1"); solver.stdout.read(1)'
+    write_plugin(tmp_path, on_import, on_train=on_train)
+    process = subprocess.run([*COMMAND, "run", *OPTIONS], cwd=tmp_path, capture_output=True)
+    assert process.returncode != 0
+    assert b"Bad file descriptor" in process.stderr
+
+
+def test_renamed_working_directory_does_not_fail_a_command(tmp_path):
+    (directory := tmp_path / "old").mkdir()
+    old_path, new_path = repr(str(directory)), repr(str(tmp_path / "new"))
+    write_plugin(
+        tmp_path, on_call=f"os.path.exists({old_path}) and os.rename({old_path}, {new_path})"
+    )
+    options = ["--set", f"import_directories=[{str(tmp_path)!r}]"]
+    assert run_json_command("plan", *OPTIONS, *options, cwd=directory)["reaches_target"]
+
+
+def test_standard_output_may_be_closed_or_named_as_the_output():
+    subprocess.run(["sh", "-c", '"$@" >&-', "sh", *COMMAND, "validate"], check=True)
+    assert "source,target,class,tile_count" in run_command("plan", "--output", "/dev/stdout").stdout

@@ -579,3 +579,16 @@ def test_draws_from_a_global_generator_follow_the_seed(register_factory, generat
         return draws
 
     assert list_draws(1) == list_draws(2)
+
+
+def test_factory_draws_from_the_state_that_its_import_has_seeded(register_factory):
+    draws = []
+
+    def build_model():
+        draws.append(np.random.random())
+        return build_module(nn.Linear(8, 3))
+
+    register_factory(build_model)
+    np.random.seed(42)
+    Fleet(MODEL_NAME)
+    assert draws[:2] == np.random.RandomState(42).random(2).tolist()

@@ -2,14 +2,16 @@
 
 import fcntl
 import os
+import socket
 import stat
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
-from pathlib import Path
+from contextlib import contextmanager, suppress
+
+from orbital_rebalancer.base.file_lock import LOCK_DESCRIPTORS
 
 _DIRECTORY = "/proc/self/fd"
 
-_retained: dict[int, os.stat_result] = {}
+_user_descriptors: dict[int, os.stat_result] = {}
 
 
 def _list_descriptors() -> Iterator[tuple[int, os.stat_result]]:
@@ -21,29 +23,42 @@ def _list_descriptors() -> Iterator[tuple[int, os.stat_result]]:
 
 
 def retain_open_descriptors() -> None:
-    """Exempt the open descriptors from close_other_descriptors, unless they hold a file lock.
+    """Take the open descriptors, besides this package's locks, for those of the user's code.
 
-    The user's code has then been loaded, and may have opened log files, data files or sockets.
+    That code has then been loaded, and may have opened log files, data files or sockets.
     """
-    _retained.clear()
-    for descriptor, status in list(_list_descriptors()):
-        if "\nlock:" not in Path(f"{_DIRECTORY}info/{descriptor}").read_text():
-            _retained[descriptor] = status
+    _user_descriptors.clear()
+    _user_descriptors.update(
+        item for item in _list_descriptors() if item[0] not in LOCK_DESCRIPTORS
+    )
+
+
+def _is_readable(descriptor: int) -> bool:
+    return fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_WRONLY
+
+
+def _is_shareable(descriptor: int, status: os.stat_result) -> bool:
+    """Processes that read one pipe or connection would get each other's replies."""
+    if stat.S_ISSOCK(status.st_mode):
+        with socket.socket(fileno=os.dup(descriptor)) as duplicate:
+            return duplicate.type == socket.SOCK_DGRAM
+    return not (stat.S_ISFIFO(status.st_mode) and _is_readable(descriptor))
 
 
 def close_other_descriptors(kept_descriptors: Iterable[int]) -> None:
-    """Release every descriptor that is neither retained nor in kept_descriptors.
+    """Release every descriptor besides kept_descriptors and the user's shareable ones.
 
-    The number of a file stays occupied by the null device. An inherited file object would otherwise
-    write into the next file that this process opens.
+    Unless it is a socket of this package, its number stays occupied by the null device. An
+    inherited file object would otherwise write into the next file that this process opens.
     """
     kept, statuses = set(kept_descriptors), list(_list_descriptors())
     null_descriptor = os.open(os.devnull, os.O_WRONLY)
     for descriptor, status in statuses:
-        is_retained = descriptor in _retained and os.path.samestat(status, _retained[descriptor])
-        if is_retained or descriptor in kept:
+        user_status = _user_descriptors.get(descriptor)
+        is_users = user_status is not None and os.path.samestat(status, user_status)
+        if descriptor in kept or (is_users and _is_shareable(descriptor, status)):
             continue
-        if stat.S_ISSOCK(status.st_mode):
+        if stat.S_ISSOCK(status.st_mode) and not is_users:
             os.close(descriptor)
         else:
             os.dup2(null_descriptor, descriptor, inheritable=False)
@@ -51,11 +66,23 @@ def close_other_descriptors(kept_descriptors: Iterable[int]) -> None:
 
 
 def separate_read_offsets() -> None:
-    """Open each read-only file anew, because a fork shares its offset with the parent."""
+    """Open each readable file anew, because a fork shares its offset with the parent."""
     with suppress(FileNotFoundError):  # not Linux
         for descriptor, status in list(_list_descriptors()):
-            access_mode = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
-            if stat.S_ISREG(status.st_mode) and access_mode == os.O_RDONLY:
-                with suppress(OSError), open(f"{_DIRECTORY}/{descriptor}", "rb", 0) as file:
+            if stat.S_ISREG(status.st_mode) and _is_readable(descriptor):
+                flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+                path = f"{_DIRECTORY}/{descriptor}"
+                with suppress(OSError), open(os.open(path, flags), "rb", 0) as file:
                     file.seek(os.lseek(descriptor, 0, os.SEEK_CUR))
                     os.dup2(file.fileno(), descriptor, inheritable=False)
+
+
+@contextmanager
+def preserve_working_directory() -> Iterator[None]:
+    """Restore the working directory on exit, even if it has been renamed."""
+    descriptor = os.open(os.curdir, os.O_PATH)
+    try:
+        yield
+    finally:
+        os.fchdir(descriptor)
+        os.close(descriptor)

@@ -5,6 +5,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+LOCK_DESCRIPTORS: set[int] = set()
+"""Those through which lock_file holds a lock now."""
+
 
 @contextmanager
 def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
@@ -12,9 +15,11 @@ def lock_file(path: Path, is_blocking: bool = True) -> Iterator[None]:
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("ab") as file:
         fcntl.flock(file, fcntl.LOCK_EX if is_blocking else fcntl.LOCK_EX | fcntl.LOCK_NB)
+        LOCK_DESCRIPTORS.add(file.fileno())
         try:
             yield
         finally:
+            LOCK_DESCRIPTORS.discard(file.fileno())
             fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may still have the descriptor
 
 

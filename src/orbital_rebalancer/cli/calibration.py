@@ -39,8 +39,8 @@ def calibrate_predictor(
     from orbital_rebalancer.experiments.calibrate import calibrate
 
     print_message(f"Training up to {9 * repeats} trials per algorithm. This can take minutes.")
-    with isolate_user_code():
-        report = calibrate(scenario, output.absolute(), repeats, satellites, max_steps, jobs)
+    with isolate_user_code() as convert_path:
+        report = calibrate(scenario, convert_path(output), repeats, satellites, max_steps, jobs)
     for notice in report["notices"]:
         print_message(f"Notice: {notice}")
     if as_json:

@@ -2,6 +2,7 @@
 
 import errno
 import io
+import os
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TextIO
@@ -42,6 +43,9 @@ class _TerminalFile(io.FileIO):
 
 def configure_standard_streams() -> None:
     """Make each write to standard output and standard error complete."""
+    if sys.__stdout__ is None:  # The caller has closed it, so a later file would get its number.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+        sys.stdout = os.fdopen(1, "w")
     sys.stdout, sys.stderr = _add_line_buffer(sys.stdout), _add_line_buffer(sys.stderr)
     if isinstance(sys.stdout, io.TextIOWrapper):  # A file name need not be valid text.
         sys.stdout.reconfigure(errors="surrogateescape")

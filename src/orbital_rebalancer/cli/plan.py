@@ -52,9 +52,8 @@ def plan_moves(
     from orbital_rebalancer.runs.inputs import load_inputs
     from orbital_rebalancer.runs.plan import build_plan_report
 
-    output = output and output.absolute()
-    with isolate_user_code():
-        report = build_plan_report(load_inputs(scenario), output)
+    with isolate_user_code() as convert_path:
+        report = build_plan_report(load_inputs(scenario), output and convert_path(output))
     for notice in report["notices"]:
         print_message(f"Notice: {notice}")
     if as_json:

@@ -58,15 +58,15 @@ def run_job(
     from orbital_rebalancer.runs.resources import prepare_run
     from orbital_rebalancer.runs.run import run_scenario
 
-    working_directory, name = Path.cwd(), scenario_path.stem if scenario_path else "small"
-    with isolate_user_code():
-        inputs = prepare_run(scenario, output and working_directory / output)
-        with chdir(working_directory):
+    name = scenario_path.stem if scenario_path else "small"
+    with isolate_user_code() as convert_path:
+        inputs = prepare_run(scenario, output and convert_path(output))
+        with chdir(convert_path(Path())):
             directory = output or choose_run_directory(name)
         print_settings(inputs)
         print_message(f"Output: {directory}")
         with display_progress(scenario.training.target_accuracy) as on_progress:
-            summary = run_scenario(inputs, working_directory / directory, on_progress)
+            summary = run_scenario(inputs, convert_path(directory), on_progress)
     finish_run(directory, summary, check, as_json)
 
 

@@ -81,10 +81,9 @@ def validate_scenario(
     from orbital_rebalancer.runs.resources import format_bytes
     from orbital_rebalancer.runs.validate import validate_inputs
 
-    output = output and output.absolute()
-    with isolate_user_code():
+    with isolate_user_code() as convert_path:
         inputs = load_inputs(scenario)
-        report = validate_inputs(inputs, output)
+        report = validate_inputs(inputs, output and convert_path(output))
     print_settings(inputs)
     if as_json:
         print_json(report)

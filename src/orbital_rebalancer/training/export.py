@@ -1,6 +1,5 @@
 """Trained models as safetensors files, and prediction from such a file."""
 
-from contextlib import chdir
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,6 +8,7 @@ import numpy as np
 import safetensors.numpy
 from safetensors import SafetensorError, safe_open
 
+from orbital_rebalancer.base.descriptors import preserve_working_directory
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import SplitRecord
@@ -119,7 +119,7 @@ def predict_images(
     from orbital_rebalancer.datasets.images import load_tiles
     from orbital_rebalancer.datasets.sources import IMAGE_SUFFIXES, find_images
 
-    with chdir("."):  # The factory's module may change the working directory.
+    with preserve_working_directory():  # The factory's module may change it.
         model, spec = load_model(Path(model_path).absolute(), factory)
     paths = [Path(directory)] if Path(directory).is_file() else find_images(Path(directory))
     if not paths:

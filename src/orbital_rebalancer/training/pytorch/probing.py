@@ -1,13 +1,11 @@
 """Forward passes that show how a module behaves with other weights than its initial ones."""
 
-import random
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-import numpy as np
 import torch
 
-from orbital_rebalancer.training.global_random import seed_python_and_numpy
+from orbital_rebalancer.training.global_random import preserve_random_states, seed_python_and_numpy
 
 RELATIVE_NOISE = 0.1
 LOGIT_TOLERANCE = 1e-3
@@ -31,14 +29,9 @@ def seed_global_generators(seed: int) -> None:
 @contextmanager
 def fork_global_generators(seed: int) -> Iterator[None]:
     """Call seed_global_generators, and restore their states on exit."""
-    python_state, numpy_state = random.getstate(), np.random.get_state()
-    try:
-        with seed_torch(seed):
-            seed_global_generators(seed)
-            yield
-    finally:
-        random.setstate(python_state)
-        np.random.set_state(numpy_state)
+    with preserve_random_states(), seed_torch(seed):
+        seed_global_generators(seed)
+        yield
 
 
 def get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:
