@@ -22,7 +22,10 @@ of that test ended at the same instant, and one more byte in the bundle changed 
 ## Cost
 A ground-led job starts `planning_s` later, and the format version is 5. Of 240 generated scenarios, none changed its outcome; 28 exceeded the
 comparison's processor time. The 97 that reached their target took 4.7% longer in the geometric mean, since some take only seconds or set `planning_s = 20`.
-With `planning_s = "measured"`, searches still cost nothing, on the ground and in orbit alike.
+Searches with `planning_s = "measured"` have [their own fix](bug-measured-search-not-charged.md).
 
 ## Test
 `tests/checker/test_ground_searches.py`.
+
+**A regression.** In a fleet without spare energy, the longer first epoch counted as a wait for contacts, because `paused_satellite_s` omitted the search.
+`test_fleet_without_spare_energy_names_the_cause` showed that, and passes unchanged.

@@ -76,6 +76,12 @@ class ModelCheck:
             version.inline_state or self.load_tensors(version.state)
             for version in (previous, files)
         )
+        if (
+            model.version == 1
+            and recipe.initial_scale
+            and f"{recipe.algorithm}/step_count" not in after
+        ):
+            return  # The whitening round takes no step.
         mean = vector / (FIXED_POINT_SCALE * max(int(rows["sample_count"].sum()), 1))
         frozen_ranges = tensors.get(FROZEN_RANGES_NAME, np.empty((0, 2), np.int64))
         if before and after and not _is_momentum_step(recipe, before, after, mean, frozen_ranges):

@@ -161,7 +161,7 @@ class Planner:
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
             snapshot = replace(snapshot, planner_state=state.to_bytes())
-            return build_lease_schedule(snapshot, state.path, strategy.charge_planning(False))
+            return build_lease_schedule(snapshot, state.path, strategy.charge_search(False))
         if snapshot.leader is None and snapshot.round_count == 0:
             require_ground_capacity(self.scenario, self.world, option.demand.cost)
         if ready_s > start_s:
@@ -211,6 +211,9 @@ class Planner:
         recipe = adapt_to_reuse(
             option.recipe, self._training, sample_counts, snapshot.held_counts, snapshot.round_count
         )
+        paused_s, planned_s = draft.paused_satellite_s, schedule.deadline_s - ready_s
+        if ready_s > start_s and planned_s > 0 and not len(draft.training):
+            paused_s *= 1 + (ready_s - start_s) / planned_s  # also during the search
         return replace(
             schedule,
             start_s=start_s,
@@ -218,7 +221,7 @@ class Planner:
             eligible=_exclude_unconfirmed(snapshot, draft, self._training.min_contributor_share),
             recipe=recipe if len(draft.training) else None,
             stripe_bounds=draft.forest.broadcast.stripe_bounds,
-            paused_satellite_s=draft.paused_satellite_s,
+            paused_satellite_s=paused_s,
             plan_age_s=plan_age_s,
             planner_state=state.to_bytes(),
             move_reason=flows.reason if flows and len(schedule.transfers) else None,

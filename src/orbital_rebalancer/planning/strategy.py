@@ -1,6 +1,7 @@
 """Runs the search when a review is due, and states the demand of the policy that constrains it."""
 
 import math
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -67,6 +68,8 @@ def _is_search_blocking(snapshot: PlannerInput, state: PlannerState, selects_orb
 class Strategy:
     """The methods update the decision and the leader's path in the state that they are given."""
 
+    _search_wall_s = 0.0
+
     def __init__(
         self,
         scenario: Scenario,
@@ -115,6 +118,10 @@ class Strategy:
         planning_s = measured_s if planning_s == "measured" else planning_s
         return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
 
+    def charge_search(self, is_in_orbit: bool) -> float:
+        """Return the mission time of the last search."""
+        return self.charge_planning(is_in_orbit, self._search_wall_s)
+
     def review_decision(self, snapshot: PlannerInput, state: PlannerState) -> None:
         """Search if that is due. Until the result is ready, the last one applies if it can."""
         is_in_orbit, start_s = snapshot.leader is not None, snapshot.time_s
@@ -124,7 +131,9 @@ class Strategy:
         if is_in_orbit != (state.pending_decision or state.decision).action.is_in_orbit or (
             is_due and not state.pending_decision
         ):
+            started_s = time.perf_counter()
             decision, last = self.decide(snapshot, state), state.decision
+            self._search_wall_s = time.perf_counter() - started_s
             due_s = start_s + LENGTH_RATIOS[-1] * decision.outcome.time_s
             state.pending_decision = msgspec.structs.replace(
                 decision,
@@ -134,7 +143,7 @@ class Strategy:
                 ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state),
             )
             is_deferred = not _is_search_blocking(snapshot, state, decision.action.is_in_orbit)
-            state.review_s = start_s + is_deferred * self.charge_planning(is_in_orbit)
+            state.review_s = start_s + is_deferred * self.charge_search(is_in_orbit)
         if state.pending_decision and state.review_s <= start_s:
             state.adopt_decision(state.pending_decision, start_s)
         if state.decision.action.is_in_orbit and state.path.stock_count and not state.supply_reason:
@@ -144,7 +153,7 @@ class Strategy:
         """Return when the leader can first act on state.decision."""
         if snapshot.leader is not None or state.decision.search_s is None:
             return snapshot.time_s
-        return max(state.decision.search_s + self.charge_planning(False), snapshot.time_s)
+        return max(state.decision.search_s + self.charge_search(False), snapshot.time_s)
 
     def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
         """Search, and search again over a longer timeline if the result far outlasts the first."""
