@@ -13,3 +13,6 @@ job without an archive wait for losses that it already knows, since reports repe
 **Cost.** This decision reads entries that no bundle has delivered, as it already read the fault schedule. It adds epochs only once training has ended.
 
 **Test.** `test_loss_that_only_surplus_epochs_report_is_restored` in `tests/protocol/orbit/test_job_ends.py`.
+
+**A regression,** found by the test of the fix. Without an archive, a job waited until its horizon for a dead satellite whose lost tiles had no copy. It now awaits only
+tiles that are retained or in a transfer (`test_surplus_loss_without_any_copy_is_not_awaited`).

@@ -37,4 +37,4 @@ def test_measured_search_is_charged(tmp_path, aggregator):
     run_json_command("run", *QUICK_OPTIONS, *options, cwd=tmp_path)
     epoch = next(LogReader(RunDirectory(tmp_path / "run")).read_epochs())
     schedule = epoch.plans[0].schedule
-    assert min(schedule.hops["start_s"], default=schedule.start_s) >= 0.5
+    assert min(schedule.hops["start_s"], default=schedule.deadline_s) >= 0.5

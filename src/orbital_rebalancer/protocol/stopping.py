@@ -7,7 +7,7 @@ from collections.abc import Callable
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, Ranges
-from orbital_rebalancer.base.ranges import merge_ranges, subtract_ranges
+from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.retention import find_new_owners, list_intervals, list_reclaimable
 from orbital_rebalancer.records.log import Commit, Delivery, FinishStatus, ModelVersion, Plan
@@ -89,6 +89,10 @@ class StoppingRule:
         is_awaited = self._unreported | committed.restorable_counts.any(axis=1)
         missing = list_intervals(committed.ownership, committed.ownership.is_missing)
         for satellite, (_, lost) in self._provisional_losses.items():
+            if not committed.has_archive:  # Only a retained or a transferred tile has a copy.
+                copies = committed.retained[:, :2].tolist()
+                copies += committed.ledger.list_locked_ranges()[["first", "stop"]].tolist()
+                lost = intersect_ranges(lost, merge_ranges(map(tuple, copies)))
             is_awaited[satellite] |= bool(subtract_ranges(lost, missing))
         is_awaited |= self._unsearched & committed.ownership.is_missing.any()
         awaited = {*np.flatnonzero(is_awaited).tolist(), *(row[2] for row in self._find_copies())}

@@ -12,10 +12,11 @@ from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
 from orbital_rebalancer.records.history import DiskDamaged
 
 
-def test_loss_that_only_surplus_epochs_report_is_restored(tmp_path):
+def lose_tiles_in_surplus_epoch(tmp_path, has_archive):
     contacts = write_contacts(tmp_path, ["gs0,sat2,0,9000,1e6", "gs1,sat0,0,1,1e9"])
     settings = {"training.target_accuracy": 0.4, "training.horizon_s": 3000, "data.tile_bytes": 1e4}
-    job = build_mesh_job(tmp_path, **contacts, **settings | {"planner.policy": "none"})
+    settings |= {"planner.policy": "none", "ground.archive": has_archive}
+    job = build_mesh_job(tmp_path, **contacts, **settings)
     target_epoch = run_job(job).leader._stopping.target_epoch
     cluster = build_cluster(job)
     while cluster.leader.journal.epoch <= target_epoch:
@@ -26,6 +27,16 @@ def test_loss_that_only_surplus_epochs_report_is_restored(tmp_path):
     while cluster.run_step():
         pass
     assert cluster.leader._stopping.target_epoch == target_epoch
+    return job, cluster
+
+
+def test_surplus_loss_without_any_copy_is_not_awaited(tmp_path):
+    _, cluster = lose_tiles_in_surplus_epoch(tmp_path, has_archive=False)
+    assert not cluster.leader.committed.ownership.is_missing.any()  # A poll would commit the loss.
+
+
+def test_loss_that_only_surplus_epochs_report_is_restored(tmp_path):
+    job, cluster = lose_tiles_in_surplus_epoch(tmp_path, has_archive=True)
     assert cluster.satellites[1]._store.held == job.initial_ranges[1]
     assert get_violation_codes(cluster) == set()
 
