@@ -214,7 +214,10 @@ class Audit:
         return self._audit_owners(self._links[self._head_hash], held, "P1 owner holds its tiles")
 
     def _audit_journal(self, store: Path, held_ids: Any) -> None:
-        """Unless a fault has damaged it, the journal indexes each owned tile among held_ids."""
+        """Unless a fault has damaged it, the journal indexes each owned tile among held_ids.
+
+        A read outage counts as such a fault, because it includes the journal.
+        """
         satellite, link = int(store.name), self._links[self._head_hash]
         if satellite not in self.damaged_journal_satellites | self.unreadable_satellites:
             ids = np.setdiff1d(held_ids, self.read_store(store, includes_unindexed=False))

@@ -105,6 +105,8 @@ def test_links_stay_busy_although_a_solve_outlasts_several_rounds():
     schedules, _ = run_epochs(scenario, world, 9000 * np.eye(2), 25)
     is_moving = [len(schedule.transfers) > 0 for schedule in schedules]
     assert max(schedule.deadline_s - schedule.hops["start_s"].min() for schedule in schedules) < 9
+    delays_s = [schedule.hops["start_s"].min() - schedule.start_s for schedule in schedules]
+    assert delays_s == pytest.approx([9] + [0] * 24)  # Only the first search blocks.
     assert all(is_moving[is_moving.index(True) :])
 
 

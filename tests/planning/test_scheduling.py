@@ -230,7 +230,7 @@ def test_computed_contacts_are_not_exhausted_before_the_sunlight_table(tmp_path)
 def test_model_that_fits_in_no_ground_contact_is_infeasible(end_s, rate_bps, expected):
     contacts = connect_pairs([(1, 0)], 0, end_s, rate_bps)
     with pytest.raises(InfeasibleError, match=f"model_bytes .* carry at most {expected} bytes"):
-        schedule_first_epoch(1, contacts)
+        schedule_first_epoch(1, contacts, {"planner.planning_s": 1})
 
 
 def test_fleet_without_tiles_is_infeasible():

@@ -151,10 +151,12 @@ class Planner:
         strategy.review_decision(snapshot, state)
         ready_s = strategy.compute_ready_time(snapshot, state)
         end_s = min(self.world.contacts.end_s, self._training.horizon_s + MIN_WAIT_S)
+        option = strategy.get_option(state.decision.action)
         if start_s < end_s <= ready_s:
+            if snapshot.round_count == 0 and not state.decision.action.is_in_orbit:
+                require_ground_capacity(self.scenario, self.world, option.demand.cost)
             snapshot = replace(snapshot, planner_state=state.to_bytes())
             return build_idle_schedule(snapshot, end_s - start_s)
-        option = strategy.get_option(state.decision.action)
         needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)
         needs_ground |= (awaits_release := self._awaits_release(snapshot, state))
         if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():

@@ -304,7 +304,9 @@ def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
     assert get_violation_codes(cluster) == set()
 
 
-@pytest.mark.parametrize(("rate_bps", "leader"), [(9e6, 2), (1e8, 0)], ids=["relay", "former"])
+@pytest.mark.parametrize(
+    ("rate_bps", "leader"), [(9e6, 2), (1e7, 0), (1e8, 0)], ids=["relay", "equal_rates", "former"]
+)
 def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path, rate_bps, leader):
     """The relay has both parcels when the first one fails only if rate_bps is below 1e7."""
     rows = [f"sat{index},sat2,0,9000,1e7" for index in (0, 3)]

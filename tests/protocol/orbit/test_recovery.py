@@ -308,6 +308,7 @@ def test_new_coordinator_does_not_grant_a_spent_budget_again(tmp_path):
         for item in (cluster, reference)
     )
     assert leases == expected_leases
+    assert [holder for holder, _ in leases] == [0, None, 2, None]
     committed, expected = cluster.leader.committed, reference.leader.committed
     assert (committed.spent_wh, committed.reserved_wh) == (expected.spent_wh, expected.reserved_wh)
 
