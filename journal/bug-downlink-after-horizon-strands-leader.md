@@ -1,4 +1,4 @@
-# A pass after the horizon misled the choice of the leader
+# Open: a leader stays in a group whose only downlink follows the horizon
 
 **Found by** the independent review of the planner's fixes. Release 0.3.0 has it too.
 
@@ -8,13 +8,14 @@ ground, which then committed no round. Both jobs exited 3, and reached their tar
 
 **Cause.** `find_last_departures_s` and `can_downlink_update` read the whole table.
 
-**Fix.** Both ignore contacts that start after the horizon, with exceptions for a horizon that `resume` will extend. The satellites with
-the last route before the horizon keep their later ones, so a connected mesh plans as before. Without any downlink before the horizon, the whole table counts.
+**Partial fix.** `can_downlink_update` ignores contacts that start after the horizon, unless no downlink starts before it. So `auto` no longer chooses the ground.
 
-**Rejected.** Ending all routes at the horizon: no path would progress if no group had a downlink before it.
+**Failed attempt.** `find_last_departures_s` ignored those contacts too, except for the satellites with the last route before the horizon. Of 250 generated
+tables, seven more reached their target, and none newly missed it. But the independent test of the planner's fixes showed that the lease then went to whichever group
+had the last pass. A job of 111 s missed a horizon of 200 s. In another, an isolated satellite led, and kept the lease after `resume` had extended the horizon.
+The change was undone, and those jobs take 111 s and 360 s again.
 
-**Cost.** Of 250 generated tables with one to three groups and passes after the horizon, seven more reached their target, and none newly missed it.
-One took 501 s instead of 286 s. A pass that starts just before the horizon still counts in full.
+**Rejected.** Ending all routes at the horizon: no path would progress if no group had a downlink before it. Applying the bound only to groups that a link
+joins at some time: the leader would still be stranded once that link ends.
 
-**Tests.** `test_leader_leaves_a_group_whose_only_downlink_follows_the_horizon` in `tests/protocol/orbit/test_failed_leaders.py`, and
-`tests/planning/test_leader_selection.py`.
+**Tests.** `tests/known_issues/test_leader_path.py` has the expected failure. `tests/planning/test_leader_selection.py` tests the partial fix and the isolated satellite.

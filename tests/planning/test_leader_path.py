@@ -28,7 +28,7 @@ def search_path(contacts, leader, **changes):
         scarce_tile_count=100.0,
         tile_bits=2e8,
         state_bits=1e9,
-        last_departures_s=find_last_departures_s(world, np.inf),
+        last_departures_s=find_last_departures_s(world),
     )
     model = replace(model, **changes)
     timeline = build_timeline(world, build_initial_snapshot(world, model.held_counts), 2000, 200)

@@ -6,8 +6,6 @@ import numpy as np
 import pytest
 from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 
-from orbital_rebalancer.planning.bundle_routing import find_last_departures_s
-
 SLOW_LINK_CASES = [(5e6, 0), (2e9, 5)]
 
 
@@ -51,11 +49,28 @@ def test_satellite_leads_if_only_a_pass_after_the_horizon_can_carry_an_update():
     assert planner.schedule_epoch(planner.build_initial_snapshot()).successor is not None
 
 
-@pytest.mark.parametrize(
-    ("horizon_s", "expected_s"), [(5, [900, 800]), (300, [100, 800]), (1000, [900, 800])]
-)
-def test_downlink_after_the_horizon_counts_only_for_the_last_served_group(horizon_s, expected_s):
-    contacts = connect_pairs([(2, 0)], 10, 100) + connect_pairs([(2, 0)], 850, 900)
-    contacts += connect_pairs([(2, 1)], 150, 200) + connect_pairs([(2, 1)], 750, 800)
-    _, world = build_table_world(2, contacts)
-    assert find_last_departures_s(world, horizon_s).tolist() == expected_s
+def select_small_job_leader(satellite_count, contacts, horizon_s):
+    settings = {"training.aggregator": "orbit", "training.horizon_s": horizon_s}
+    settings |= {"training.algorithm": "auto", "training.min_participation": "auto"}
+    settings |= {"training.target_accuracy": 0.5, "training.tiles_per_s": 5}
+    settings |= {"training.samples_per_round": "auto", "training.model": "mlp", "data.tile_size": 8}
+    scenario, world = build_table_world(satellite_count, contacts, settings)
+    planner = build_planner(scenario, world, np.full((satellite_count, 10), 30))
+    return planner.schedule_epoch(planner.build_initial_snapshot()).successor
+
+
+@pytest.mark.parametrize(("end_s", "rate_bps"), [(60, 1e9), (2e4, 1e5)])
+def test_pair_leads_if_the_larger_group_has_a_shorter_or_slower_downlink(end_s, rate_bps):
+    contacts = connect_pairs([(0, 1), *combinations(range(2, 6), 2)], 0, 2e4, 2e9)
+    contacts += connect_pairs([(0, 3)], 0, 2e4, 1e6) + connect_pairs([(6, 0)], 0, 2e4, 1e9)
+    contacts += connect_pairs([(6, 5)], 0, end_s, rate_bps)
+    assert select_small_job_leader(6, contacts, horizon_s=400) in (0, 1)
+
+
+@pytest.mark.parametrize("horizon_s", [200, 2000])
+def test_short_horizon_gives_no_lease_to_an_isolated_satellite_with_the_last_pass(horizon_s):
+    contacts = connect_pairs([*combinations(range(1, 7), 2)], 0, 2e4, 2e9)
+    for satellite, period_s, duration_s in [(0, 90, 60), (6, 360, 30)]:
+        for start_s in range(0, 9000, period_s):
+            contacts += connect_pairs([(7, satellite)], start_s, start_s + duration_s, 1e9)
+    assert select_small_job_leader(7, contacts, horizon_s) in range(1, 7)

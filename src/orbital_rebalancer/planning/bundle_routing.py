@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
@@ -81,23 +81,12 @@ def find_ground_end_s(world: World, is_uplink: bool) -> float:
     return min(float((rows["end_s"] + rows["light_s"]).max(initial=0)), contacts.end_s)
 
 
-def find_last_departures_s(world: World, horizon_s: float) -> FloatArray:
-    """Return each satellite's latest time with a route to the ground. Only a table has one.
-
-    Contacts that start after horizon_s count only for the satellites with the last route without
-    them: no other leader could deliver later, and `resume` may extend the horizon.
-    """
+def find_last_departures_s(world: World) -> FloatArray:
+    """Return each satellite's latest time with a route to the ground. Only a table has one."""
     ground = world.satellite_count
     if world.contacts.is_computed:
         return np.full(ground, np.inf)
     rows = world.contacts.rows[world.contacts.rows["source"] < ground]
-    bounded_s = _search_last_departures_s(rows[rows["start_s"] < horizon_s], ground)
-    is_last = bounded_s >= min(bounded_s.max(), horizon_s)
-    return np.where(is_last, _search_last_departures_s(rows, ground), bounded_s)
-
-
-def _search_last_departures_s(rows: RecordArray, ground: int) -> FloatArray:
-    """rows are the CONTACT rows from satellites, whose indices are below ground."""
     targets = np.minimum(rows["target"], ground)
     departures_s = np.append(np.full(ground, -np.inf), np.inf)
     while True:

@@ -242,7 +242,8 @@ def _compute_bottleneck_rates(timeline: Timeline, model: PathModel) -> FloatArra
     """Return the rates[slot, satellite] between a minor group and the rest of its component.
 
     Fast links connect a group in both directions. A group is minor if another one in its component
-    has twice the satellites, the most classes, and a downlink in some slot. Others get infinity.
+    has twice the satellites, the most classes, and a downlink in some slot, and in no slot has a
+    slower downlink than the rest of its component. Others get infinity.
     """
     (targets, sources), labels = timeline.edges, timeline.labels.ravel()
     slot_count, size = len(timeline.labels), len(labels)
@@ -259,7 +260,11 @@ def _compute_bottleneck_rates(timeline: Timeline, model: PathModel) -> FloatArra
     held_counts = sum_groups(groups, np.tile(model.held_counts, (slot_count, 1)))
     class_counts = np.count_nonzero(held_counts, axis=1)[groups]
     has_downlink = np.tile(timeline.downlink_bps.any(0), slot_count)
-    is_candidate = np.isin(groups, groups[has_downlink])
+    downlink_bps = _compute_maxima(groups, timeline.downlink_bps.ravel(), size)[groups]
+    is_slower = downlink_bps < _compute_maxima(labels, downlink_bps, size)[labels]
+    # The search does not price the checkpoints that would cross slow links to a faster downlink.
+    needs_relay = np.tile(is_slower.reshape(slot_count, -1).any(0), slot_count)
+    is_candidate = np.isin(groups, groups[has_downlink & ~needs_relay])
     is_candidate &= class_counts == _compute_maxima(labels, class_counts, size)[labels]
     member_counts = np.bincount(groups)[groups]
     max_counts = _compute_maxima(labels, member_counts * is_candidate, size)[labels]

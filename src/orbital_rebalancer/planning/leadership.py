@@ -289,4 +289,4 @@ class LeaderPlanner:
 
     @cached_property
     def _last_departures_s(self) -> FloatArray:
-        return find_last_departures_s(self._world, self._scenario.training.horizon_s)
+        return find_last_departures_s(self._world)
