@@ -14,7 +14,8 @@ When a move that saves time is scaled down, the energy that rounding leaves of o
 
 ## Cost
 Of 250 generated jobs with budgets of 0.3 to 5 Wh, 16 that had missed their target reached it, as did 20 that had exceeded the comparison's processor
-time. None newly missed it. The job is still slower than with `none`, whose faster plan does not fit the budget with the margin of 25%.
+time. None of them newly missed it, but [a job with a smaller budget does](bug-direct-move-exhausts-budget.md).
+The original job is still slower than with `none`, whose faster plan does not fit the budget with the margin of 25%.
 
 ## Failed attempts
 The tester requested tiles for the leader alone. They arrived, but only after about a minute.

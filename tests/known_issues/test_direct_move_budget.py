@@ -1,0 +1,34 @@
+"""Open bug: the move to a leader that trains alone exhausts a budget that suffices without it."""
+
+import pytest
+from known_issues.support import guard_setup, mark_known_issue
+
+import orbital_rebalancer as orbital
+
+SCENARIO = """
+seed = 1
+constellation = { planes = 4, satellites_per_plane = 3, altitude_km = 4000 }
+links.max_range_km = 16000
+ground.uplink_rate_bps = 4e5
+data = { tiles_per_satellite = 600, tile_size = 8, skew = "dirichlet" }
+planner.pilot = false
+
+[training]
+model = "mlp"
+tiles_per_s = 500
+max_samples_per_round = 2048
+target_accuracy = 0.4
+horizon_s = 100
+energy_budget_wh = 0.21
+"""
+KNOWN_ISSUE = mark_known_issue("a move may spend half of the remaining budget")
+
+
+@pytest.mark.parametrize("policy", ["none", pytest.param("planned", marks=KNOWN_ISSUE)])
+def test_policy_reaches_the_target_within_a_tight_budget(tmp_path, policy):
+    with guard_setup():
+        path = tmp_path / "scenario.toml"
+        path.write_text(SCENARIO)
+        scenario = orbital.load_scenario(path, [f"planner.policy={policy}"])
+        summary = orbital.run(scenario, output=tmp_path / "run").summary
+    assert summary["reached_target"]
