@@ -11,10 +11,8 @@ from cluster_support import SCENARIO, build_options, write_faults
 from known_issues.support import guard_setup, mark_known_issue
 from runs.test_lifecycle import EXTENSION, run_to_horizon
 from runs.test_plan_timeouts import SETTINGS
-from runtime.test_watchdog import build_watchdog
 
 from orbital_rebalancer.runtime import heartbeats
-from orbital_rebalancer.runtime.host_health import MAX_BLOCKED_TIMEOUT_FACTOR
 from orbital_rebalancer.runtime.topology import ClusterTopology
 
 LOOP_EXIT_STATUS = 77
@@ -104,19 +102,3 @@ def test_energy_is_complete_after_the_history_has_lost_its_tail(tmp_path):
         summary = run_json_command("resume", directory, exit_status=3)
         assert summary["model_sha256"] == expected["model_sha256"]
     assert summary["energy_wh"] == pytest.approx(expected["energy_wh"], rel=1e-12)
-
-
-@mark_known_issue("under a lease, one satellite that waits for its disk does not count as blocked")
-def test_frozen_disk_of_one_busy_satellite_blocks_its_host_under_a_lease():
-    def measure_blocked_s(is_led_by_ground):
-        watchdog, _ = build_watchdog("D..")
-        watchdog._host.topology.host_count = 3
-        watchdog.is_led_by_ground = is_led_by_ground
-        for _ in range(60):
-            watchdog.inspect_processes(0.25)
-        return watchdog.blocked_s
-
-    limit_s = MAX_BLOCKED_TIMEOUT_FACTOR * 1.5
-    with guard_setup():
-        assert measure_blocked_s(is_led_by_ground=True) > limit_s
-    assert measure_blocked_s(is_led_by_ground=False) > limit_s

@@ -91,3 +91,19 @@ def test_only_a_satellite_that_hangs_while_its_peers_run_is_restarted(codes, dur
 )
 def test_stopped_leader_is_restarted_only_if_the_satellites_answer(codes, duration_s, expected):
     assert run_watchdog(codes, duration_s, is_leader_stopped=True)[0] == expected
+
+
+@pytest.mark.parametrize(
+    ("codes", "is_progressing", "expected_count"),
+    [("D..", False, 2), ("DD.", False, 2), ("D..", True, 0), ("R..", False, 0), ("...", False, 0)],
+)
+def test_launcher_probes_the_disk_for_which_satellites_wait_under_a_lease(
+    codes, is_progressing, expected_count
+):
+    watchdog, _ = build_watchdog(codes)
+    watchdog._host.topology.host_count, watchdog.is_led_by_ground = 3, False
+    with mock.patch(f"{Watchdog.__module__}.probe_disk", create=True) as probe_disk:
+        for _ in range(12):
+            watchdog._host.counters.transitions[0] += 2 * is_progressing
+            watchdog.inspect_processes(0.25)
+    assert probe_disk.call_count == expected_count

@@ -12,6 +12,7 @@ from collections import defaultdict
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray
+from orbital_rebalancer.base.files import probe_disk
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.control import Probe
 from orbital_rebalancer.runtime.host import Host
@@ -52,6 +53,8 @@ class Watchdog:
         self._is_resuming = False
         """Whether most satellites were stalled, and some of them still are."""
         self._quiet_s = self._self_test_elapsed_s = 0.0
+        self._pending_s = np.zeros(len(satellites))
+        """Per satellite, the time in one handler since the last probe of the disk."""
         self._is_self_testing = False
         self.is_busy = True
         """Whether a satellite made progress in the last tick, or waited for the CPU or disk."""
@@ -84,6 +87,7 @@ class Watchdog:
         self._quiet_s = 0.0 if has_progressed else self._quiet_s + elapsed_s
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
         self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
+        self._probe_stalled_disk(increments == 0, elapsed_s)
         self._time_out_satellites(state, stalled, elapsed_s)
         # On a loaded machine, a satellite with a pending SIGSTOP still looks runnable.
         self._time_out_coordinators(0.0 if pending else elapsed_s)
@@ -118,6 +122,22 @@ class Watchdog:
     def _are_blocked(self, satellites: list[int]) -> bool:
         children = self._supervisor.children
         return ProcessState.RUNNABLE not in (children[node].read_state() for node in satellites)
+
+    def _probe_stalled_disk(self, is_unchanged: BoolArray, elapsed_s: float) -> None:
+        """Under a lease, probe the disk if a handler waits for it after failure_timeout_s.
+
+        A frozen disk then blocks the launcher. Its heartbeats report that, and only hosts whose
+        own disks answer leave it out.
+        """
+        if self.is_led_by_ground or self._host.topology.host_count == 1:
+            return
+        is_pending = is_unchanged & (self._is_probed | (self._counts % 2 == 1))
+        self._pending_s = np.where(is_pending, self._pending_s + elapsed_s, 0.0)
+        children = self._supervisor.children
+        overdue = self._list_running(self._pending_s >= self._timeout_s)
+        if any(children[node].read_state() == ProcessState.IN_DISK_WAIT for node in overdue):
+            self._pending_s[:] = 0.0
+            probe_disk(self._host.directory.lock)
 
     def _find_stalled(self, pending: list[int]) -> tuple[ProcessState | None, list[int]]:
         """Return the first state that a pending satellite is in, and the satellites to time."""
