@@ -5,8 +5,10 @@ import json
 import shutil
 import signal
 
+import psutil
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
+from cluster.test_log_identity import send_signals
 from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome, stop_launchers
 from etcd_support import SECRET
 
@@ -168,3 +170,32 @@ def test_status_and_report_say_that_the_copy_of_the_log_may_be_outdated(start_ho
     run_command("report", directory)
     has_caveat = "may have committed later rounds" in (directory / "report.html").read_text()
     assert (warning_counts, has_caveat) == ([0, 1], True)
+
+
+def test_snapshot_continues_after_the_original_has_advanced_in_the_same_term(
+    start_run, resume_host, etcd_settings, tmp_path, monkeypatch, reference
+):
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    launcher = start_run(etcd_settings | SETTINGS, is_gated=True)
+    launcher.wait_for_middle_epoch()
+    send_signals(processes := launcher.list_processes(), signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(map(is_process_stopped, processes)))
+        snapshot = shutil.copytree(directory := launcher.directory, tmp_path / "snapshot")
+    finally:
+        send_signals(reversed(processes), signal.SIGCONT)
+    launcher.advance_to_epoch(GATE_EPOCH + 3)
+    launcher.stop(signal.SIGKILL)
+    assert orbital.check(snapshot).violations == []
+    shutil.rmtree(directory)
+    assert orbital.check(snapshot.rename(directory)).violations == []
+    (refused := resume_host(directory)).wait(exit_status=2)
+    assert "move this one to another path" in refused.read_stderr()
+    summary = resume_host(directory.rename(snapshot)).wait()
+    assert summary["model_sha256"] == reference["model_sha256"]
+
+
+def is_process_stopped(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+    return True

@@ -73,7 +73,11 @@ def _may_lag_behind_etcd(directory: RunDirectory) -> bool:
 
 def _copy_log(directory: RunDirectory, path: Path) -> None:
     """Create path, unless the log in etcd is empty. Exit with the cause of a failure."""
-    from orbital_rebalancer.runs.inherited_log import copy_inherited_log, is_at_recorded_path
+    from orbital_rebalancer.runs.inherited_log import (
+        copy_inherited_log,
+        has_later_versions,
+        is_at_recorded_path,
+    )
     from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
     from orbital_rebalancer.storage.etcd_log import EtcdLog
     from orbital_rebalancer.storage.sqlite_log import copy_log
@@ -90,7 +94,9 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
                 genesis = decode_log_record(entry.payload)
                 if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
                     sys.exit(f"the log {run_name!r} belongs to another job")
-            if not (identity.options.hosts or is_at_recorded_path(directory, identity)):
+            if not identity.options.hosts and (
+                not is_at_recorded_path(directory, identity) or has_later_versions(log, directory)
+            ):
                 copy_inherited_log(log, directory, path)
             elif entry:
                 copy_log(log, path)

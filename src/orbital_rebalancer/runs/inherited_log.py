@@ -1,6 +1,6 @@
-"""The part of a log that belongs to a copied or moved directory of `run`, which was killed.
+"""The part of a log that belongs to a copied or moved directory of `run`, killed or still running.
 
-Such a directory has no copy of its log, and its original may have continued in later terms.
+Such a directory has no copy of its log, and its original may have appended later entries.
 """
 
 import contextlib
@@ -14,12 +14,14 @@ import msgspec
 from orbital_rebalancer.base.errors import InputError, ViolationError
 from orbital_rebalancer.checker.rollback import LogPosition
 from orbital_rebalancer.records.run_directory import RunDirectory
-from orbital_rebalancer.runs.fault_history import find_last_terms
+from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN
+from orbital_rebalancer.runs.fault_history import find_last_appends, find_last_terms
 from orbital_rebalancer.runs.identity import RunIdentity, read_identity
 from orbital_rebalancer.runs.log_guard import collect_evidence, verify_log
 from orbital_rebalancer.scenario.paths import decode_path
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.sqlite_log import LogPrefix, SqliteLog, copy_log
+from orbital_rebalancer.storage.tensor_store import TensorStore
 
 
 def is_at_recorded_path(directory: RunDirectory, identity: RunIdentity) -> bool:
@@ -58,7 +60,7 @@ def copy_inherited_log(log: CommitLog, directory: RunDirectory, sqlite_path: Pat
 
 
 def has_later_versions(log: CommitLog, directory: RunDirectory) -> bool:
-    """Return whether log has committed a model version after the terms of directory."""
+    """Return whether log has committed a model version after the entries of directory."""
     if (prefix := _find_inherited_prefix(log, directory)) is None:
         return False
     inherited, current = (
@@ -81,16 +83,37 @@ def _copy_inherited_terms(log: CommitLog, directory: RunDirectory, sqlite_path: 
 
 
 def _find_inherited_prefix(log: CommitLog, directory: RunDirectory) -> LogPrefix | None:
-    """Return the whole terms up to the last one in the history, or None for all of log.
+    """Return the part of log that the history of directory covers, or None for all of log.
 
     A coordinator syncs its Elected event before it appends, so a power loss hides no such term.
     """
     term_count, terms = max(find_last_terms(directory).values(), default=0), log.read_terms()
-    if term_count >= len(terms):
-        return None
-    prefix = LogPrefix(term_count, terms[term_count].first_index)
+    term_end = terms[term_count].first_index if term_count < len(terms) else None
     try:
-        _verify_entries(log, directory, prefix.entry_count)
+        entry_count = _find_snapshot_length(log, directory, term_end) or term_end
+        if entry_count is None:
+            return None
+        _verify_entries(log, directory, entry_count)
     except ViolationError:  # Other files are newer, so the history is incomplete.
         return None
-    return prefix
+    return LogPrefix(term_count, entry_count)
+
+
+def _find_snapshot_length(
+    log: CommitLog, directory: RunDirectory, term_end: int | None
+) -> int | None:
+    """Return the entry count of the history, if directory was copied during its last term.
+
+    A version's tensor files are synced before its commit, so only a copy lacks all of them.
+    """
+    appends = find_last_appends(directory).values()
+    entry_count = max((event.entry_index + 1 for event in appends), default=0)
+    if not 0 < entry_count < (log.get_length() if term_end is None else term_end):
+        return None
+    last_version = _verify_entries(log, directory, term_end).model_version
+    matches = map(FILE_NAME_PATTERN.fullmatch, TensorStore(directory.tensors).list_files())
+    stored_version = max((int(match[1]) for match in matches if match), default=last_version)
+    if stored_version >= last_version:
+        return None
+    has_state = _verify_entries(log, directory, entry_count).model_version <= stored_version
+    return entry_count if has_state else None
