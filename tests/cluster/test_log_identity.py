@@ -623,9 +623,9 @@ def send_signals(processes, signal_number):
             process.send_signal(signal_number)
 
 
-def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
-    start_host, resume_host, etcd_access, tmp_path
-):
+@contextlib.contextmanager
+def finish_with_paused_majority(start_host, resume_host, tmp_path):
+    """Yield the launchers after --finish on host 0. Hosts 1 and 2 continue after the block."""
     launchers = start_hosts(start_host, FAILOVER, is_gated=True)
     launchers[0].wait_for_middle_epoch()
     wait_until(lambda: any(tmp_path.glob(f"host-0/tensors/{GATE_EPOCH - 1:05d}-model-*")))
@@ -634,15 +634,64 @@ def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
     try:
         launchers[0].stop(signal.SIGKILL)
         resume_host(launchers[0].directory, "--finish").wait(exit_status=3)
+        yield launchers
     finally:
         send_signals(reversed(processes), signal.SIGCONT)
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_majority_that_returns_after_a_finish_does_not_restart_the_job(
+    start_host, resume_host, etcd_access, tmp_path, is_name_reused
+):
+    endpoints, credentials = etcd_access
+    with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
+        if is_name_reused:
+            with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+                log.clear_archive()
     wait_for_exits(launchers[1:], 0, 0)
     assert not count_log_entries(*etcd_access).get(tmp_path.name)
 
 
+def test_majority_that_returns_after_a_finish_acquires_no_term_of_a_later_job(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
+            log.clear_archive()
+            log.acquire_term(0, "0-later")
+        wait_for_exits(launchers[1:], 2, 2)
+        assert log.get_leadership() == (1, "0-later")
+
+
+def test_majority_that_returns_after_an_extension_does_not_use_the_old_limits(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    with finish_with_paused_majority(start_host, resume_host, tmp_path) as launchers:
+        options = "--set=training.horizon_s=20000", "--set=cluster.stall_timeout_s=2"
+        resume_host(launchers[0].directory, *options).wait(exit_status=3)
+        expected_count = count_log_entries(*etcd_access)[tmp_path.name]
+    wait_for_exits(launchers[1:], 2, 2)
+    assert "different stopping settings" in launchers[1].read_stderr()
+    assert count_log_entries(*etcd_access)[tmp_path.name] == expected_count
+
+
+def test_restored_host_zero_that_is_killed_alone_is_not_checked_against_later_epochs(
+    start_host, resume_host, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    directory = restore_host_zero(start_host, tmp_path)[0].directory
+    launcher = resume_host(directory)
+    wait_until(lambda: len(list(directory.glob("history/host-0-*.jsonl"))) == 2)
+    launcher.stop(signal.SIGKILL)
+    assert "Resume the run first" in run_command("check", directory, exit_status=2).stderr
+
+
 def test_hosts_that_were_upgraded_before_the_first_entry_use_one_job_id(start_host, resume_host):
     launcher = start_host(1, SHORT_JOB)
-    wait_for_stage(launcher, "Waiting for 3 hosts")
+    # A shell's background job ignores SIGINT until the launcher is about to start its satellites.
+    history = launcher.directory / "history"
+    wait_until(lambda: any(b"Recovered" in path.read_bytes() for path in history.glob("*.jsonl")))
     launcher.process.send_signal(signal.SIGINT)
     launcher.wait(exit_status=130)
     path = launcher.directory / "run.json"

@@ -18,6 +18,7 @@ from orbital_rebalancer.checker.run_files import (
 from orbital_rebalancer.records.history import HostStopped
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
+from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.outputs import RESULT_FILE
 from orbital_rebalancer.runs.status import require_run_directory
@@ -53,7 +54,10 @@ def open_checkable_log(directory: RunDirectory) -> Iterator[RunDirectory]:
     if options.host_index:
         raise InputError(f"{directory.root} is one host's part of a run. Use host 0's directory.")
     paths = [path for path, index in list_history_files(directory).items() if index == 0]
-    if len(options.hosts) > 1 and (not paths or find_last_event(paths[-1], HostStopped)):
+    # A start that took part in no term shows nothing about the epochs since the previous one.
+    active_paths = list(filter(find_last_terms(directory).__contains__, paths))
+    stops = (find_last_event(path, HostStopped) for path in paths[-1:] + active_paths[-1:])
+    if len(options.hosts) > 1 and (not paths or any(stops)):
         # Only the history of a killed host has a gap for the epochs that followed without it.
         raise InputError(
             f"{directory.commit_log} is absent, and the other hosts may have gone on since this "

@@ -51,7 +51,7 @@ from orbital_rebalancer.runs.log_guard import (
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
 from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
-from orbital_rebalancer.runtime.election import LEADER_LIMITS_KEY, has_job_finished
+from orbital_rebalancer.runtime.election import APPROVAL_KEY, LEADER_LIMITS_KEY, has_job_finished
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
 from orbital_rebalancer.runtime.history_sync import remove_inventory
 from orbital_rebalancer.runtime.history_writer import (
@@ -155,7 +155,7 @@ class StoppedLog:
 
         def write_approval(log: Any) -> None:
             if length := log.get_length():
-                log.write_metadata("approval", encode((limits, length)))
+                log.write_metadata(APPROVAL_KEY, encode((limits, length)))
 
         self._use_log(write_approval)
 
@@ -163,7 +163,7 @@ class StoppedLog:
         """Return whether host 0 has validated limits for this log, or the job runs under them."""
         return self._use_log(
             lambda log: (
-                log.read_metadata("approval") == encode((limits, log.get_length()))
+                log.read_metadata(APPROVAL_KEY) == encode((limits, log.get_length()))
                 or log.read_metadata(LEADER_LIMITS_KEY) == encode(limits)
             )
         )

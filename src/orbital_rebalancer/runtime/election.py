@@ -6,12 +6,15 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, cast
 
-from orbital_rebalancer.base.errors import InfeasibleError
+import msgspec
+
+from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.files import probe_disk
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import (
     Continuation,
     Finish,
+    StoppingLimits,
     decode_log_record,
     get_stopping_limits,
 )
@@ -29,6 +32,7 @@ from orbital_rebalancer.storage.commit_log import (
 if TYPE_CHECKING:
     from orbital_rebalancer.storage.etcd_log import EtcdLog
 
+APPROVAL_KEY = "approval"
 LEADER_LIMITS_KEY = "limits"
 RESTART_GRACE_FACTOR = 5
 """Failure timeouts for which a restarted host waits for the others before it may lead."""
@@ -66,6 +70,9 @@ class Election:
         self._hosts = hosts
         self._coordinator_id = coordinator_id
         self._may_acquire_immediately = False
+        self._initial_term = 0
+        """The first nonzero term that this coordinator has read or acquired."""
+        self._first_leader_id = ""
 
     async def wait_for_hosts(self, slot: int, is_first_start: bool) -> None:
         """Wait for the launchers: for all of them before epoch 1, and briefly after it."""
@@ -125,6 +132,33 @@ class Election:
             limits = encode(get_stopping_limits(self._training))
             cast("EtcdLog", self._log).write_metadata(LEADER_LIMITS_KEY, limits)
 
+    def _identify_log(self, term: int) -> None:
+        """Record which log this coordinator has joined, since a later job may reuse its name."""
+        if term and self._topology.host_count > 1:
+            self._first_leader_id = cast("EtcdLog", self._log).read_first_leader_id()
+        self._initial_term = term
+
+    def _is_job_archived(self, term: int) -> bool:
+        if term == 0 and self._log.is_archived():
+            return True
+        log = cast("EtcdLog", self._log)
+        return bool(self._first_leader_id) and log.is_job_archived(self._first_leader_id)
+
+    def _require_approved_limits(self, term: int) -> None:
+        """Raise InputError if host 0 has reopened the job with other limits since _initial_term."""
+        if self._topology.host_count == 1 or term == self._initial_term:
+            return
+        log = cast("EtcdLog", self._log)
+        if not (approval := log.read_metadata(APPROVAL_KEY)):
+            return
+        limits, length = msgspec.msgpack.decode(approval, type=tuple[StoppingLimits | None, int])
+        has_other_limits = limits not in (None, get_stopping_limits(self._training))
+        if has_other_limits and length == log.get_length() and _ends_with(log, Continuation):
+            raise InputError(
+                "host 0 has finished the job and reopened it with different stopping settings. "
+                "Run `resume` on this host with the same --set options."
+            )
+
     async def acquire_term(self) -> int | None:
         """Stand by until this coordinator leads, and return its term. None if the job is over."""
         host_count, timeout_s = self._topology.host_count, self._settings.failure_timeout_s
@@ -137,13 +171,21 @@ class Election:
                     return None
                 # etcd may be electing its own leader, and HostLinks must keep counting ticks.
                 leadership = await asyncio.to_thread(self._log.get_leadership)
-                if leadership.term == 0 and await asyncio.to_thread(self._log.is_archived):
+                if not self._initial_term:
+                    await asyncio.to_thread(self._identify_log, leadership.term)
+                if leadership.term == 0 and await asyncio.to_thread(self._is_job_archived, 0):
                     return None
                 should_acquire = rule.should_acquire_term(leadership, self._hosts.get_statuses())
                 if self._may_acquire_immediately or should_acquire:
                     self._may_acquire_immediately = False
+                    if leadership.term and self._is_job_archived(leadership.term):
+                        # A launcher that ends as finished would hand its history to that job.
+                        raise InputError("this job has finished, and another job uses its run name")
+                    self._require_approved_limits(leadership.term)
                     self._write_limits()
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
+                        if term == 1 and host_count > 1:
+                            self._initial_term, self._first_leader_id = term, self._coordinator_id
                         return term
                 is_impaired = rule.leader_state == LeaderState.IMPAIRED
                 if is_impaired and not await asyncio.to_thread(probe_disk, self._probe_path):

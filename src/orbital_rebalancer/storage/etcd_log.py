@@ -241,6 +241,16 @@ class EtcdLog:
             return 0 if self.is_archived() else None
         return int(length) if origin == copy_origin else None
 
+    def read_first_leader_id(self) -> str:
+        """Return the leader id of term 1, which is empty for a log without a term."""
+        return self._read_value(self._build_key(b"terms", 1)).decode()
+
+    def is_job_archived(self, first_leader_id: str) -> bool:
+        """Return whether the log of first_leader_id is archived, even if its name is reused."""
+        return self.read_first_leader_id() != first_leader_id and bool(
+            self._read_value(self._archived_lengths_prefix + first_leader_id.encode())
+        )
+
     def has_archived_lengths(self) -> bool:
         """Return whether etcd has the length of any finished job of this name."""
         request = _build_prefix_request(self._archived_lengths_prefix, limit=1)
