@@ -4,6 +4,7 @@ Command modules import their implementation inside the function, so that --help 
 """
 
 import os
+import signal
 import sys
 from collections.abc import Callable
 from typing import Annotated
@@ -102,6 +103,7 @@ def main() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     configure_standard_streams()
     try:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT})  # blocked by start_command
         with translate_file_errors(), HEARTBEAT.run_timer():
             app(prog_name="orbital-rebalancer")
     except KeyboardInterrupt:
