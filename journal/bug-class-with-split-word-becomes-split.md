@@ -14,3 +14,6 @@
 an entry of its own (`test_started_run_does_not_cache_an_ambiguous_tree_for_new_runs`).
 
 **Test.** `test_dates_below_a_class_with_a_split_word_do_not_become_classes` in `tests/datasets/test_directory_layouts.py`.
+
+**Two variants,** found by the test of the fix. Timestamps now count as dates. Dates are also refused as classes if the supposed splits differ in their other words, as
+`train_station` and `test_site` do. `train/2020` beside `test/2020` is read as before (`test_timestamps_and_dates_below_unrelated_names_are_ambiguous`).

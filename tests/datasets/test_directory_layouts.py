@@ -198,3 +198,21 @@ def test_started_run_does_not_cache_an_ambiguous_tree_for_new_runs(tmp_path):
         assert load_dataset(scenario).spec.class_names == ("2020", "2021")
     with pytest.raises(InputError, match="test_site may be a split or a class"):
         load_dataset(scenario)
+
+
+@pytest.mark.parametrize(
+    "directories",
+    [
+        "train_station/2020-06-01T10 train_station/2021-06-01T10 forest",
+        "train_station/2020 train_station/2021 test_site/2020 test_site/2021",
+    ],
+)
+def test_timestamps_and_dates_below_unrelated_names_are_ambiguous(tmp_path, directories):
+    with pytest.raises(InputError, match="train_station may be a split or a class"):
+        find_classes(tmp_path, [f"{directory}/0.png" for directory in directories.split()], [])
+
+
+@pytest.mark.parametrize("splits", [("train", "test"), ("seg_train", "seg_test")])
+def test_years_below_splits_are_classes(tmp_path, splits):
+    names = [f"{split}/{year}/0.png" for split in splits for year in (2020, 2021)]
+    assert set(find_classes(tmp_path, names, []).values()) == {"2020", "2021"}

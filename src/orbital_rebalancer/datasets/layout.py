@@ -23,6 +23,7 @@ _HELD_OUT_NAME = re.compile(
 _UNLABELLED_NAME = re.compile(r"unlabell?ed(set|data|images)?")
 _ACQUISITION_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){0,2}|(scene|tile|patch)[-_ ]?\d+")
 """A date or a numbered scene, which is not a class."""
+_TIMESTAMP_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){2}[T _-]\d\d([-_:]?\d\d){0,2}Z?")
 _LAYER_NAME = re.compile(
     r"(.*?)(?:(?:^|[/_.-])(?:B\d[\dA]?|VV|VH|HH|HV|mask|label|gt))?\.\w+", re.I | re.S
 )
@@ -87,10 +88,21 @@ def _require_one_file_per_image(names: Sequence[str]) -> None:
         )
 
 
+def _list_words(name: str) -> list[str]:
+    return [word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)]
+
+
+def _have_different_subjects(names: Iterable[str]) -> bool:
+    """Whether names differ in words that denote no split, as train_station and test_site do."""
+    subjects = {
+        tuple(itertools.filterfalse(_SPLIT_WORD.fullmatch, _list_words(name))) for name in names
+    }
+    return len(subjects) > 1
+
+
 def _is_split_name(name: str) -> bool:
     """Whether a word of name denotes a split, as in train_set, seg_test or ValData."""
-    words = re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)
-    return any(_SPLIT_WORD.fullmatch(word.lower()) for word in words)
+    return any(map(_SPLIT_WORD.fullmatch, _list_words(name)))
 
 
 def _is_content_name(name: str) -> bool:
@@ -137,8 +149,12 @@ def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
     )
     if splits and is_split_level:
         labels = _merge_splits({name: subtrees[name] for name in splits}, remarks)
-        has_only_dates = labels and all(map(_ACQUISITION_NAME.fullmatch, set(labels.values())))
-        if has_only_dates and len(splits) < len(subtrees) and not is_resuming():
+        has_only_dates = labels and all(
+            _ACQUISITION_NAME.fullmatch(name) or _TIMESTAMP_NAME.fullmatch(name)
+            for name in set(labels.values())
+        )
+        may_be_classes = len(splits) < len(subtrees) or _have_different_subjects(splits)
+        if has_only_dates and may_be_classes and not is_resuming():
             raise ValueError(
                 f"ambiguous: {splits[0]} may be a split or a class, so {_DEPTH_ADVICE}"
             )
