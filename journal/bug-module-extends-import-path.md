@@ -12,3 +12,6 @@ records the further modules as files that the run has read. That has no cost.
 **Rejected.** Ignoring the added directories would drop those modules from the job id, and stored runs would report them as removed.
 
 **Test.** `tests/runs/test_indirect_imports.py`.
+
+**A variant,** found by the test of the fix. An earlier `launch` described the code before importing it, so `resume` said that such a module "has been added".
+For a run of format 4 or earlier, it now accepts and records an unrecorded module outside `import_directories`. An edit of that module before the first `resume` cannot be detected.

@@ -1,5 +1,7 @@
 """User code may extend sys.path, or import a module by a computed name."""
 
+import json
+
 import pytest
 from cli_runner import QUICK_OPTIONS, run_command, run_json_command
 
@@ -41,3 +43,14 @@ def test_resume_accepts_only_the_unchanged_module(tmp_path, kind):
 def test_grid_accepts_a_module_that_extends_sys_path(tmp_path):
     arguments = *write_project(tmp_path, IMPORTS["sys_path"]), "--policies=none", "--seeds=1"
     assert run_json_command("compare", *arguments)["status_counts"]["missed"] == 1
+
+
+def test_resume_accepts_a_module_that_an_earlier_launch_did_not_record(tmp_path):
+    run_command("run", *write_project(tmp_path, IMPORTS["sys_path"]), exit_status=3)
+    identity = json.loads((path := tmp_path / "output/run.json").read_text())
+    del identity["description"]["module_hashes"]["optimizer"]
+    arguments = "resume", tmp_path / "output", "--set=training.horizon_s=4"
+    path.write_text(json.dumps(identity))
+    assert "has been added" in run_command(*arguments, exit_status=2).stderr
+    path.write_text(json.dumps(identity | {"format_version": 4}))
+    run_command(*arguments, exit_status=3)

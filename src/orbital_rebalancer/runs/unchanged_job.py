@@ -67,8 +67,13 @@ def _list_changes(
         yield f"the weights that {model} (training.model) loads have changed, such as {name!r}"
     for name in sorted(stored.module_hashes.keys() - current.module_hashes.keys()):
         yield f"the module {name} has been removed"
-    # Format version 1 recorded no module.
+    # Format version 1 recorded no module. Before version 5, `launch` omitted those that only the
+    # user's own additions to sys.path make importable.
+    may_omit_modules = read_identity(directory).format_version < 5
     for name, path in find_user_code(job.scenario).module_paths.items():
+        is_unrecorded = may_omit_modules and name not in stored.module_hashes
+        if is_unrecorded and not _is_in_import_directories(job, name, path):
+            continue
         if stored.module_hashes and stored.module_hashes.get(name) != current.module_hashes[name]:
             change = "changed" if name in stored.module_hashes else "been added"
             yield f"the code in {path} has {change}"
@@ -76,6 +81,12 @@ def _list_changes(
         hashes = {description.loaded_module_hashes.get(name) for description in (stored, current)}
         if len(hashes - {None}) > 1:
             yield f"the code in {path} has changed"
+
+
+def _is_in_import_directories(job: Job, module_name: str, path: Path) -> bool:
+    """Whether one of the scenario's import_directories is the sys.path entry of the module."""
+    root = path.parents[module_name.count(".") + (path.stem == "__init__")]
+    return root in map(Path, job.scenario.import_directories)
 
 
 def _require_no_decayed_satellite(directory: RunDirectory, job: Job) -> None:
