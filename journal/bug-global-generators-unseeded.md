@@ -12,6 +12,7 @@ module whose probes differ is still refused, now every time.
 **Rejected.** Refusing every draw would also refuse a module that draws for a probability of 0.
 
 **Cost.** Two more generators are seeded per update and per evaluation batch. A rare draw from a module's own unseeded generator is still not detected.
+No fixed number of probes finds it, and repeating every pass would double the training. `tests/known_issues/test_user_code.py` has the expected failure.
 
 **Test.** `test_draws_from_a_global_generator_follow_the_seed` in `tests/training/test_module_state.py`.
 

@@ -11,5 +11,6 @@
 **Cost.** One pass over `sys.modules` in a launch with custom code.
 
 **Left.** A module that is first loaded during the job, or that never enters `sys.modules`, is not covered. Older runs have no such hashes.
+A fix needs every child process to report its imports, and was not attempted. `tests/known_issues/test_user_code.py` has the expected failure.
 
 **Test.** `test_resume_accepts_only_the_unchanged_module` in `tests/runs/test_indirect_imports.py`.
