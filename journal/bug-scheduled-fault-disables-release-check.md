@@ -11,6 +11,12 @@ Only the fault's own losses are exempt, so an undamaged stop still changes no re
 
 **Rejected.** The times of provisional reports would miss an owner that has recovered but not reported, and take the fault's losses for new damage.
 
-**Cost.** One more scan of the history in that case. An owner that has not yet recovered from its scheduled fault is still exempt.
+**Cost.** One more scan of the history in that case.
 
 **Test.** `tests/runs/test_stale_releases_after_faults.py`.
+
+**A second fix** covers an owner that has not yet recovered. Without an archive, the injector verifies the damaged store and records its intact tiles in
+`injector/intact-N`, and `resume` verifies those. That costs one more read of the store per fault. A fault that an earlier release applied has no such record, and stays exempt.
+
+**Its test** is `test_owner_is_verified_before_it_recovers_from_a_disk_fault` in `tests/cluster/test_stale_releases.py`. A first version stopped the job one commit later and passed
+without the fix. The stop must fall between the fault and the holders' deletions.

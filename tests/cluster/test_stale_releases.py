@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import msgspec
 import pytest
 from cli_runner import wait_until
 from cluster_support import HOST_COUNT, SCENARIO, build_options, read_epochs, read_records
@@ -15,8 +16,10 @@ from orbital_rebalancer.base.ranges import (
     merge_ranges,
     subtract_ranges,
 )
+from orbital_rebalancer.execution.fault_schedule import FaultCheckpoint
 from orbital_rebalancer.protocol.retention import RELEASED_EPOCH, list_intervals
 from orbital_rebalancer.records.log import Commit
+from orbital_rebalancer.records.run_directory import RunDirectory
 
 SETTINGS = {
     "ground.archive": "false",
@@ -173,3 +176,39 @@ def test_loss_on_another_host_revokes_the_release(
     leader.wait(exit_status=3)
     assert [launcher.wait()["host_index"] for launcher in others] == [1, 2]
     assert_tiles_have_returned(directories[0], tiles)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_owner_is_verified_before_it_recovers_from_a_disk_fault(
+    start_launcher, uninterrupted, tmp_path, is_damaged
+):
+    commit, owner, tiles = find_pending_release(uninterrupted)
+    retained = next(e for e in uninterrupted if e.commit is commit).committed.retained
+    holders = set(retained[:, 2].tolist()) - {owner}
+    (schedule := tmp_path / "faults.csv").write_text(
+        f"time_s,kind,target,duration_s\n{commit.time_s - 1e-6},corrupt_disk,sat{owner},100\n"
+    )
+    arguments = "run", SCENARIO, *build_options(SETTINGS | {"faults.schedule": schedule})
+    (gate_path := tmp_path / "gate").write_text(str(commit.epoch + 1))
+    directory, environment = tmp_path / "run", {"GATE_FILE": str(gate_path)}
+    launcher = start_launcher(directory, *arguments, "--output", directory, environment=environment)
+    wait_until(lambda: launcher.read_progress()["epoch"] >= 0)
+    wait_until(lambda: len(read_records(directory, Commit)) == commit.epoch)
+    for holder in holders:  # The kill precedes their deletions.
+        launcher.find_satellite(holder).suspend()
+    gate_path.unlink()
+    checkpoint_path = RunDirectory(directory).fault_checkpoint
+    decoder = msgspec.msgpack.Decoder(FaultCheckpoint)
+    wait_until(lambda: decoder.decode(checkpoint_path.read_bytes()).dead)
+    launcher.stop(signal.SIGKILL)
+    if is_damaged:
+        shutil.rmtree(directory / f"satellites/{owner}")
+    start_launcher(directory, "resume", directory).wait(exit_status=3)
+    epochs = read_epochs(directory)
+    if is_damaged:
+        returned = merge_ranges(row[1:] for epoch in epochs for row in epoch.commit.returns)
+        assert intersect_ranges(returned, tiles)
+    else:
+        reference = tmp_path / "reference"
+        start_launcher(reference, *arguments, "--output", reference).wait(exit_status=3)
+        assert list_results(epochs) == list_results(read_epochs(reference))

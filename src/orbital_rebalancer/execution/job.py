@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property, partial
+from pathlib import Path
 
 import numpy as np
 
@@ -48,6 +49,8 @@ class Job:
     trainer: Trainer
     planner: EpochPlanner
     faults: list[Fault]
+    list_intact_tiles: Callable[[int, Path], Ranges] | None = None
+    """Verifies a satellite's store in a directory. It is set if the ground has no archive."""
     stale_releases: Ranges = field(default_factory=list)
     """The tiles with a second copy that this host's satellites have lost during a stop."""
     _energy_models: dict[int, EnergyModel] = field(default_factory=dict, init=False)

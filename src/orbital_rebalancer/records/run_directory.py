@@ -109,6 +109,10 @@ class RunDirectory:
         """Return the file in models/ of this version."""
         return self.models / f"version-{version:05d}.safetensors"
 
+    def get_intact_tiles_path(self, satellite: int) -> Path:
+        """The ranges that the satellite's last scheduled disk fault left intact, as JSON."""
+        return self.injector / f"intact-{satellite}"
+
     def get_satellite_directory(self, satellite: int) -> Path:
         """Return the directory of the satellite with this index."""
         return self.satellites / str(satellite)

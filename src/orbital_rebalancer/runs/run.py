@@ -65,7 +65,7 @@ from orbital_rebalancer.runs.reopening import (
     wait_for_approval,
 )
 from orbital_rebalancer.runs.results import write_results
-from orbital_rebalancer.runs.stale_releases import find_stale_releases
+from orbital_rebalancer.runs.stale_releases import find_stale_releases, list_intact_tiles
 from orbital_rebalancer.runs.stopped_log import SNAPSHOT_TIMEOUT_S, StoppedLog
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings, store_settings
 from orbital_rebalancer.runs.unchanged_job import require_unchanged_job
@@ -236,6 +236,9 @@ def launch_host(
             if mode != "finish":
                 if stale_releases := find_stale_releases(job, log):
                     job = dataclasses.replace(job, stale_releases=stale_releases)
+                if not job.scenario.ground.archive:
+                    list_tiles = partial(list_intact_tiles, job)
+                    job = dataclasses.replace(job, list_intact_tiles=list_tiles)
                 provisioning_wall_s = _run_cluster(
                     inputs, job, log, topology, on_accept, on_progress
                 )

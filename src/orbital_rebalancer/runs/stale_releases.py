@@ -15,6 +15,8 @@ from orbital_rebalancer.base.arrays import FloatArray, Ranges
 from orbital_rebalancer.base.ranges import intersect_ranges, merge_ranges, subtract_ranges
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.inventory import start_verification
+from orbital_rebalancer.checker.ownership import list_initial_ranges
+from orbital_rebalancer.checker.stores import DirectoryFiles, verify_store
 from orbital_rebalancer.checker.tile_set import TileSet
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.protocol.committed_state import CommittedState
@@ -29,6 +31,7 @@ from orbital_rebalancer.records.log import (
     Plan,
     Succession,
 )
+from orbital_rebalancer.records.tiles import compute_class_offsets
 from orbital_rebalancer.runs.fault_history import read_injected_faults, read_undamaged_tiles
 from orbital_rebalancer.runs.stopped_log import StoppedLog
 from orbital_rebalancer.runtime.cluster import wait_for_result
@@ -63,6 +66,28 @@ def _replay_log(payloads: Iterable[bytes]) -> _Replay | None:
     return _Replay(committed, report_times_s, has_finished) if committed else None
 
 
+def list_intact_tiles(job: Job, satellite: int, directory: Path) -> Ranges:
+    """Return the intact tiles of satellite's store in directory, without changing it."""
+    pieces, _ = verify_store(
+        DirectoryFiles(directory),
+        list_initial_ranges(job.initial_counts)[satellite],
+        compute_class_offsets(job.initial_counts).tolist(),
+        job.dataset.spec.record_byte_count,
+        None,
+        False,
+    )
+    return merge_ranges(piece[:2] for piece in pieces)
+
+
+def _read_intact_tiles(log: StoppedLog, satellite: int) -> Ranges:
+    """Return what the last scheduled disk fault left intact. Earlier releases did not record it."""
+    path = log.directory.get_intact_tiles_path(satellite)
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Ranges)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return []
+
+
 def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, Ranges]:
     """Return, by owner on this host, the tiles that have a second copy and are not missing."""
     if (replay := _replay_log(payloads)) is None:
@@ -78,7 +103,7 @@ def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, 
             }
     copies = merge_ranges(map(tuple, retained[:, :2].tolist()))
     verifiable = {
-        owner: intersect_ranges(copies, tiles)
+        owner: intersect_ranges(copies, tiles or _read_intact_tiles(log, owner))
         for owner, tiles in read_undamaged_tiles(log.directory, damaged_owners).items()
     }
     return {

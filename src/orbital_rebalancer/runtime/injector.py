@@ -8,7 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from orbital_rebalancer.base.files import replace_file, sync_path
+from orbital_rebalancer.base.arrays import Ranges
+from orbital_rebalancer.base.files import publish_file, replace_file, sync_path
 from orbital_rebalancer.execution.fault_schedule import Boundary, FaultCheckpoint, FaultSchedule
 from orbital_rebalancer.execution.volatile_state import SavedState, VolatileState, read_saved_state
 from orbital_rebalancer.protocol.messages import Tag
@@ -92,6 +93,7 @@ class Injector:
             elif self._is_first_attempt and begin.tag.attempt == 0:
                 self._supervisor.kill_child(satellite)
                 self._history.write(DiskDamaged(satellite, "replaced"))
+                self._record_intact_tiles(satellite, [])
                 replace_directory(self._host.directory.get_satellite_directory(satellite), path)
 
     def _apply_fault(self, fault_id: str, fault: Fault, satellite: int) -> None:
@@ -126,13 +128,31 @@ class Injector:
     def _damage_disk(self, fault_id: str, fault: Fault, satellite: int) -> None:
         self._history.write(DiskDamaged(satellite, fault.kind))
         directory = self._host.directory.get_satellite_directory(satellite)
+        self._record_intact_tiles(satellite, [])
         if fault.kind == "corrupt_disk":  # a kill before the checkpoint repeats the fault
             copy_or_restore_directory(directory, self._get_copy_path(fault_id, satellite))
             corrupt_directory(directory, self._host.job.dataset.spec.record_byte_count, fault_id)
-        elif fault.kind in OLD_COPY_FAULT_KINDS:
+            intact = self._list_intact_tiles(satellite, directory)
+        elif fault.kind in OLD_COPY_FAULT_KINDS:  # a live process may write after the replacement
+            intact = self._list_intact_tiles(satellite, self._get_copy_path(fault_id, satellite))
             replace_directory(directory, self._get_copy_path(fault_id, satellite))
         else:
+            intact = []
             replace_directory(directory, None)
+        self._record_intact_tiles(satellite, intact)
+
+    def _list_intact_tiles(self, satellite: int, directory: Path) -> Ranges:
+        list_tiles = self._host.job.list_intact_tiles
+        return list_tiles(satellite, directory) if list_tiles else []
+
+    def _record_intact_tiles(self, satellite: int, tiles: Ranges) -> None:
+        """With this record, `resume` distinguishes a fault's losses from those during a stop."""
+        path = self._host.directory.get_intact_tiles_path(satellite)
+        if tiles:
+            publish_file(path, [msgspec.json.encode(tiles)])
+        elif path.exists():
+            path.unlink()
+            sync_path(path.parent)
 
     @_coalesce_child_signals()
     def begin_attempt(self, begin: BeginEpoch) -> Boundary:
