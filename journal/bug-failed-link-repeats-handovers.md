@@ -14,11 +14,12 @@ as long as the failed one, waits included. Both jobs now hand over once, and aba
 wait for a contact in the next orbit, and nobody trains until then.
 
 **Cost.** If the successor is down, training resumes up to two detours later, and one of its neighbours may lead instead of the
-former leader.
+former leader. Under an energy budget a detour is often unaffordable, and the handover can still fail again on the same link.
 
-**Under an energy budget,** a parcel often cannot afford a detour, and the next handover still took the same link. A node now remembers
-the last two contacts on which a handover was given up, and a relay tells the former leader. The next handover is routed, and
-paid for, around them, with the same bound on the detour. The first one still fails, and a link that has recovered is avoided until its contact ends.
+**Failed attempt under a budget.** A node remembered the last two contacts on which a handover was given up, and routed the next one around them.
+The independent test of the planner's fixes found that 2 of about 70 generated jobs with link drops then missed their target. In one, of 48 s before, the successor's
+heartbeats arrived, but 57 of its rounds were abandoned and the budget ran out. Probably its checkpoints took the failed link and could not afford a detour. That was
+not traced. A failed handover costs less, so the change was undone. `tests/protocol/orbit/test_budget_link_drops.py` runs that job.
 
-**Tests.** `test_handover_avoids_a_failed_last_hop`, `test_second_handover_*` and `test_failed_handover_does_not_wait_for_a_late_detour` in
+**Tests.** `test_handover_avoids_a_failed_last_hop` and `test_failed_handover_does_not_wait_for_a_late_detour` in
 `tests/protocol/orbit/test_failed_leaders.py`.

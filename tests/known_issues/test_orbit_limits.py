@@ -4,6 +4,7 @@ from known_issues.support import guard_setup, mark_known_issue
 from orbit_support import (
     build_fault,
     build_mesh_job,
+    get_violation_codes,
     run_job,
     write_contacts,
 )
@@ -11,6 +12,7 @@ from protocol.orbit.test_failed_leaders import (
     list_holders,
     list_parcels,
     list_station_rows,
+    list_successions,
     write_rows,
 )
 from protocol.test_last_copies import RECEIVER, SENDER, build_move, replace_disk
@@ -43,6 +45,27 @@ def test_new_lease_needs_no_uplink_if_the_keeper_is_disconnected(tmp_path):
         parcels = [item for item in list_parcels(cluster, "Report") if item.tensor_byte_count]
         assert 1 in {item.source for item in parcels}
     assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
+
+
+def run_repeated_handover(directory, budget_wh):
+    """The planner chooses sat1 twice. Its link to sat0 is down, and the detour is slower."""
+    rows = ["sat0,sat1,0,9000,1e7", "sat0,sat2,0,9000,5e6", "sat1,sat2,0,9000,5e6"]
+    rows += ["sat2,sat3,0,9000,1e7", "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
+    settings = write_rows(directory, rows) | {"training.horizon_s": 600}
+    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
+    faults = [build_fault("link_drop", (0, 1), 0, 9000)]
+    cluster = run_job(build_mesh_job(directory, **settings), faults, successors={2: 1, 3: 1})
+    assert get_violation_codes(cluster) == set()
+    return [leader for leader, cause in list_successions(cluster) if cause == "handover"]
+
+
+@mark_known_issue("under an energy budget, a second handover takes the link that has just failed")
+def test_second_handover_under_a_budget_avoids_the_failed_link(tmp_path):
+    with guard_setup():
+        assert run_repeated_handover(tmp_path, None)[0] == 1
+        leaders = run_repeated_handover(tmp_path, 100)
+        assert leaders
+    assert 1 in leaders[:2]
 
 
 @mark_known_issue("a release rests on the owner's last report, so later damage loses the tile")

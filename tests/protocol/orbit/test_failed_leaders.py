@@ -230,36 +230,6 @@ def test_handover_avoids_a_failed_last_hop(tmp_path, rate_bps):
     assert get_violation_codes(cluster) == set()
 
 
-def run_repeated_handover(directory, rows, failed_link):
-    """Return the leaders after each handover, if the planner chooses sat1 twice under a budget."""
-    rows = [*rows, "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
-    settings = {"training.horizon_s": 600, "training.energy_budget_wh": 100}
-    job = build_mesh_job(directory, **write_rows(directory, rows), **settings)
-    faults = [build_fault("link_drop", failed_link, 0, 9000)]
-    cluster = run_job(job, faults, successors={2: 1, 3: 1})
-    assert get_violation_codes(cluster) == set()
-    return [leader for leader, cause in list_successions(cluster) if cause == "handover"]
-
-
-@pytest.mark.parametrize("rate_bps", [1e7, 1e9], ids=["several_parcels", "one_parcel"])
-def test_second_handover_under_a_budget_avoids_the_failed_link(tmp_path, rate_bps):
-    rows = [f"sat0,sat1,0,9000,{rate_bps}", "sat2,sat3,0,9000,1e7"]
-    rows += [f"sat{index},sat2,0,9000,{rate_bps / 2}" for index in (0, 1)]
-    assert run_repeated_handover(tmp_path, rows, (0, 1))[:2] == [0, 1]
-
-
-@pytest.mark.parametrize("failed_link", [(0, 2), (1, 2)], ids=["first_hop", "hop_of_the_relay"])
-def test_second_handover_through_a_relay_avoids_the_failed_link(tmp_path, failed_link):
-    rows = [f"sat{i},sat{j},0,9000,1e7" for i, j in [(0, 2), (1, 2)]]
-    rows += [f"sat{index},sat3,0,9000,5e6" for index in failed_link]
-    assert run_repeated_handover(tmp_path, rows, failed_link)[:2] == [0, 1]
-
-
-def test_second_handover_does_not_wait_for_a_late_detour(tmp_path):
-    rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
-    assert run_repeated_handover(tmp_path, rows, (0, 1))[:2] == [0, 0]
-
-
 def test_failed_handover_does_not_wait_for_a_late_detour(tmp_path):
     rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
     rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]

@@ -172,8 +172,6 @@ class HandoverFailure(Bundle, frozen=True, kw_only=True):
     """To the origin of a handover or Grant: a parcel of bundle is dropped. Nobody can open it."""
 
     bundle: str
-    contacts: tuple[int, ...] = ()
-    """The sender's Mailbox.failed_handover_contacts."""
 
 
 class TotalRequest(Bundle, frozen=True, kw_only=True):

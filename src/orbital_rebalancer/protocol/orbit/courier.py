@@ -78,8 +78,6 @@ class Mailbox(msgspec.Struct):
     """After a fragment, further ones are expected for as long as its bundle has taken so far."""
     failed_contacts: tuple[int, ...] = ()
     """Parcel.avoided_contacts of the last Notice. Bundles to the ground avoid their stations."""
-    failed_handover_contacts: tuple[int, ...] = ()
-    """The most recent contacts on which a parcel of a handover failed and was given up."""
 
 
 class Courier:
@@ -126,25 +124,6 @@ class Courier:
         self, destination: int, bundle: Bundle, state: CommittedState | None = None
     ) -> Effects[Routing]:
         return self.route_request(self.build_request(destination, bundle, state))
-
-    def route_handover(
-        self, successor: int, bundle: Bundle, state: CommittedState
-    ) -> Effects[Routing]:
-        """Avoid failed_handover_contacts, unless the detour exceeds HANDOVER_DETOUR_RATIO."""
-        request = self.build_request(successor, bundle, state)
-        routing = yield from self.route_request(request)
-        contacts = self.mailbox.failed_handover_contacts
-        if all(set(route).isdisjoint(contacts) for route in routing.routes):
-            return routing
-        detour = yield from self.route_request(replace(request, avoided_contacts=contacts))
-        max_hop_s = _compute_max_detour_hop_s(routing.arrival_s - self.time_s)
-        deadline_s = self.time_s + max_hop_s * max(map(len, detour.routes), default=0)
-        return detour if detour.arrival_s <= deadline_s else routing
-
-    def add_failed_handover_contacts(self, contacts: tuple[int, ...]) -> None:
-        mailbox = self.mailbox
-        earlier = (other for other in mailbox.failed_handover_contacts if other not in contacts)
-        mailbox.failed_handover_contacts = (*earlier, *contacts)[-MAX_HANDOVER_DETOUR_COUNT:]
 
     def route_request(self, request: RouteRequest) -> Effects[Routing]:
         """Return the routing of a bundle, with the most that each of its parcels may spend."""
@@ -306,15 +285,13 @@ class Courier:
             # Nobody trains until it arrives, and the destination may be down.
             may_retry &= parcel.is_handover
             may_retry &= len(parcel.avoided_contacts) < MAX_HANDOVER_DETOUR_COUNT
-            max_hop_s = _compute_max_detour_hop_s(_sum_durations_s(call.segments))
+            max_hop_s = HANDOVER_DETOUR_RATIO * max(_sum_durations_s(call.segments), RETRY_DELAY_S)
         if may_retry:
             rerouted = yield from self._reroute_parcel(parcel, call, max_hop_s)
             if rerouted is not None:
                 mailbox.outbox.append(rerouted)
                 self.data[parcel.key] = data
                 return []
-        if parcel.is_handover and call.is_sent:
-            self.add_failed_handover_contacts((contact,))
         if parcel.former_leader is not None:
             return (yield from self._abandon_handover(parcel, data, parcel.former_leader))
         is_grant_fragment = parcel.kind == "Grant" and parcel.count > 1
@@ -343,9 +320,7 @@ class Courier:
 
     def _report_failed_handover(self, parcel: Parcel, former_leader: int) -> Effects[list[bytes]]:
         """Send a HandoverFailure with the energy of parcel, or return it if it is for this node."""
-        failure = HandoverFailure(
-            lease=parcel.lease, bundle=parcel.bundle, contacts=self.mailbox.failed_handover_contacts
-        )
+        failure = HandoverFailure(lease=parcel.lease, bundle=parcel.bundle)
         if former_leader == self.node:
             return [encode((_encode_fields(failure), b""))]
         request = replace(
@@ -395,10 +370,6 @@ class Courier:
 
 def _sum_durations_s(segments: Segments) -> float:
     return sum(end_s - start_s for start_s, end_s in segments)
-
-
-def _compute_max_detour_hop_s(replaced_duration_s: float) -> float:
-    return HANDOVER_DETOUR_RATIO * max(replaced_duration_s, RETRY_DELAY_S)
 
 
 def _yield_link(waiting: Parcel, sent: Parcel, segments: Segments, time_s: float) -> Parcel:

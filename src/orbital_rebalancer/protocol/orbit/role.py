@@ -314,7 +314,6 @@ class OrbitRole:
         state, courier = self._state, self._courier
         if failure.bundle == state.handover_bundle:
             state.handover_bundle = ""
-            courier.add_failed_handover_contacts(failure.contacts)
             courier.discard_parcels(
                 [parcel for parcel in courier.mailbox.outbox if parcel.bundle == failure.bundle]
             )

@@ -304,7 +304,7 @@ class LeaderOutbox:
             replica=replica,
             downlink=tenure.downlink,
         )
-        routing = yield from self._courier.route_handover(successor, bundle, replica.state)
+        routing = yield from self._courier.route_bundle(successor, bundle, replica.state)
         if not (
             routing.routes
             and self.allowance.can_afford(routing.energy_wh + self.allowance.estimate_reserve_wh())
