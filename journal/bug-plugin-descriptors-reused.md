@@ -12,7 +12,7 @@ the pilot, because a shared offset would give a plug-in other bytes than it aske
 
 **What the test of the fix found.** The first version turned two loud errors into silent wrong models: satellites shared the offset of a file in mode `r+b`, and
 the replies of a subprocess. Readable pipes and connections now get the null device, so their use fails. It also dropped every locked file, and so
-an open HDF5 file.
+an open HDF5 file. With separate offsets, the second version let satellites overwrite each other's lines in mode `w+`. A file that is at its end now gets `O_APPEND`.
 
 **Rejected.** Only the null device: it ends the damage, but silently discards the user's log. Comparing the descriptors around each call
 of user code: a solve calls a predictor thousands of times. Occupying the numbers of sockets too: a launcher has 1,800, which every satellite

@@ -46,8 +46,9 @@ def run_job(directory, output="run"):
     return run_json_command("run", *OPTIONS, "--output", output, "--check", cwd=directory)
 
 
-def test_log_lines_reach_only_the_plugins_files(tmp_path):
-    handlers = '[logging.FileHandler(f"{index}.log") for index in range(8)]'
+@pytest.mark.parametrize("mode", ["a", "w+"])
+def test_log_lines_reach_only_the_plugins_files(tmp_path, mode):
+    handlers = f'[logging.FileHandler(f"{{index}}.log", "{mode}") for index in range(8)]'
     on_import = f"logging.basicConfig(level=logging.INFO, handlers={handlers})"
     write_plugin(tmp_path, on_import, 'logging.info("policy")', "logging.info(os.getpid())")
     summary = run_job(tmp_path)

@@ -95,7 +95,14 @@ def test_stopped_leader_is_restarted_only_if_the_satellites_answer(codes, durati
 
 @pytest.mark.parametrize(
     ("codes", "is_progressing", "expected_count"),
-    [("D..", False, 2), ("DD.", False, 2), ("D..", True, 0), ("R..", False, 0), ("...", False, 0)],
+    [
+        ("D..", False, 2),
+        ("DD.", False, 2),
+        ("D..", True, 0),
+        ("RD.", True, 2),
+        ("R..", False, 0),
+        ("...", False, 0),
+    ],
 )
 def test_launcher_probes_the_disk_for_which_satellites_wait_under_a_lease(
     codes, is_progressing, expected_count
@@ -106,4 +113,18 @@ def test_launcher_probes_the_disk_for_which_satellites_wait_under_a_lease(
         for _ in range(12):
             watchdog._host.counters.transitions[0] += 2 * is_progressing
             watchdog.inspect_processes(0.25)
-    assert probe_disk.call_count == expected_count
+    assert probe_disk.call_args_list == [mock.call(watchdog._host.directory.lock)] * expected_count
+
+
+@pytest.mark.parametrize("is_led_by_ground", [True, False])
+@pytest.mark.parametrize(("code", "expected_count"), [("D", 2), ("R", 0), ("S", 0)])
+def test_launcher_probes_the_disk_for_which_a_coordinator_waits(
+    is_led_by_ground, code, expected_count
+):
+    watchdog, _ = build_watchdog("...", is_leader_stopped=True)
+    watchdog._supervisor.children[3].read_state = lambda: STATES[code]
+    watchdog._host.topology.host_count, watchdog.is_led_by_ground = 3, is_led_by_ground
+    with mock.patch(f"{Watchdog.__module__}.probe_disk") as probe_disk:
+        for _ in range(12):
+            watchdog.inspect_processes(0.25)
+    assert probe_disk.call_args_list == [mock.call(watchdog._host.directory.lock)] * expected_count

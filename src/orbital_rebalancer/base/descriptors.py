@@ -71,10 +71,15 @@ def separate_read_offsets() -> None:
         for descriptor, status in list(_list_descriptors()):
             if stat.S_ISREG(status.st_mode) and _is_readable(descriptor):
                 flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
-                path = f"{_DIRECTORY}/{descriptor}"
-                with suppress(OSError), open(os.open(path, flags), "rb", 0) as file:
-                    file.seek(os.lseek(descriptor, 0, os.SEEK_CUR))
-                    os.dup2(file.fileno(), descriptor, inheritable=False)
+                with suppress(OSError):
+                    # A file at its end is a log. Earlier children may have extended it.
+                    offset = os.lseek(descriptor, 0, os.SEEK_CUR)
+                    first_status = _user_descriptors.get(descriptor, status)
+                    if offset >= min(status.st_size, first_status.st_size):
+                        flags |= os.O_APPEND
+                    with open(os.open(f"{_DIRECTORY}/{descriptor}", flags), "rb", 0) as file:
+                        file.seek(offset)
+                        os.dup2(file.fileno(), descriptor, inheritable=False)
 
 
 @contextmanager

@@ -55,6 +55,7 @@ class Watchdog:
         self._quiet_s = self._self_test_elapsed_s = 0.0
         self._pending_s = np.zeros(len(satellites))
         """Per satellite, the time in one handler since the last probe of the disk."""
+        self._coordinator_wait_s = 0.0
         self._is_self_testing = False
         self.is_busy = True
         """Whether a satellite made progress in the last tick, or waited for the CPU or disk."""
@@ -88,6 +89,7 @@ class Watchdog:
         state, stalled = (None, []) if has_progressed else self._find_stalled(pending)
         self.is_busy = has_progressed or state in (ProcessState.RUNNABLE, ProcessState.IN_DISK_WAIT)
         self._probe_stalled_disk(increments == 0, elapsed_s)
+        self._probe_coordinator_disk(elapsed_s)
         self._time_out_satellites(state, stalled, elapsed_s)
         # On a loaded machine, a satellite with a pending SIGSTOP still looks runnable.
         self._time_out_coordinators(0.0 if pending else elapsed_s)
@@ -137,6 +139,18 @@ class Watchdog:
         overdue = self._list_running(self._pending_s >= self._timeout_s)
         if any(children[node].read_state() == ProcessState.IN_DISK_WAIT for node in overdue):
             self._pending_s[:] = 0.0
+            probe_disk(self._host.directory.lock)
+
+    def _probe_coordinator_disk(self, elapsed_s: float) -> None:
+        """Do the same under any leader if a coordinator waits for the disk that long."""
+        if self._host.topology.host_count == 1:
+            return
+        endpoints = filter(self._supervisor.is_running, self._host.coordinators)
+        states = (self._supervisor.children[endpoint].read_state() for endpoint in endpoints)
+        is_waiting = ProcessState.IN_DISK_WAIT in states
+        self._coordinator_wait_s = self._coordinator_wait_s + elapsed_s if is_waiting else 0.0
+        if self._coordinator_wait_s >= self._timeout_s:
+            self._coordinator_wait_s = 0.0
             probe_disk(self._host.directory.lock)
 
     def _find_stalled(self, pending: list[int]) -> tuple[ProcessState | None, list[int]]:
