@@ -33,6 +33,19 @@ fewer rounds on that seed, which hid the cost. The cost was not broken down. Two
 
 On the later commit ebdc7c2, seed 0 of `examples/orbit.toml` reached its target in 1,161 s, and `water_only` in 1,199 s. Both passed `check`.
 
+### The later fixes
+
+These comparisons ran the policies `planned`, `none` and `full` of the same three scenarios, one seed in each turn. Every run reached its target and passed `check`.
+
+| Old, new | Seeds | Median wall-clock ratio | Median CPU ratio |
+|---|---|---|---|
+| 64ebc22, b7b86b1 | 200 to 202 | 1.02 | 1.10 |
+| b7b86b1, 0d491f9 | 203 to 206 | 1.03 | 0.97 |
+| b7b86b1, 7354966 | 207 to 209 | 1.05 | 0.98 |
+
+Each new median lies within the old commit's range. In the last two rows, 48 of 63 pairs have the same mission time, the others differ by up to 14%, and the geometric mean
+of all ratios is 0.997. On the first three seeds, `full` seemed to have become 16% sooner than `planned` in `ocean`. On all ten, that was 4%, within the interval.
+
 ## Availability
 
 | Fix | Cost |

@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import re
+from collections import Counter
 from collections.abc import Iterator
 from itertools import chain
 from pathlib import Path
@@ -102,11 +103,15 @@ def read_undamaged_tiles(directory: RunDirectory, satellites: set[int]) -> dict[
 
 
 def read_debits(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> Debits:
-    """Return the debits of these types. A debit that was repeated counts once."""
+    """Return the debits of these types. A load that was recorded again counts once."""
     debits: Debits = {}
     for event in _find_events(directory, "host-*.jsonl", *types):
         key = event.key if isinstance(event, LoadDebited) else (event.epoch, event.attempt)
-        debits[event.satellite, key] = event.loads
+        previous = debits.setdefault((event.satellite, key), event.loads)
+        if previous != event.loads:  # The action was executed again at another time.
+            loads = Counter(previous)
+            loads |= Counter(event.loads)
+            debits[event.satellite, key] = list(loads.elements())
     return debits
 
 
