@@ -21,7 +21,7 @@ import msgspec
 from design import DOVE, LAB_TIMES_S, REFERENCE_TIMES_S, Run
 from execution import execute_runs
 from ground_training import GroundResult, measure_ground_training
-from markdown_tables import format_tables
+from markdown_tables import format_readme_scenarios, format_tables
 from result_tables import is_counted, read_results, write_results
 from sharding import split_shards, update_costs
 from stages import STAGES
@@ -117,8 +117,12 @@ def main() -> None:
         update_costs(read_results(arguments.output_directory.glob("*.csv")))
     else:
         results = read_results(arguments.output_directory.glob("*.csv"))
-        for title, table in format_tables(results, read_ground_results(arguments.output_directory)):
+        ground_results = read_ground_results(arguments.output_directory)
+        for title, table in format_tables(results, ground_results):
             print(f"## {title}\n\n{table}\n")
+        for path in sorted(arguments.output_directory.glob("*/runs.csv")):
+            table = format_readme_scenarios(read_results([path]), ground_results)
+            print(f"## The README's scenarios at {path.parent.name}\n\n{table}\n")
 
 
 if __name__ == "__main__":

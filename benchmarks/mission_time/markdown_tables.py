@@ -78,17 +78,41 @@ def format_fixed_policies(results: Results) -> str:
     return format_table(names.split(","), rows)
 
 
+def collect_ground_sample(scenario: str, ground_results: Sequence[GroundResult]) -> Sample:
+    outcomes = {
+        run.seed: Outcome("reached", run.mission_time_s, energy_wh=run.energy_wh)
+        for run in ground_results
+        if run.scenario == scenario
+    }
+    return Sample(Run(scenario), outcomes)
+
+
+def format_readme_scenarios(results: Results, ground_results: Sequence[GroundResult]) -> str:
+    rows = []
+    for scenario in ("ocean", "water_only", "pairwise"):
+        planned, *others = (
+            collect_sample(Run(scenario, policy), results) for policy in ("planned", "none", "full")
+        )
+        ground = collect_ground_sample(scenario, ground_results)
+        rows.append([
+            format_name(scenario), format_time(planned),
+            *(format_ratio([(other, planned)]) for other in (*others, ground)),
+            " / ".join(map(format_energy, [planned, *others])),
+        ])  # fmt: skip
+    names = "Scenario,`planned` (s),`none`,`full`,Ground training,Wh: `planned` / `none` / `full`"
+    return format_table(names.split(","), rows)
+
+
 def format_ground_training(results: Results, ground_results: Sequence[GroundResult]) -> str:
     """Return two tables. The break-even rate assumes that the job in orbit gains nothing by it."""
     cost_rows, ratio_rows = [], []
     for scenario in REFERENCE_TIMES_S:
         if not (runs := [run for run in ground_results if run.scenario == scenario]):
             continue
-        outcomes = {
-            run.seed: Outcome("reached", run.mission_time_s, energy_wh=run.energy_wh)
-            for run in runs
-        }
-        planned, ground = collect_sample(Run(scenario), results), Sample(Run(scenario), outcomes)
+        planned, ground = (
+            collect_sample(Run(scenario), results),
+            collect_ground_sample(scenario, runs),
+        )
         name, tile_count = format_name(scenario), fmean(run.tile_count for run in runs)
         cost_rows.append(
             [name, len(runs), f"{tile_count:,.0f}", format_time(ground), format_energy(ground)]
