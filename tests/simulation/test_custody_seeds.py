@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from orbital_rebalancer.protocol.satellite import SatelliteMachine
 from orbital_rebalancer.simulation.custody_simulator import CUSTODY_FAULT_RATES, FIRST_CUSTODY_SEED
 from orbital_rebalancer.simulation.results import run_seed
@@ -24,3 +26,14 @@ def test_release_that_rests_on_an_unread_tile_fails_the_seed(monkeypatch):
     """The history does not show latent corruption, so only the simulator can see this bug."""
     monkeypatch.setattr(SatelliteMachine, "_verify_tiles", lambda *args: iter(()))
     assert any("deleted the last copy" in (run_seed(seed).error or "") for seed in SEEDS)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(5700419, id="aborted segment with the number of a lost one"),
+        pytest.param(6700697, id="disk that returns between the debit and the report"),
+    ],
+)
+def test_regression_seed_passes(seed):
+    assert run_seed(seed).failures == []

@@ -199,7 +199,10 @@ class SegmentRemoved(SatelliteEvent, frozen=True):
 
     segment: int
     intact_ranges: Ranges | None = None
-    """If the index lacked the segment: the tiles that reading it has identified."""
+    """If the index lacked the segment: the tiles that reading it has identified.
+
+    Empty for a new segment that is removed before its sync.
+    """
 
 
 class ReceiptIssued(SatelliteEvent, frozen=True):

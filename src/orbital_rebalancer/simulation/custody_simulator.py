@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from orbital_rebalancer.base.arrays import Ranges
 from orbital_rebalancer.protocol.lookahead import EpochPlanner
+from orbital_rebalancer.records.arrays import HopKind
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.history import (
     Debited,
@@ -12,6 +13,7 @@ from orbital_rebalancer.records.history import (
     HistoryEvent,
     ReceiptIssued,
     Recovered,
+    Sent,
     Stored,
 )
 from orbital_rebalancer.records.log import Commit, Delivery, Genesis, LogRecord, Plan
@@ -56,6 +58,11 @@ class CustodySimulation(OrbitSimulation):
         self._debited_epochs: dict[int, int] = {}
         self._intact_ids: dict[tuple[int, int], set[int]] = defaultdict(set)
         """By (satellite, epoch), the tiles on its disk when it began the plan or gave a receipt."""
+        self._recovered_ids: dict[tuple[int, int], set[int]] = {}
+        """By (satellite, epoch), the intact tiles of its last recovery after the debit.
+
+        They join _intact_ids only if they are still on the disk when it sends its report.
+        """
         self._corrupt_ids: dict[int, set[int]] = defaultdict(set)
         """By satellite, the corrupt tiles that it has not noticed."""
         self._deletions: list[tuple[int, int, Ranges]] = []
@@ -94,8 +101,14 @@ class CustodySimulation(OrbitSimulation):
         super().record_event(event)
         if isinstance(event, Debited | ReceiptIssued):
             self._debited_epochs[event.satellite] = event.epoch
-            copies = self._locate_copies(self.satellites[event.satellite])
-            self._intact_ids[event.satellite, event.epoch].update(copy[0] for copy in copies)
+            self._intact_ids[event.satellite, event.epoch] |= self._read_ids(event.satellite)
+        elif isinstance(event, Recovered):
+            key = event.satellite, self._debited_epochs.get(event.satellite, 0)
+            self._recovered_ids[key] = self._read_ids(event.satellite) & _collect_ids(event.ranges)
+        elif isinstance(event, Sent) and event.kind == HopKind.REDUCE and not event.plan_age:
+            key = event.source, event.epoch
+            if key in self._recovered_ids:
+                self._intact_ids[key] |= self._read_ids(event.source) & self._recovered_ids[key]
         elif isinstance(event, Deleted):
             epoch = self._debited_epochs[event.satellite]
             self._deletions.append((event.satellite, epoch, event.ranges))
@@ -103,6 +116,9 @@ class CustodySimulation(OrbitSimulation):
             for kind in filter(self.draw_fault, CUSTODY_FAULT_RATES):
                 delay = 1 + int(MAX_DELAY_STEP_COUNT * self.rng.random() ** 2)
                 self._due_faults[self._step + delay].append((kind, event))
+
+    def _read_ids(self, satellite: int) -> set[int]:
+        return {copy[0] for copy in self._locate_copies(self.satellites[satellite])}
 
     def _locate_copies(self, node: SimulatedSatellite) -> list[tuple[int, str, int]]:
         """Return (tile id, file name, position) of each intact record, whatever the index says."""

@@ -44,6 +44,8 @@ class SegmentFiles:
         self._record_byte_count = record_byte_count
         self._record_event = record_event
         self._last_segment = 0
+        self._unsynced_segment: int | None = None
+        """The last allocated segment, until its first sync begins."""
         self.block_record_count = max(_BLOCK_BYTES // record_byte_count, 1)
         """How many records to read at a time."""
 
@@ -58,6 +60,7 @@ class SegmentFiles:
         """Return a number of epoch, or a later one, that no file or journal record has had."""
         self.reserve_segment(max(self.list_segments(), default=0))
         self._last_segment = max(self._last_segment + 1, epoch * SEGMENTS_PER_EPOCH)
+        self._unsynced_segment = self._last_segment
         return self._last_segment
 
     def append_records(self, segment: int, records: ByteArray) -> None:
@@ -106,6 +109,8 @@ class SegmentFiles:
         If record.is_in_place, the file may have any bytes at the other positions.
         """
         segment = record.segment
+        if segment == self._unsynced_segment:
+            self._unsynced_segment = None
         self._disk.sync_file(get_segment_name(segment))
         self._disk.sync_directory()
         tile_ids, byte_count = self.identify_tiles(segment)
@@ -118,5 +123,7 @@ class SegmentFiles:
         )
 
     def remove_segment(self, segment: int, intact_ranges: Ranges | None = None) -> None:
+        if segment == self._unsynced_segment and intact_ranges is None:
+            intact_ranges = []  # its number may be that of a segment that a disk fault removed
         self._record_event(SegmentRemoved(self._satellite, segment, intact_ranges))
         self._disk.remove(get_segment_name(segment))
