@@ -11,7 +11,7 @@ and `check`, `status` and `open_run` read only its own entries (`runs/etcd_snaps
 
 **Rejected.** Always cutting at the last append would drop commits of a moved run whose history lost its tail.
 
-**Left.** A snapshot whose original has since committed handoffs but no model version still inherits them. See `bug-snapshot-inherits-later-handoffs.md`.
+Handoffs without a later model version have [their own fix](bug-snapshot-inherits-later-handoffs.md).
 
 **Cost.** Up to five more replays of the log, only if it is ahead of the history.
 

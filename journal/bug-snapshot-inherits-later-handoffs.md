@@ -1,13 +1,20 @@
-# A snapshot of a running `run` on etcd inherits its original's later handoffs (open)
+# A snapshot of a running `run` on etcd inherited its original's later handoffs
 
 **Found by** the independent test of the fixes. A `full-first` run without an archive was copied in its transfer phase, and the original
 then committed handoffs but no model version. `check` called the snapshot `violated` (`final-store-incomplete`). With 10 later entries,
 its `resume` ended with 1,667 handoffs instead of 926, and 72 versions instead of 75. No tile stayed missing.
 
-**Cause.** `_find_snapshot_length` in `runs/inherited_log.py` takes only a missing tensor file as evidence of a snapshot.
+**Cause.** `runs/inherited_log.py` took only a missing tensor file as evidence of a snapshot.
 
-**Possible fix, not tried.** Also cut the log if a commit after the history's last append has a handoff whose receiver's journal lacks
-the tiles. A receipt is synced before its commit, as tensors are. `has_later_versions` needs the same condition.
+**Fix.** The coordinator syncs the term and index of each append to `append-position` before it appends. Another directory must have
+written any later entry of that term, so the inherited log ends there. At the original's path, a later commit now refuses `resume`.
 
-**Test.** `test_snapshot_does_not_inherit_later_handoffs` in `tests/known_issues/test_host_limits.py` is an expected failure.
-With tiles of 20 MB it passed, because training began before the original was killed.
+**Rejected.** Cutting at a handoff whose receiver lacks the tiles. An original looks the same after a power loss and an old satellite disk, and
+would lose confirmed commits.
+
+**Left.** A snapshot that was taken while earlier code ran has no such file, and only the rule of the tensor files applies to it.
+
+**Cost.** One `fdatasync` for each entry, only for `run` on etcd.
+
+**Tests.** `test_snapshot_does_not_inherit_later_handoffs` and `test_original_without_its_history_tail_and_stores_keeps_every_commit`
+in `tests/cluster/test_etcd_resume.py`.

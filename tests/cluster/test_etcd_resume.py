@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 
@@ -9,7 +10,7 @@ import psutil
 import pytest
 from cli_runner import run_command, run_json_command, wait_until
 from cluster.test_log_identity import send_signals
-from cluster_support import GATE_EPOCH, HOST_COUNT, get_outcome, stop_launchers
+from cluster_support import GATE_EPOCH, HOST_COUNT, SCENARIO, get_outcome, stop_launchers
 from etcd_support import SECRET
 
 import orbital_rebalancer as orbital
@@ -21,6 +22,11 @@ from orbital_rebalancer.transport.credentials import derive_credentials
 
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
 SETTINGS = {"cluster.failure_timeout_s": 30}  # a stall of the test machine is not a fault
+LONG_TRANSFER_PHASE = {
+    "planner.policy": "full-first",
+    "ground.archive": "false",
+    "data.tile_bytes": 1e8,
+}
 
 
 @pytest.fixture
@@ -199,3 +205,49 @@ def is_process_stopped(process):
     with contextlib.suppress(psutil.NoSuchProcess):
         return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
     return True
+
+
+@pytest.fixture
+def transfer_snapshot(start_run, etcd_settings, tmp_path, monkeypatch):
+    """A killed original and its snapshot, after which it committed handoffs but no version."""
+    monkeypatch.setenv("ORBITAL_REBALANCER_SECRET", SECRET)
+    # A built-in policy does not import the module that installs the gate.
+    (tmp_path / "sitecustomize.py").write_text("import gated_policy\n")
+    environment = {"PYTHONPATH": os.pathsep.join(map(str, (tmp_path, SCENARIO.parent)))}
+    settings = etcd_settings | SETTINGS | LONG_TRANSFER_PHASE
+    launcher = start_run(settings, environment=environment, is_gated=True)
+    launcher.wait_for_middle_epoch()
+    send_signals(processes := launcher.list_processes(), signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(map(is_process_stopped, processes)))
+        snapshot = shutil.copytree(launcher.directory, tmp_path / "snapshot")
+    finally:
+        send_signals(reversed(processes), signal.SIGCONT)
+    launcher.advance_to_epoch(GATE_EPOCH + 6)
+    assert launcher.read_progress()["model_version"] == 0
+    launcher.stop(signal.SIGKILL)
+    assert orbital.check(launcher.directory).violations == []
+    return launcher.directory, snapshot
+
+
+def test_snapshot_does_not_inherit_later_handoffs(transfer_snapshot, resume_host):
+    original, snapshot = transfer_snapshot
+    assert orbital.check(snapshot).violations == []
+    assert run_json_command("status", snapshot)["epoch"] < GATE_EPOCH
+    shutil.rmtree(original)
+    assert orbital.check(snapshot.rename(original)).violations == []
+    (refused := resume_host(original)).wait(exit_status=2)
+    assert "move this one to another path" in refused.read_stderr()
+
+
+def test_original_without_its_history_tail_and_stores_keeps_every_commit(transfer_snapshot):
+    """A power loss and old satellite disks make the original resemble its snapshot."""
+    original, snapshot = transfer_snapshot
+    (original / "progress.json").unlink()
+    expected_status = run_json_command("status", original)
+    assert expected_status["epoch"] >= GATE_EPOCH + 6
+    for name in "history", "satellites":
+        shutil.rmtree(original / name)
+        (snapshot / name).rename(original / name)
+    assert run_json_command("status", original) == expected_status
+    assert run_json_command("status", original.rename(f"{original}-moved")) == expected_status

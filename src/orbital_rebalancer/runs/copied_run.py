@@ -37,7 +37,7 @@ def separate_from_original(log: StoppedLog) -> StoppedLog:
         if not identity.options.hosts and log.has_advanced_elsewhere():
             raise InputError(
                 f"{log.directory.root} is a backup: the log {identity.options.run_name!r} in etcd "
-                "has later model versions. Nothing was changed. Restore the newer directory, or "
+                "has later commits. Nothing was changed. Restore the newer directory, or "
                 "move this one to another path to continue from its own last version."
             )
         is_same_machine = identity.machine_hash in (None, read_machine_hash())

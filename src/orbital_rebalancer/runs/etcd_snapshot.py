@@ -75,7 +75,7 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
     """Create path, unless the log in etcd is empty. Exit with the cause of a failure."""
     from orbital_rebalancer.runs.inherited_log import (
         copy_inherited_log,
-        has_later_versions,
+        has_later_commits,
         is_at_recorded_path,
     )
     from orbital_rebalancer.storage.commit_log import LogCorruptError, LogUnavailableError
@@ -95,7 +95,7 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
                 if not (isinstance(genesis, Genesis) and genesis.job_id == identity.job_id):
                     sys.exit(f"the log {run_name!r} belongs to another job")
             if not identity.options.hosts and (
-                not is_at_recorded_path(directory, identity) or has_later_versions(log, directory)
+                not is_at_recorded_path(directory, identity) or has_later_commits(log, directory)
             ):
                 copy_inherited_log(log, directory, path)
             elif entry:

@@ -13,11 +13,13 @@ import msgspec
 
 from orbital_rebalancer.base.errors import InputError, ViolationError
 from orbital_rebalancer.checker.rollback import LogPosition
+from orbital_rebalancer.records.log import Commit, decode_log_record
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.tensor_files import FILE_NAME_PATTERN
 from orbital_rebalancer.runs.fault_history import find_last_appends, find_last_terms
 from orbital_rebalancer.runs.identity import RunIdentity, read_identity
 from orbital_rebalancer.runs.log_guard import collect_evidence, verify_log
+from orbital_rebalancer.runtime.append_position import read_append_position
 from orbital_rebalancer.scenario.paths import decode_path
 from orbital_rebalancer.storage.commit_log import CommitLog
 from orbital_rebalancer.storage.sqlite_log import LogPrefix, SqliteLog, copy_log
@@ -59,10 +61,14 @@ def copy_inherited_log(log: CommitLog, directory: RunDirectory, sqlite_path: Pat
                 _copy_inherited_terms(source, directory, sqlite_path)
 
 
-def has_later_versions(log: CommitLog, directory: RunDirectory) -> bool:
-    """Return whether log has committed a model version after the entries of directory."""
+def has_later_commits(log: CommitLog, directory: RunDirectory) -> bool:
+    """Return whether log has an epoch or a model version after the entries of directory."""
     if (prefix := _find_inherited_prefix(log, directory)) is None:
         return False
+    # Without an append position, a power loss can explain a commit that has no tensor files.
+    records = (decode_log_record(entry.payload) for entry in log.read_entries(prefix.entry_count))
+    if read_append_position(directory) and any(isinstance(record, Commit) for record in records):
+        return True
     inherited, current = (
         _verify_entries(log, directory, count) for count in (prefix.entry_count, None)
     )
@@ -87,16 +93,37 @@ def _find_inherited_prefix(log: CommitLog, directory: RunDirectory) -> LogPrefix
 
     A coordinator syncs its Elected event before it appends, so a power loss hides no such term.
     """
-    term_count, terms = max(find_last_terms(directory).values(), default=0), log.read_terms()
+    length = log.get_length()  # First, because a running directory advances its position.
+    terms, position = log.read_terms(), read_append_position(directory) or LogPrefix(0, 0)
+    term_count = max([position.term_count, *find_last_terms(directory).values()])
     term_end = terms[term_count].first_index if term_count < len(terms) else None
+    if 0 < position.term_count == term_count <= len(terms):
+        # `cp` may have taken the history later than the append position.
+        first_index = terms[term_count - 1].first_index
+        own_count = max(position.entry_count, first_index, _count_appended_entries(directory))
+        is_snapshot = own_count < (length if term_end is None else term_end)
+        if is_snapshot and (prefix := _build_prefix(log, directory, term_count, own_count)):
+            return prefix
+    return _build_prefix(log, directory, term_count, term_end)
+
+
+def _build_prefix(
+    log: CommitLog, directory: RunDirectory, term_count: int, max_entry_count: int | None
+) -> LogPrefix | None:
+    """Return None if nothing is cut, or if a file of directory is newer than the prefix."""
     try:
-        entry_count = _find_snapshot_length(log, directory, term_end) or term_end
+        entry_count = _find_snapshot_length(log, directory, max_entry_count) or max_entry_count
         if entry_count is None:
             return None
         _verify_entries(log, directory, entry_count)
-    except ViolationError:  # Other files are newer, so the history is incomplete.
+    except ViolationError:
         return None
     return LogPrefix(term_count, entry_count)
+
+
+def _count_appended_entries(directory: RunDirectory) -> int:
+    appends = find_last_appends(directory).values()
+    return max((event.entry_index + 1 for event in appends), default=0)
 
 
 def _find_snapshot_length(
@@ -106,8 +133,7 @@ def _find_snapshot_length(
 
     A version's tensor files are synced before its commit, so only a copy lacks all of them.
     """
-    appends = find_last_appends(directory).values()
-    entry_count = max((event.entry_index + 1 for event in appends), default=0)
+    entry_count = _count_appended_entries(directory)
     if not 0 < entry_count < (log.get_length() if term_end is None else term_end):
         return None
     last_version = _verify_entries(log, directory, term_end).model_version

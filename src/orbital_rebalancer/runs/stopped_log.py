@@ -41,7 +41,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
-from orbital_rebalancer.runs.inherited_log import copy_inherited_log, has_later_versions
+from orbital_rebalancer.runs.inherited_log import copy_inherited_log, has_later_commits
 from orbital_rebalancer.runs.log_guard import (
     build_violation,
     collect_evidence,
@@ -214,11 +214,11 @@ class StoppedLog:
         return dataclasses.replace(self, deployment=deployment)
 
     def has_advanced_elsewhere(self) -> bool:
-        """Return whether another directory of this `run` has committed later model versions."""
+        """Return whether another directory of this `run` has committed later epochs."""
 
         def compare_versions(log: CommitLog) -> bool:
             with contextlib.suppress(LogCorruptError):  # verify_log reports it.
-                return has_later_versions(log, self.directory)
+                return has_later_commits(log, self.directory)
             return False
 
         return self._use_log(compare_versions)

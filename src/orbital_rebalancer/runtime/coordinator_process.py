@@ -31,6 +31,7 @@ from orbital_rebalancer.protocol.messages import (
 )
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.runtime.activity import set_parity
+from orbital_rebalancer.runtime.append_position import write_append_position
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
 from orbital_rebalancer.runtime.election import Election
@@ -48,6 +49,7 @@ from orbital_rebalancer.storage.commit_log import (
     LogUnwritableError,
     read_payloads,
 )
+from orbital_rebalancer.storage.sqlite_log import LogPrefix
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
 
@@ -86,6 +88,7 @@ class CoordinatorProcess:
         self._fault: Fault | None = None
         self._plan_faults = PlanFaults(host.job)
         self._is_election_synced = False
+        self._is_forkable = bool(settings.etcd_endpoints) and not host.deployment.hosts
 
     def _build_executor(self, term: int) -> LeaderExecutor:
         satellite_count = self._host.topology.satellite_count
@@ -141,6 +144,9 @@ class CoordinatorProcess:
         handler = self._leader.run(self._plan_faults.replay_log(payloads))
         result = None
         try:
+            if self._is_forkable:
+                with self._waits.enter_wait(Wait.COMMIT_LOG):
+                    write_append_position(self._host.directory, LogPrefix(term, 0))
             while True:
                 try:
                     effect = handler.send(result)
@@ -178,7 +184,7 @@ class CoordinatorProcess:
             case effects.AppendEntry():
                 self._history.flush()
                 with self._waits.enter_wait(Wait.COMMIT_LOG, len(effect.payload)):
-                    self._sync_election()
+                    self._sync_append_position(effect.index)
                     self._executor.execute_effect(effect)
             case effects.StoreTensors():
                 await self._tensors.store_files(effect)
@@ -203,12 +209,14 @@ class CoordinatorProcess:
                 return self._executor.execute_effect(effect)
         return None
 
-    def _sync_election(self) -> None:
-        """Make this term's Elected event durable, for runs/inherited_log.py."""
+    def _sync_append_position(self, index: int) -> None:
+        """Make index and this term's Elected event durable, for runs/inherited_log.py."""
+        if not self._is_forkable:
+            return
         host = self._host
-        is_forkable = host.job.scenario.cluster.etcd_endpoints and not host.deployment.hosts
-        if is_forkable and not self._is_election_synced:
-            for path in host.history_path, host.directory.history:
+        write_append_position(host.directory, LogPrefix(self._tag.term, index + 1))
+        if not self._is_election_synced:
+            for path in host.history_path, host.directory.history, host.directory.root:
                 sync_path(path)
             self._is_election_synced = True
 
