@@ -10,7 +10,15 @@
 
 **Cost.** One pass over `sys.modules` in a launch with custom code.
 
-**Left.** A module that is first loaded during the job, or that never enters `sys.modules`, is not covered. Older runs have no such hashes.
-A fix needs every child process to report its imports, and was not attempted. `tests/known_issues/test_user_code.py` has the expected failure.
+**Second fix.** That missed a module that is first loaded during the job, or that never enters `sys.modules` (`runpy`). An audit hook now sees each source file
+that the launcher or one of its forks executes, and durably writes its hash to `modules/` first. `resume` looks for the file relative to the scenario's first module,
+so the project may move, and then at its old path.
 
-**Test.** `test_resume_accepts_only_the_unchanged_module` in `tests/runs/test_indirect_imports.py`.
+**Rejected.** Keeping every version that a run has executed: after an edit during the job, no version would resume. Refusing an absent file: libraries execute
+temporary ones. The first test passed without the fix, because the launcher also calls `train` to count its operations.
+
+**Cost of the second fix.** An audit hook in processes with custom code, and one synced file per such module.
+
+**Left.** Older runs have no records. A record that a full disk refuses is skipped. A compiled extension counts only if the launcher has loaded it.
+
+**Test.** `test_resume_accepts_only_the_unchanged_module` and `test_resume_compares_a_module_that_only_the_job_imported` in `tests/runs/test_indirect_imports.py`.

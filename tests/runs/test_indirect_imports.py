@@ -1,6 +1,7 @@
 """User code may extend sys.path, or import a module by a computed name."""
 
 import json
+import shutil
 
 import pytest
 from cli_runner import QUICK_OPTIONS, run_command, run_json_command
@@ -13,7 +14,23 @@ algorithm = Algorithm(LocalSgd, ServerMomentum, {"learning_rate": 0.05})
 IMPORTS = {
     "sys_path": "sys.path.insert(0, os.path.dirname(__file__) + '/library')\nimport optimizer",
     "importlib": "optimizer = importlib.import_module('library.' + 'optimizer')",
+    "runpy": "import runpy, types\npath = os.path.dirname(__file__) + '/library/optimizer.py'\n"
+    "optimizer = types.SimpleNamespace(**runpy.run_path(path))",
 }
+LATE_IMPORT = """
+import importlib, os
+from orbital_rebalancer.training.algorithms.registry import Algorithm, LocalSgd, ServerMomentum
+
+LAUNCHER_PID = os.getpid()
+
+class Client(LocalSgd):
+    def train(self, task):
+        if os.getpid() != LAUNCHER_PID:
+            importlib.import_module("library." + "optimizer")
+        return super().train(task)
+
+algorithm = Algorithm(Client, ServerMomentum, {"learning_rate": 0.05})
+"""
 SCENARIO = """
 training = {algorithm = "entry:algorithm", horizon_s = 2, aggregator = "ground"}
 planner = {pilot = false, policy = "none"}
@@ -38,6 +55,23 @@ def test_resume_accepts_only_the_unchanged_module(tmp_path, kind):
     assert f"{path} has changed" in run_command(*arguments, exit_status=2).stderr
     path.write_text(ALGORITHM + "# A comment changes no code.")
     run_command(*arguments, exit_status=3)
+
+
+def test_resume_compares_a_module_that_only_the_job_imported(tmp_path):
+    (original := tmp_path / "original").mkdir()
+    arguments = write_project(original, "")
+    (original / "entry.py").write_text(LATE_IMPORT)
+    run_command("run", *arguments, "--set=training.horizon_s=8", exit_status=3)
+    copy, horizon = shutil.copytree(original, tmp_path / "copy"), "--set=training.horizon_s=9"
+    (path := original / "library/optimizer.py").write_text("SCALE = 2")
+    result = run_command("resume", original / "output", horizon, exit_status=2)
+    assert f"{path} has changed" in result.stderr
+    shutil.rmtree(original)
+    (path := copy / "library/optimizer.py").write_text("SCALE = 2")
+    result = run_command("resume", copy / "output", horizon, exit_status=2)
+    assert f"{path} has changed" in result.stderr
+    path.write_text(ALGORITHM + "# A comment changes no code.")
+    run_command("resume", copy / "output", horizon, exit_status=3)
 
 
 def test_grid_accepts_a_module_that_extends_sys_path(tmp_path):

@@ -18,7 +18,11 @@ from typing import Any
 from orbital_rebalancer.datasets.cache import get_cache_directory
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY, hash_file, hash_value
-from orbital_rebalancer.runs.user_code import find_user_code, is_installed
+from orbital_rebalancer.runs.user_code import (
+    find_user_code,
+    is_installed,
+    list_installed_package_prefixes,
+)
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, make_path_absolute
 
@@ -62,11 +66,7 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
     ]
     system_prefixes = tuple(f"{path}/" for path in SYSTEM_DIRECTORIES)
     # The fingerprint has the version of a library, but only the modules of the user's package.
-    package_prefixes = tuple(
-        f"{path.parents[name.count('.') - (path.stem != '__init__')]}/"
-        for name, path in module_paths.items()
-        if ("." in name or path.stem == "__init__") and is_installed(path)
-    )
+    package_prefixes = list_installed_package_prefixes(module_paths)
     seen_versions, state = set(), threading.local()
     with tempfile.NamedTemporaryFile() as log:
         prefixes = tuple(f"{path}/" for path in (*covered, *own_directories, log.name))

@@ -120,13 +120,13 @@ def add_weight_signatures(
 
 def add_loaded_modules(description: JobDescription) -> JobDescription:
     paths = find_loaded_modules(description.module_hashes)
-    hashes = {name: _hash_module(path) for name, path in paths.items()}
+    hashes = {name: hash_module(path) for name, path in paths.items()}
     return msgspec.structs.replace(description, loaded_module_hashes=hashes)
 
 
 def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, str]]:
     code = find_user_code(scenario)
-    module_hashes = {name: _hash_module(path) for name, path in code.module_paths.items()}
+    module_hashes = {name: hash_module(path) for name, path in code.module_paths.items()}
     distributions = importlib.metadata.packages_distributions() if code.library_names else {}
     return module_hashes, {
         distribution: importlib.metadata.version(distribution)
@@ -135,7 +135,7 @@ def describe_user_code(scenario: Scenario) -> tuple[dict[str, str], dict[str, st
     }
 
 
-def _hash_module(path: Path) -> str:
+def hash_module(path: Path) -> str:
     """Hash the code without its comments and layout, unless it is nested too deeply for that."""
     with suppress(RecursionError):
         if tree := parse_module(path):

@@ -45,6 +45,7 @@ from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.late_host import begins_job, continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
+from orbital_rebalancer.runs.module_records import record_executed_modules
 from orbital_rebalancer.runs.outputs import (
     IDENTITY_FILE,
     read_json,
@@ -381,6 +382,7 @@ def _run_cluster(
     initial_activity = copied_prefix and _describe_activity(directory)
     log.discard_copy()
     with contextlib.ExitStack() as stack:
+        stack.enter_context(record_executed_modules(job.scenario, directory))
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
         tasks, settings = list[Task](), job.scenario.cluster

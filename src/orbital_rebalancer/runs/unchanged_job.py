@@ -16,6 +16,7 @@ from orbital_rebalancer.records.store import get_segment_name
 from orbital_rebalancer.runs.fingerprint import JobDescription, has_input_hash
 from orbital_rebalancer.runs.identity import RunIdentity, is_resumable_key, read_identity
 from orbital_rebalancer.runs.log_reader import read_genesis
+from orbital_rebalancer.runs.module_records import list_changed_modules
 from orbital_rebalancer.runs.stored_settings import read_accepted_settings
 from orbital_rebalancer.runs.table_comments import REQUIRED_COLUMNS
 from orbital_rebalancer.runs.user_code import find_loaded_modules, find_user_code
@@ -77,10 +78,13 @@ def _list_changes(
         if stored.module_hashes and stored.module_hashes.get(name) != current.module_hashes[name]:
             change = "changed" if name in stored.module_hashes else "been added"
             yield f"the code in {path} has {change}"
+    changed_paths = set(list_changed_modules(job.scenario, directory))
     for name, path in find_loaded_modules(current.module_hashes).items():
         hashes = {description.loaded_module_hashes.get(name) for description in (stored, current)}
         if len(hashes - {None}) > 1:
-            yield f"the code in {path} has changed"
+            changed_paths.add(path)
+    for path in sorted(changed_paths):
+        yield f"the code in {path} has changed"
 
 
 def _is_in_import_directories(job: Job, module_name: str, path: Path) -> bool:

@@ -47,6 +47,20 @@ def is_installed(path: Path) -> bool:
     )
 
 
+def is_library_file(path: Path) -> bool:
+    """Return whether path belongs to an installed package or to the standard library."""
+    return is_installed(path) or path.is_relative_to(Path(os.__file__).parent)
+
+
+def list_installed_package_prefixes(module_paths: dict[str, Path]) -> tuple[str, ...]:
+    """Return the directories, with a final slash, of the user's packages that are installed."""
+    return tuple(
+        f"{path.parents[name.count('.') - (path.stem != '__init__')]}/"
+        for name, path in module_paths.items()
+        if ("." in name or path.stem == "__init__") and is_installed(path)
+    )
+
+
 @functools.cache
 def _read_installed_files(directory: str) -> set[str]:
     """Return the relative paths in the RECORD files. An editable install lists no source file."""
@@ -92,8 +106,7 @@ def find_loaded_modules(known_names: Collection[str]) -> dict[str, Path]:
         file_name = inspect.getattr_static(module, "__file__", None)  # loads no lazy module
         if not isinstance(file_name, str) or not (path := Path(file_name)).is_file():
             continue
-        is_library = is_installed(path) or path.is_relative_to(Path(os.__file__).parent)
-        if name not in known_names and (package in own_packages or not is_library):
+        if name not in known_names and (package in own_packages or not is_library_file(path)):
             paths[name] = path
     return paths
 
