@@ -163,3 +163,22 @@ def test_a_job_outside_the_fit_gets_a_notice():
     inputs = load_inputs(load_scenario(None, {"data.tile_size": 8, "planner.pilot": False}))
     assert any("not fitted to data.tile_size = 8" in notice for notice in inputs.notices)
     assert not load_inputs(load_scenario(None)).notices
+
+
+def test_contact_table_replaces_the_ground_rates_in_restorations_and_searches():
+    def predict_times_s(rate_bps):
+        contacts = connect_pairs([(0, 1)]) + connect_pairs([(2, 0)], 0, 10, 1e6)
+        contacts += connect_pairs([(2, 0)], 5000, 9000, 1e6)
+        overrides = AUTO | {"ground.rate_bps": rate_bps, "training.aggregator": "orbit"}
+        scenario, world = build_table_world(2, contacts, overrides)
+        planner = build_planner(scenario, world, np.full((2, 10), 500))
+        snapshot = planner.build_initial_snapshot()
+        damaged = msgspec.structs.replace(snapshot, missing_counts=np.eye(2, 10, dtype=int))
+        schedule = RestorationPlanner(scenario, world, 0.0).schedule_epoch(damaged)
+        leased = msgspec.structs.replace(snapshot, time_s=20.0, leader=0)
+        state = planner.restore_state(leased)
+        action = planner.strategy.decide(leased, state).action
+        model = planner.strategy.build_model(leased, state, True, 100.0)
+        return schedule.deadline_s, model.predict_outcome(action).time_s
+
+    assert predict_times_s(1e9) == predict_times_s(1e6)

@@ -18,6 +18,7 @@ from orbital_rebalancer.planning.cohorts import Cohorts
 from orbital_rebalancer.planning.leader_path import compute_downlink_times
 from orbital_rebalancer.planning.moves import estimate_delivery
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work, count_samples
+from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.scheduling.standbys import compute_step_duration
 from orbital_rebalancer.planning.snapshots import estimate_arrival
 from orbital_rebalancer.planning.tuning import TUNING
@@ -221,7 +222,7 @@ class CostModel:
         timeline, energy = self.cohorts.timeline, self.world.energy
         model_bits = 8 * self.scenario.training.model_bytes
         uplink_bps, downlink_bps = (
-            float(np.median(rates[rates > 0])) if rates.any() else self.scenario.ground.rate_bps
+            float(np.median(rates[rates > 0])) if rates.any() else self._default_rate_bps
             for rates in (timeline.uplink_bps, timeline.downlink_bps)
         )
         uplink_wh_per_bit = energy.receive_w.mean() / HOUR_S / uplink_bps
@@ -308,15 +309,20 @@ class CostModel:
         return [spare_wh[[*{*path.leaders[:count]}]].clip(0).sum() for spare_wh, count in periods]
 
     @cached_property
+    def _default_rate_bps(self) -> float:
+        """The rate of a ground link if the timeline has none."""
+        return get_ground_rate(self.world, self.scenario.ground.rate_bps, is_uplink=False)
+
+    @cached_property
     def _rates_bps(self) -> list[float]:
         """The typical rates of a broadcast, a sum and a checkpoint, on their slowest links."""
-        timeline, ground, mesh_bps = self.cohorts.timeline, self.scenario.ground, math.inf
+        timeline, mesh_bps = self.cohorts.timeline, math.inf
         uplink_bps = timeline.uplink_bps
         if timeline.graph.nnz and not self.cohorts.is_direct:
             uplink_bps = timeline.sum_components(uplink_bps)  # They share a broadcast.
             mesh_bps = float(np.quantile(timeline.graph.data, 0.25))
         up_bps, down_bps = (
-            min(np.median(rates[rates > 0]) if rates.any() else ground.rate_bps, mesh_bps)
+            min(np.median(rates[rates > 0]) if rates.any() else self._default_rate_bps, mesh_bps)
             for rates in (uplink_bps, timeline.downlink_bps)
         )
         return [mesh_bps, mesh_bps, down_bps] if self.cohorts.path else [up_bps, down_bps, down_bps]

@@ -10,6 +10,7 @@ from orbital_rebalancer.planning.routing.router import Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
+from orbital_rebalancer.planning.scheduling.links import get_ground_rate
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MAX_WAIT_S,
@@ -59,7 +60,7 @@ class RestorationPlanner:
 
     def _choose_duration(self, snapshot: PlannerInput) -> float:
         scenario = self._scenario
-        rate_bps = scenario.ground.uplink_rate_bps or scenario.ground.rate_bps
+        rate_bps = get_ground_rate(self._world, self._world.uplink_rate_bps, is_uplink=True)
         tile_s = 8 * scenario.data.tile_bytes / rate_bps
         duration_s = min(MIN_EPOCH_S + tile_s * int(snapshot.missing_counts.sum()), MAX_EPOCH_S)
         if self._target_s is not None:  # a satellite may stay silent until the horizon

@@ -192,3 +192,12 @@ def label_components(
         links = links.select(~excluded[links.source] & ~excluded[links.target])
     graph = csr_array((links.rate_bps, (links.source, links.target)), shape=(count, count))
     return np.asarray(connected_components(graph, directed=False)[1], np.int64)
+
+
+def get_ground_rate(world: World, configured_bps: float, is_uplink: bool) -> float:
+    """Return the median rate of a contact table's uplinks or downlinks, or else configured_bps."""
+    if world.contacts.is_computed:
+        return configured_bps
+    rows = world.contacts.rows
+    rates_bps = rows["rate_bps"][rows["source" if is_uplink else "target"] >= world.satellite_count]
+    return float(np.median(rates_bps)) if len(rates_bps) else configured_bps
