@@ -1,5 +1,6 @@
 """The quick forecast against the planner's epoch-by-epoch run, and the explanation."""
 
+import dataclasses
 from itertools import combinations
 
 import numpy as np
@@ -137,6 +138,21 @@ def test_forecast_refuses_a_budget_that_covers_the_rounds_but_not_the_checkpoint
     assert not forecast.reaches_target
     assert "training.energy_budget_wh" in forecast.stop_reason
     assert forecast_budget(100 * budget_wh, 1e6).reaches_target
+
+
+@pytest.mark.parametrize(("budget_wh", "expected"), [(33, False), (38, True)])
+def test_budget_must_cover_the_uplink_of_a_pretrained_model_without_a_margin(budget_wh, expected):
+    """Receiving the weights takes 2,000 s at 60 W, which is 33.3 Wh."""
+    overrides = {"training.aggregator": "orbit", "training.energy_budget_wh": budget_wh}
+    overrides |= {"training.algorithm": "kfac", "training.target_accuracy": 0.6}
+    overrides |= {"training.tiles_per_s": 50, "energy.initial_wh": 120}
+    scenario, world = build_table_world(1, [(1, 0, 0, 9000, 4e5), (0, 1, 0, 9000, 1e9)], overrides)
+    profile = build_profile(scenario)
+    profile = replace(profile, layout=dataclasses.replace(profile.layout, is_pretrained=True))
+    planner = Planner(scenario, world, np.full((1, 10), 2000), CLASS_NAMES, profile)
+    *smaller_points, point = explain_plan(planner).energy_curve
+    assert point.reaches_target == expected
+    assert not any(point.reaches_target for point in smaller_points)
 
 
 def test_forecast_requires_no_budget_for_surplus_rounds_between_passes():

@@ -125,7 +125,7 @@ def forecast_run(
     scheduled_wh = final.spent_wh + rest.training_wh + rest.transfer_wh
     end_s = min(time_s, final.time_s if stop_reason else world.contacts.end_s, training.horizon_s)
     lease_end_s = end_s if time_s == end_s else min(final.time_s, end_s)
-    lease_energy = predict_lease_energy(scenario, world, snapshots, schedules, rest, lease_end_s)
+    lease_energy = predict_lease_energy(planner, snapshots, schedules, rest, lease_end_s)
     budget_wh = training.energy_budget_wh or math.inf
     min_budget_wh = lease_energy.compute_min_budget(scheduled_wh)
     missed = "the target is not predicted"

@@ -11,6 +11,7 @@ from orbital_rebalancer.base.arrays import FloatArray, IntArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import Outcome
 from orbital_rebalancer.planning.bundle_routing import route_bundle
+from orbital_rebalancer.planning.planner import Planner
 from orbital_rebalancer.planning.planner_state import decode_state
 from orbital_rebalancer.planning.scheduling.budget import compute_radio_energy
 from orbital_rebalancer.planning.tuning import TUNING
@@ -20,15 +21,19 @@ from orbital_rebalancer.records.lease_rules import (
     CHECKPOINTS_PER_PASS,
     FINAL_REPORT_COUNT,
     HEARTBEAT_BUDGET_SHARE,
+    HEARTBEAT_INTERVAL_SHARE,
+    MIN_HEARTBEAT_INTERVAL_S,
     NOTICE_BUDGET_SHARE,
 )
 from orbital_rebalancer.records.routes import RouteRequest
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
-from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.checkpoint import CHECKPOINT_SIZE_RATIO
 
 MAX_ROUTED_ORBIT_COUNT = 1.0
 """Distant contacts are slow to generate, so later checkpoints cost the mean of the earlier ones."""
+NOTICE_BYTES = 1300
+GRANT_BYTES, GRANT_BYTES_PER_SATELLITE = 2500, 30
+"""Typical sizes with the parcel's header. A Grant may carry a model in addition."""
 
 
 class LeaseEnergy(NamedTuple):
@@ -38,28 +43,32 @@ class LeaseEnergy(NamedTuple):
     """Until the mission time ends, if no budget stops the leader."""
     required_wh: float = 0.0
     """Until the last checkpoint that the target needs is sent, with the reserve for reports."""
+    grant_wh: float = 0.0
+    """The part of spent_wh that uplinks the leases. It is required in addition to required_wh."""
 
     def compute_min_budget(self, energy_wh: float) -> float:
         """Return the training.energy_budget_wh for rounds and transfers that spend energy_wh.
 
-        The search has applied its margin to energy_wh, but not to required_wh.
+        The search has applied its margin to energy_wh, but not to required_wh. grant_wh needs
+        none, because it does not depend on the number of rounds.
         """
         withheld_share = (NOTICE_BUDGET_SHARE + HEARTBEAT_BUDGET_SHARE) * (self.required_wh > 0)
-        return (energy_wh + TUNING.budget_margin * self.required_wh) / (1 - withheld_share)
+        energy_wh += self.grant_wh + TUNING.budget_margin * self.required_wh
+        return energy_wh / (1 - withheld_share)
 
 
 def predict_lease_energy(
-    scenario: Scenario,
-    world: World,
+    planner: Planner,
     snapshots: Sequence[PlannerInput],
     schedules: Sequence[Schedule],
     rest: Outcome,
     end_s: float,
 ) -> LeaseEnergy:
     """rest follows the last of snapshots. Rounds then go on at their recent rate until end_s."""
-    final = snapshots[-1]
+    scenario, world, final = planner.scenario, planner.world, snapshots[-1]
+    grant_wh, notice_wh = _predict_uplinks(planner, snapshots, schedules)
     if not any(epoch.recipe and epoch.leader is not None for epoch in schedules):
-        return LeaseEnergy()
+        return LeaseEnergy(grant_wh, 0.0, grant_wh)
     rounds = [
         (epoch.deadline_s, -1 if epoch.leader is None else epoch.leader)
         for epoch in schedules
@@ -86,8 +95,9 @@ def predict_lease_energy(
     target_count = final.round_count + rest.round_count
     surplus_wh = round_wh * max(len(times_s) - target_count, 0)
     spent_wh = handover_wh + sum(checkpoints_wh.values()) + surplus_wh
+    spent_wh += notice_wh * _count_heartbeats(times_s, leaders)
     if final.leader is None or not checkpoints_wh:
-        return LeaseEnergy(spent_wh, spent_wh)
+        return LeaseEnergy(spent_wh + grant_wh, spent_wh, grant_wh)
     streak = [count for count in checkpoints_wh if count >= target_count][:STREAK_LENGTH]
     last_count = streak[-1] if len(streak) == STREAK_LENGTH else len(times_s)
     sent_wh = [energy_wh for count, energy_wh in checkpoints_wh.items() if count <= last_count]
@@ -95,7 +105,36 @@ def predict_lease_energy(
     gap_count = _count_gap_rounds(world, times_s[surplus], leaders[surplus], routed_end_s)
     surplus_count = max(last_count - target_count - gap_count, 0)
     required_wh = handover_wh + sum(sent_wh) + round_wh * surplus_count
-    return LeaseEnergy(spent_wh, required_wh + FINAL_REPORT_COUNT * max(sent_wh))
+    required_wh += notice_wh * _count_heartbeats(times_s[:last_count], leaders[:last_count])
+    required_wh += FINAL_REPORT_COUNT * max(sent_wh)
+    return LeaseEnergy(spent_wh + grant_wh, required_wh, grant_wh)
+
+
+def _predict_uplinks(
+    planner: Planner, snapshots: Sequence[PlannerInput], schedules: Sequence[Schedule]
+) -> tuple[float, float]:
+    """Return the watt-hours of all Grants, and of one Notice on the routes of the last Grant."""
+    world, ground, grant_wh, notice_wh = planner.world, planner.world.satellite_count, 0.0, 0.0
+    for snapshot, schedule in zip(snapshots[:-1], schedules, strict=True):
+        if snapshot.leader is None and schedule.successor is not None:
+            bits = planner.strategy.count_granted_model_bits(snapshot)
+            bits += 8 * (GRANT_BYTES + GRANT_BYTES_PER_SATELLITE * world.satellite_count)
+            # Computed uplinks all have one rate, and distant ones are slow to generate.
+            routed_bits = 8 * NOTICE_BYTES if world.contacts.is_computed else bits
+            request = RouteRequest(ground, schedule.successor, schedule.deadline_s, routed_bits)
+            wh_per_bit = route_bundle(world, request).energy_wh / routed_bits
+            grant_wh, notice_wh = grant_wh + bits * wh_per_bit, 8 * NOTICE_BYTES * wh_per_bit
+    return grant_wh, notice_wh
+
+
+def _count_heartbeats(times_s: FloatArray, leaders: IntArray) -> int:
+    """Return the heartbeats during the rounds that end at times_s. A Notice answers each."""
+    heartbeat_count, due_s = 1, 0.0
+    for time_s in times_s[leaders >= 0].tolist():
+        if time_s > due_s:
+            heartbeat_count += 1
+            due_s = time_s + max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
+    return heartbeat_count
 
 
 def _count_gap_rounds(

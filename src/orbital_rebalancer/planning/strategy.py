@@ -246,6 +246,11 @@ class Strategy:
             and self.budget.get_direct_budget(False) is self.budget  # The mesh is not slow.
         )
 
+    def count_granted_model_bits(self, snapshot: PlannerInput) -> float:
+        """Return the size of the model in a new lease. An untrained one follows from the seed."""
+        size_ratio = self._is_pretrained or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
+        return size_ratio * 8 * self._scenario.training.model_bytes
+
     def may_move(self, state: PlannerState) -> bool:
         """Return whether compute_demand can be other than empty."""
         has_stock = state.decision.action.is_in_orbit and state.path.stock_count
@@ -350,9 +355,7 @@ class Strategy:
         index = state.decision.action.option_index
         _, predictor, demand = self._options[True][index]
         uplink_s = 0.0
-        size_ratio = self._is_pretrained or CHECKPOINT_SIZE_RATIO * (snapshot.round_count > 0)
-        if snapshot.leader is None and size_ratio:
-            bits = size_ratio * 8 * self._scenario.training.model_bytes
+        if snapshot.leader is None and (bits := self.count_granted_model_bits(snapshot)):
             world, start_s = self._world, snapshot.time_s
             uplink_s = estimate_ground_transfer(world, start_s, bits, is_uplink=True)
             end_s = min(world.contacts.end_s, world.energy.end_s)

@@ -1,19 +1,45 @@
 """The forecast's energy against the debits of the protocol."""
 
+from dataclasses import replace
+
 import pytest
 from orbit_support import build_mesh_job, write_contacts
 from protocol.orbit.test_failed_leaders import run_planned_job
 
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.records.history import Debited, LoadDebited
+from orbital_rebalancer.simulation.jobs import build_planner
+
+
+def sum_debits_wh(cluster):
+    events = [event for event in cluster.events if isinstance(event, Debited | LoadDebited)]
+    loads = [load for event in events for load in event.loads]
+    return sum((end_s - start_s) * power_w for start_s, end_s, power_w in loads) / 3600
+
+
+def build_slow_uplink_job(directory, is_pretrained, uplink_bps):
+    rows = [f"sat0,sat{index},0,9000,1e9,1e9" for index in (1, 2, 3)]
+    rows += [f"gs0,sat0,0,9000,{uplink_bps},1e9"]
+    path = directory / "slow_uplink.csv"
+    path.write_text("\n".join(["source,target,start_s,end_s,rate_bps,reverse_rate_bps", *rows]))
+    job = build_mesh_job(directory, **{"constellation.contacts": str(path), "energy.compute_w": 2})
+    job.trainer.model.layout = replace(job.trainer.model.layout, is_pretrained=is_pretrained)
+    planner = build_planner(job.scenario, job.world, job.dataset, job.initial_counts, job.trainer)
+    return replace(job, planner=planner)
 
 
 def test_forecast_includes_the_checkpoints_of_a_slow_downlink(tmp_path):
     settings = write_contacts(tmp_path, ["gs0,sat0,0,9000,2e6"])
     settings |= {"training.tiles_per_s": 4, "energy.compute_w": 2}
     job = build_mesh_job(tmp_path, **settings)
-    forecast, cluster = forecast_run(job.planner), run_planned_job(job)
-    events = [event for event in cluster.events if isinstance(event, Debited | LoadDebited)]
-    loads = [load for event in events for load in event.loads]
-    debited_wh = sum((end_s - start_s) * power_w for start_s, end_s, power_w in loads) / 3600
+    forecast, debited_wh = forecast_run(job.planner), sum_debits_wh(run_planned_job(job))
     assert forecast.energy_wh == pytest.approx(debited_wh, rel=0.25)
+
+
+@pytest.mark.parametrize(
+    ("is_pretrained", "uplink_bps"), [(True, 2e6), (False, 4e3)], ids=["weights", "notices"]
+)
+def test_forecast_includes_the_uplinks_of_a_lease(tmp_path, is_pretrained, uplink_bps):
+    job = build_slow_uplink_job(tmp_path, is_pretrained, uplink_bps)
+    debited_wh = sum_debits_wh(run_planned_job(job))
+    assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)

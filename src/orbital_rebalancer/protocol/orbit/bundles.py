@@ -8,10 +8,12 @@ from orbital_rebalancer.constellation.energy import EnergyModel
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.stopping import Stop
 from orbital_rebalancer.records.codec import build_decoder
+from orbital_rebalancer.records.lease_rules import (
+    HEARTBEAT_INTERVAL_SHARE,
+    MIN_HEARTBEAT_INTERVAL_S,
+)
 
 LEASE_ORBIT_COUNT = 4
-MIN_HEARTBEAT_INTERVAL_S = 10.0
-HEARTBEAT_INTERVAL_SHARE = 0.1
 
 
 def compute_heartbeat_interval_s(time_s: float) -> float:
