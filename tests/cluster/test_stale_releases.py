@@ -178,9 +178,9 @@ def test_loss_on_another_host_revokes_the_release(
     assert_tiles_have_returned(directories[0], tiles)
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.parametrize(("is_damaged", "has_record"), [(False, True), (True, True), (True, False)])
 def test_owner_is_verified_before_it_recovers_from_a_disk_fault(
-    start_launcher, uninterrupted, tmp_path, is_damaged
+    start_launcher, uninterrupted, tmp_path, is_damaged, has_record
 ):
     commit, owner, tiles = find_pending_release(uninterrupted)
     retained = next(e for e in uninterrupted if e.commit is commit).committed.retained
@@ -201,6 +201,8 @@ def test_owner_is_verified_before_it_recovers_from_a_disk_fault(
     decoder = msgspec.msgpack.Decoder(FaultCheckpoint)
     wait_until(lambda: decoder.decode(checkpoint_path.read_bytes()).dead)
     launcher.stop(signal.SIGKILL)
+    if not has_record:  # Earlier releases did not write it.
+        RunDirectory(directory).get_intact_tiles_path(owner).unlink()
     if is_damaged:
         shutil.rmtree(directory / f"satellites/{owner}")
     start_launcher(directory, "resume", directory).wait(exit_status=3)

@@ -12,7 +12,8 @@ from orbital_rebalancer.runs.stale_releases import _list_copied_tiles
 
 
 @pytest.mark.parametrize("has_recovered", [False, True])
-def test_only_the_damage_of_an_unreported_fault_is_exempt(tmp_path, has_recovered):
+@pytest.mark.parametrize("record", ["empty", "complete", "absent", "corrupt"])
+def test_only_the_damage_of_an_unreported_fault_is_exempt(tmp_path, has_recovered, record):
     move, directory = build_move(tmp_path, "ground"), RunDirectory(tmp_path)
     (cluster := move.build_cluster()).run_until_epoch(move.deletion_epoch - 1)
     ((first, stop),) = move.tiles
@@ -25,6 +26,11 @@ def test_only_the_damage_of_an_unreported_fault_is_exempt(tmp_path, has_recovere
     ]
     directory.history.mkdir()
     (directory.history / "host-0-1.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(events))
+    if record != "absent":
+        (path := directory.get_intact_tiles_path(RECEIVER)).parent.mkdir()
+        contents = {"empty": b"[]", "complete": msgspec.json.encode(move.tiles), "corrupt": b"["}
+        path.write_bytes(contents[record])
     log = SimpleNamespace(directory=directory, satellites=range(4))
     tiles = _list_copied_tiles(log, (entry.payload for entry in cluster.log.read_entries()))
-    assert tiles.get(RECEIVER, []) == (spared if has_recovered else [])
+    recovered = spared if has_recovered else []
+    assert tiles.get(RECEIVER, []) == (recovered if record == "empty" else move.tiles)

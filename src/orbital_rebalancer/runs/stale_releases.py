@@ -79,13 +79,13 @@ def list_intact_tiles(job: Job, satellite: int, directory: Path) -> Ranges:
     return merge_ranges(piece[:2] for piece in pieces)
 
 
-def _read_intact_tiles(log: StoppedLog, satellite: int) -> Ranges:
-    """Return what the last scheduled disk fault left intact. Earlier releases did not record it."""
+def _read_intact_tiles(log: StoppedLog, satellite: int, default: Ranges) -> Ranges:
+    """Return what the last scheduled disk fault left intact, or default without such a record."""
     path = log.directory.get_intact_tiles_path(satellite)
     try:
         return msgspec.json.decode(path.read_bytes(), type=Ranges)
     except (FileNotFoundError, msgspec.DecodeError):
-        return []
+        return default
 
 
 def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, Ranges]:
@@ -102,8 +102,11 @@ def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, 
                 node for node in fault.targets if replay.report_times_s[node] <= fault.time_s
             }
     copies = merge_ranges(map(tuple, retained[:, :2].tolist()))
+    # A Recovered event omits the intact tiles that only the next plan indexes again.
     verifiable = {
-        owner: intersect_ranges(copies, tiles or _read_intact_tiles(log, owner))
+        owner: intersect_ranges(
+            copies, merge_ranges(tiles + _read_intact_tiles(log, owner, copies))
+        )
         for owner, tiles in read_undamaged_tiles(log.directory, damaged_owners).items()
     }
     return {

@@ -147,11 +147,9 @@ class Injector:
 
     def _record_intact_tiles(self, satellite: int, tiles: Ranges) -> None:
         """With this record, `resume` distinguishes a fault's losses from those during a stop."""
-        path = self._host.directory.get_intact_tiles_path(satellite)
-        if tiles:
+        if self._host.job.list_intact_tiles:
+            path = self._host.directory.get_intact_tiles_path(satellite)
             publish_file(path, [msgspec.json.encode(tiles)])
-        elif path.exists():
-            path.unlink()
             sync_path(path.parent)
 
     @_coalesce_child_signals()
