@@ -716,6 +716,8 @@ def test_resume_fetches_the_result_for_a_host_zero_that_was_lost_at_the_end(
     resumed = [resume_host(path, *build_options(SETTINGS)) for path in directories]
     summary, *_ = wait_for_exits(resumed, 4, 0, 0)
     assert (get_outcome(summary), summary["violations"]) == (get_outcome(expected), [])
+    assert summary["restored_tile_count"] > 0
+    assert summary["missing_tile_counts"] == {}
 
 
 def test_extension_that_only_host_zero_has_started_is_no_violation(start_host, resume_host):

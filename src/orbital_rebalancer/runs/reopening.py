@@ -145,6 +145,12 @@ def must_fetch_result(job: Job, log: StoppedLog) -> bool:
     return not log.has_resulting_model(summarize_log(LogReader(log.directory)))
 
 
+def has_reached_target(log: StoppedLog) -> bool:
+    """Return whether the directory's copy of the log ends with a Finish of status "reached"."""
+    summarize_log(reader := LogReader(log.directory))
+    return reader.finish is not None and reader.finish.status == "reached"
+
+
 def validate_late_host_zero(job: Job, log: StoppedLog, can_reopen: bool) -> None:
     """Raise InputError if host 0 missed a change of limits, and neither repeats nor extends it."""
     if log.deployment.host_index > 0 or log.directory.summary.exists():

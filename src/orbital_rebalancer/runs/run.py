@@ -58,6 +58,7 @@ from orbital_rebalancer.runs.recorded_inputs import needs_legacy_layout, restore
 from orbital_rebalancer.runs.reopening import (
     approve_limits,
     has_changed_limits,
+    has_reached_target,
     must_fetch_result,
     prepare_replacement,
     validate_against_leader_limits,
@@ -212,7 +213,8 @@ def launch_host(
             log.require_entries()
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         if mode == "reopen" and not must_reopen and must_fetch_result(job, log):
-            must_reopen, polls_satellites = True, False
+            is_replacement = not has_executed_plans(directory, log.satellites)
+            must_reopen, polls_satellites = True, is_replacement and has_reached_target(log)
         provisioning_wall_s = 0.0
         identity = msgspec.structs.replace(
             identity,
