@@ -11,10 +11,18 @@ module whose probes differ is still refused, now every time.
 
 **Rejected.** Refusing every draw would also refuse a module that draws for a probability of 0.
 
-**Cost.** Two more generators are seeded per update and per evaluation batch. A rare draw from a module's own unseeded generator is still not detected.
-No fixed number of probes finds it, and repeating every pass would double the training. `tests/known_issues/test_user_code.py` has the expected failure.
+**Cost.** Two more generators are seeded per update and per evaluation batch.
 
 **Test.** `test_draws_from_a_global_generator_follow_the_seed` in `tests/training/test_module_state.py`.
 
 **A regression,** found by the test of the fix. Seeding the construction replaced the state that a module's import had seeded. A cached constant then changed, and `predict`
 scored 0.11 instead of 0.38 with an earlier model. The factory's calls now continue the import's state (`test_factory_draws_from_the_state_that_its_import_has_seeded`).
+
+**A module's own generators** had the same effect, even with a seed, because a worker serves its satellites in any order. `own_generators.py` finds those that the module's
+attributes, closures and global names refer to, and seeds them with the global ones. A NumPy generator that a pass creates without a seed gets one too.
+One whose seed the module reads as a constant, as in `g.manual_seed(g.initial_seed())`, is left alone. Comparing two builds was rejected: it misses a global generator,
+and refuses one that is never used. The cost is one search of the module's objects, and six probe passes if it has a generator.
+`tests/training/test_own_generators.py` shows it.
+
+**Still open.** A rare branch that reads the clock or the operating system's entropy, as a new `random.Random()` does. There is no state to seed, and no fixed number of
+probes finds it. `tests/known_issues/test_user_code.py` has the expected failure.

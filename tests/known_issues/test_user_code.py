@@ -1,9 +1,9 @@
-"""Open bugs in detecting that the user's code has changed or is not deterministic."""
+"""Open bugs in detecting that the user's code is not deterministic."""
 
+import random
 import sys
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 from known_issues.support import capture_error, guard_setup, mark_known_issue
 from round_support import Fleet
@@ -14,9 +14,9 @@ from orbital_rebalancer.training.recipes import build_recipe
 
 
 @mark_known_issue("the probe passes miss a rare branch")
-def test_rare_draw_from_an_unseeded_generator_is_refused(monkeypatch):
+def test_rare_draw_from_the_operating_system_is_refused(monkeypatch):
     nn = pytest.importorskip("torch").nn
-    generator, is_branch_taken, draws = np.random.default_rng(), False, []
+    generator, is_branch_taken, draws = random.SystemRandom(), False, []
 
     class RareNoise(nn.Module):
         def forward(self, features):

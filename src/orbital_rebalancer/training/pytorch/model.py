@@ -34,6 +34,12 @@ from orbital_rebalancer.training.pytorch.normalization import (
     equalize_normalized_layers,
 )
 from orbital_rebalancer.training.pytorch.observation import observe_layers
+from orbital_rebalancer.training.pytorch.own_generators import (
+    find_own_generators,
+    preserve_generators,
+    seed_generators,
+    seed_new_generators,
+)
 from orbital_rebalancer.training.pytorch.probing import (
     fork_global_generators,
     get_state,
@@ -122,6 +128,7 @@ class TorchModel:
             )
             _keep_large_convolutions_contiguous(self._module)
             self._accepts_channels_last = checks.accepts_channels_last(self._module, images)
+            self._generators = find_own_generators(self._module, images)
         except UnsupportedModelError as error:
             raise InputError(f"training.model = {name!r}: {error}") from error
         except Exception as error:
@@ -176,7 +183,8 @@ class TorchModel:
         self._statistics.clamp_variances()
         self._step_index = 0
         self._statistics.is_frozen = freezes_statistics
-        seed_global_generators(_draw_seed(rng))
+        seed_global_generators(seed := _draw_seed(rng))
+        seed_generators(self._generators, seed)
 
     def release_buffers(self) -> None:
         self._scratch.release()
@@ -185,9 +193,16 @@ class TorchModel:
         _limit_threads()
         self._statistics.clamp_variances()
         logits = np.empty((len(tiles), self.spec.class_count), np.float32)
-        with torch.no_grad(), fork_global_generators(0), self._enter_evaluation():
+        with (
+            torch.no_grad(),
+            fork_global_generators(0),
+            preserve_generators(self._generators),
+            seed_new_generators(),
+            self._enter_evaluation(),
+        ):
             for start in range(0, len(tiles), EVALUATION_CHUNK_SIZE):
                 seed_global_generators(0)
+                seed_generators(self._generators, 0)
                 part = slice(start, start + EVALUATION_CHUNK_SIZE)
                 logits[part] = self._module(self._convert_tiles(tiles[part])).float().numpy()
         return logits
@@ -218,7 +233,7 @@ class TorchModel:
         layers, get_buffer = self._observed_layers, self._module.get_buffer
         constants = {name: get_buffer(name).clone() for name in self._constant_buffer_names}
         hooks = nullcontext() if observe is None else observe_layers(layers, len(tiles), observe)
-        with torch.enable_grad(), hooks:
+        with torch.enable_grad(), seed_new_generators(), hooks:
             logits = self._module(self._convert_tiles(tiles)).float() + torch.tensor(logit_offsets)
             targets = torch.tensor(labels).long()
             losses = torch.nn.functional.cross_entropy(logits, targets, reduction="none")
