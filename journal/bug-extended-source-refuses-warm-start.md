@@ -14,7 +14,11 @@ the shares of a tiny one: a class of 3 images has a range of one hash.
 **Cost.** 32 bytes per class and record in a model file of real images, so `model_sha256` changes for equal weights. Such a warm start decodes its source twice, and
 holds out slightly fewer images than a cold start, with a notice. Cached data sets are rebuilt once.
 
-**Left.** Only the sample is checked for a file without ranges, and for an image whose class name has changed. A class is refused if no validation
+**Files without ranges,** as 46d87a2 wrote them, still leaked where their sample missed the overlap. A new run now refuses one if the source shares sampled images with it,
+but has another sample or, with equal tiles, other pixel statistics. A short run on the unchanged source adds the ranges. Estimating them was rejected: a safe margin
+covers the whole validation split of a class of 100 images. See `test_file_without_ranges_is_refused_on_a_grown_source`.
+
+**Left.** Only the sample is checked for an image whose class name has changed. A class is refused if no validation
 or no test image remains.
 
 **Test.** `test_warm_starts_on_a_growing_source_hold_out_no_training_image` and the three tests after it in `tests/training/test_initial_split.py`.

@@ -31,6 +31,19 @@ On the same 20 images, with 15 selections of bands, it refused all 30 mixes with
 **Cost.** A valid source with such groups in two classes, such as linear radiances by day and by night, is refused. Its dark images would get about
 one of the 256 levels. Decibels are accepted.
 
-**Still open.** Other mixes, such as whole classes in another unit beside fractional values. Such a source has the bytes of a valid one with a dark class, so no rule can refuse only the former.
+**Second fix.** A sensor's values lie on a grid. A dark class has fewer levels of the same step, whereas another unit scales the step. A class is refused if its step is
+90 times finer than another's, and its peak ten times lower. Powers of 2 do not count, since the step of float16 follows the magnitude. Of 150 sources
+(15 selections of bands, and each of 10 classes in its own unit), these are refused:
+
+| Other classes | The one class | Before | Now |
+|---|---|---|---|
+| Digital numbers | / 10,000 | 146 | 150 |
+| Digital numbers | / 255 | 19 | 149 |
+| / 10,000 | / 100 | 0 | 133 |
+| x 0.3 | / 10,000 | 0 | 138 |
+
+None of 180 sources in one unit is, including water in the near infrared. It costs one sort of a few thousand values per image.
+
+**Still open.** Other mixes, such as a class in another unit whose values were resampled, and lie on no grid. Such a source has the bytes of a valid one with a dark class, so no rule can refuse only the former.
 
 **Test.** `tests/datasets/test_mixed_units.py`. The open case is an expected failure in `tests/known_issues/test_inputs.py`.

@@ -31,7 +31,9 @@ cannot tell that 0.3.0 started its job, and so refuses such a warm start.
 ## Still open
 - Weights that a factory loads, and another program's file. No fix is possible: the product receives only tensors, and equal
   tensors can come from any split or source. Refusing them all would refuse every pretrained model.
-- A file of 0.3.0 whose `data.split_seed` is neither 0 nor the run's. Its statistics can confirm a seed, but there are 2^32.
+- A file of 0.3.0 whose `data.split_seed` is neither below 128 nor the run's, or whose source has changed. Its statistics can confirm a seed, and
+  `find_split_seeds` tries those 128 at the cost of one more decoding, but there are 2^32. Statistics that are merely close prove nothing: those of a disjoint
+  sample of the same images differ only sqrt(1 / 0.3) = 1.8 times as much as those of another split.
 - The sample misses an overlap of a share p of the training images with probability (1 - p)^256: 8% for p = 1%, and
   10^-40 for another split of the same source.
 

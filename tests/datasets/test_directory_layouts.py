@@ -204,6 +204,8 @@ def test_started_run_does_not_cache_an_ambiguous_tree_for_new_runs(tmp_path):
     "directories",
     [
         "train_station/2020-06-01T10 train_station/2021-06-01T10 forest",
+        "train_station/2020-06-01T10:00:00+00:00 train_station/2021-06-01T10:00:00.5Z forest",
+        "train_station/Scene_1 train_station/Tile1 forest",
         "train_station/2020 train_station/2021 test_site/2020 test_site/2021",
     ],
 )

@@ -78,3 +78,17 @@ def test_started_run_keeps_its_mixed_source(tmp_path, images):
         assert len(load_dataset(scenario).training_images) == 21
     with pytest.raises(InputError, match="one unit"):  # The cache entry admits no new run.
         load_dataset(scenario)
+
+
+@pytest.mark.parametrize(("unit", "class_unit"), [(1e-4, 1e-2), (1, 1 / 255), (0.3, 1e-4)])
+def test_class_with_its_own_quantization_step_is_refused(tmp_path, images, unit, class_unit):
+    units = np.float32([class_unit, unit, unit] * 10)[:, None, None]
+    with pytest.raises(InputError, match=r"classes .*'A'.* in steps of"):
+        load_dataset(write_source(tmp_path, images.round() * units))
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])
+def test_dark_class_with_the_common_step_is_accepted(tmp_path, images, dtype):
+    images[::3] /= 120
+    scenario = write_source(tmp_path, (images.round() / 10_000).astype(dtype))
+    assert len(load_dataset(scenario).training_images) == 21

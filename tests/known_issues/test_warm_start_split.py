@@ -37,7 +37,7 @@ def get_image_ids(images):
 
 @mark_known_issue("a model file of 0.3.0 does not record its data.split_seed")
 def test_warm_start_holds_out_no_training_image_of_its_model(tmp_path):
-    overrides, settings = write_images(tmp_path), {"data.split_seed": 1}
+    overrides, settings = write_images(tmp_path), {"data.split_seed": 1000}
     with guard_setup():
         first = load_inputs(load_scenario(None, overrides | settings))
         path = tmp_path / "model.safetensors"

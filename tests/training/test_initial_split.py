@@ -111,7 +111,7 @@ def test_split_of_a_file_without_records_is_inferred(load_test_inputs, tmp_path,
 
 
 def test_split_of_other_tiles_has_a_notice(load_test_inputs, tmp_path):
-    settings = {"data.bands": [2, 1, 0], "data.split_by_tile": True, "data.split_seed": 1}
+    settings = {"data.bands": [2, 1, 0], "data.split_by_tile": True, "data.split_seed": 1000}
     first = load_test_inputs(settings)
     path = export_model(first, tmp_path / "model.safetensors", has_splits=False)
     notices = load_test_inputs({"training.initial_model": path}).notices
@@ -171,3 +171,30 @@ def test_lost_model_is_rewritten_without_training_ranges(load_test_inputs):
     tensors, model_name = inputs.trainer.export_tensors(parameters), inputs.scenario.training.model
     expected = encode_model(tensors, model_name, inputs.dataset.spec, False, records)
     assert Job.export_model(inputs, parameters, build_file_name(1, "model", expected)) == expected
+
+
+@pytest.mark.parametrize("tiles", [{}, {"data.tile_size": 8, "data.split_by_tile": True}])
+def test_small_split_seed_of_a_file_without_records_is_found(load_test_inputs, tmp_path, tiles):
+    settings = tiles | {"data.split_seed": 42}
+    path = export_model(load_test_inputs(settings), tmp_path / "m.safetensors", has_splits=False)
+    with pytest.raises(InputError, match=r"holds out.*data\.split_seed = 42"):
+        load_test_inputs({"training.initial_model": path})
+    with select_readers(is_legacy=False, has_started=True):
+        load_test_inputs({"training.initial_model": path})
+    load_test_inputs(settings | {"training.initial_model": path})
+
+
+def test_file_without_ranges_is_refused_on_a_grown_source(load_test_inputs, tmp_path):
+    first = load_test_inputs(source := write_source(tmp_path / "first.npz", 0, 4000))
+    [record], path = first.dataset.split_records, tmp_path / "model.safetensors"
+    records = ({"settings": record.settings, "training_ids": record.training_ids},)
+    tensors = first.trainer.export_tensors(first.trainer.initialize(0))
+    path.write_bytes(encode_model(tensors, "patch_cnn", first.dataset.spec, False, records))
+    initial, grown = {"training.initial_model": path}, write_source(tmp_path / "grown.npz", 0, 4050)
+    with pytest.raises(InputError, match="records no boundaries"):
+        load_test_inputs(grown | initial)
+    with select_readers(is_legacy=False, has_started=True):
+        load_test_inputs(grown | initial)
+    load_test_inputs(write_source(tmp_path / "other.npz", 1, 60) | initial)
+    path = export_model(load_test_inputs(source | initial), tmp_path / "upgraded.safetensors")
+    load_test_inputs(grown | {"training.initial_model": path})

@@ -1,7 +1,7 @@
 """A decoded, resized and split image set, and its cache entry."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,14 +46,19 @@ from orbital_rebalancer.datasets.splits import (
     hash_sources,
     split_images,
 )
-from orbital_rebalancer.datasets.units import ImageValues, describe_mixed_units
+from orbital_rebalancer.datasets.units import (
+    ImageValues,
+    describe_class_units,
+    describe_mixed_units,
+)
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 15
+FORMAT_VERSION = 16
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
 _PEAK_COPY_COUNT = 5  # copies of the resized images that are in memory at once while building
+_MEAN_TOLERANCE = 0.0051  # pixel_mean is rounded to two decimals
 _CACHE_FILE = "dataset.msgpack"
 _DIGEST_BYTES = 16
 
@@ -210,6 +215,22 @@ def _build_cache_record(data: DataSettings, initial_ranges: tuple[bytes, ...]) -
     return msgspec.msgpack.encode(record)
 
 
+def find_split_seeds(data: DataSettings, spec: TileSpec, seeds: Iterable[int]) -> Iterator[int]:
+    """Yield the values of data.split_seed among seeds whose training images have spec.pixel_mean.
+
+    data has the default tiles or split_by_tile, so the split follows the hashes of its own images.
+    """
+    source = _generate_source(data) if data.source == "synthetic" else _read_source(data)
+    is_8_bit = source.images.dtype == np.uint8
+    if is_8_bit != (spec.source_ranges is None) or source.images.shape[3] != spec.band_count:
+        return
+    means = scale_images(source.images, spec.source_ranges).mean(axis=(1, 2))
+    for seed in seeds:
+        split = split_images(hash_images(source.images, seed), source.labels, source.class_names)
+        if np.abs(means[split.training].mean(axis=0) - spec.pixel_mean).max() < _MEAN_TOLERANCE:
+            yield seed
+
+
 def _fit_normalization(images: ByteArray) -> tuple[tuple[float, ...], tuple[float, ...]]:
     """Return each band's mean and one pooled standard deviation, which keeps color ratios."""
     bands = np.unstack(images, axis=3)
@@ -285,7 +306,7 @@ def _read_source(data: DataSettings) -> _Source:
         hashes = hash_images(stacked, data.split_seed)
     image_ids = image_ids or hash_images(stacked, IMAGE_ID_SEED)
     values = [
-        ImageValues(image.name, image.pixels, image.is_integral, label)
+        ImageValues(image.name, image.pixels, image.is_integral, label, image.quantization_step)
         for image, label in zip(images, label_names, strict=True)
     ]
     return _Source(
@@ -298,7 +319,7 @@ def _read_source(data: DataSettings) -> _Source:
         image_ids,
         images[0].scaling,
         band_count,
-        describe_mixed_units(values),
+        describe_mixed_units(values) or describe_class_units(values),
     )
 
 

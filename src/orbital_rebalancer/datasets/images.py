@@ -24,7 +24,11 @@ from orbital_rebalancer.datasets.source_image import (
     select_bands,
 )
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.units import ImageValues, describe_mixed_units
+from orbital_rebalancer.datasets.units import (
+    ImageValues,
+    describe_mixed_units,
+    measure_quantization_step,
+)
 
 _IMAGES_PER_WORKER = 500
 _LISTED_ERROR_COUNT = 10
@@ -58,6 +62,7 @@ class LoadedImage(NamedTuple):
     source_band_count: int
     is_integral: bool
     """Whether every sample that held data was a whole number."""
+    quantization_step: float = 0.0
 
 
 def get_image_size(tile_size: int) -> int:
@@ -142,6 +147,7 @@ def load_images(
             image.bit_depth,
             count_source_bands(image, bands),
             _is_integral(pixels, is_missing),
+            measure_quantization_step(pixels, is_missing),
         )
 
     results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)

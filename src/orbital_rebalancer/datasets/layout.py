@@ -23,7 +23,9 @@ _HELD_OUT_NAME = re.compile(
 _UNLABELLED_NAME = re.compile(r"unlabell?ed(set|data|images)?")
 _ACQUISITION_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){0,2}|(scene|tile|patch)[-_ ]?\d+")
 """A date or a numbered scene, which is not a class."""
-_TIMESTAMP_NAME = re.compile(r"(19|20)\d\d([-_]?\d\d){2}[T _-]\d\d([-_:]?\d\d){0,2}Z?")
+_TIMESTAMP_NAME = re.compile(
+    r"(19|20)\d\d([-_]?\d\d){2}[t _-]\d\d([-_:]?\d\d){0,2}([.,]\d+)?(z|[+-]\d\d([-_:]?\d\d)?)?"
+)
 _LAYER_NAME = re.compile(
     r"(.*?)(?:(?:^|[/_.-])(?:B\d[\dA]?|VV|VH|HH|HV|mask|label|gt))?\.\w+", re.I | re.S
 )
@@ -151,7 +153,7 @@ def _label_tree(tree: _Tree, remarks: list[str]) -> dict[str, str]:
         labels = _merge_splits({name: subtrees[name] for name in splits}, remarks)
         has_only_dates = labels and all(
             _ACQUISITION_NAME.fullmatch(name) or _TIMESTAMP_NAME.fullmatch(name)
-            for name in set(labels.values())
+            for name in set(map(str.lower, labels.values()))
         )
         may_be_classes = len(splits) < len(subtrees) or _have_different_subjects(splits)
         if has_only_dates and may_be_classes and not is_resuming():

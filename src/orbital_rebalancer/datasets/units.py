@@ -3,12 +3,15 @@
 A dark scene can have the values of a bright one in a larger unit, so brightness is not sufficient.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 
+from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.datasets.source_image import Pixels
 
 _MAX_NORMALIZED_VALUE = 2.0  # A reflectance can exceed 1.
@@ -16,6 +19,11 @@ _MIN_NORMALIZED_SHARE = 0.1
 _MIN_GAP_RATIO = 10  # of the darkest unnormalized image to the brightest normalized one
 _MIN_UNIT_RATIO, _MAX_UNIT_RATIO = 100, 200_000  # includes the divisors from 255 to 65,535
 _MIN_MIXED_CLASS_COUNT = 2
+_MIN_STEP_RATIO = 90  # includes percentages beside fractions
+_MIN_LEVEL_COUNT = 16
+_MAX_SAMPLE_COUNT = 4096
+_STEP_TOLERANCE = 0.05
+_MIN_AGREEING_SHARE = 0.9
 
 
 class ImageValues(NamedTuple):
@@ -24,6 +32,50 @@ class ImageValues(NamedTuple):
     is_integral: bool
     """Whether the samples were whole numbers before resizing."""
     label: str
+    quantization_step: float = 0.0
+
+
+def measure_quantization_step(pixels: Pixels, is_missing: BoolArray | None) -> float:
+    """Return the spacing of the first band's values, or 0 unless they lie on a uniform grid."""
+    if pixels.dtype.itemsize == 1:
+        return 0.0
+    band = pixels[..., 0].ravel() if is_missing is None else pixels[..., 0][~is_missing[..., 0]]
+    levels = np.unique(band[:: max(1, len(band) // _MAX_SAMPLE_COUNT)]).astype(np.float64)
+    if len(levels) < _MIN_LEVEL_COUNT:
+        return 0.0
+    gaps = np.diff(levels)
+    step = float(gaps[gaps < 1.5 * gaps.min()].mean())
+    if _STEP_TOLERANCE * step < np.finfo(np.float32).eps * np.abs(levels).max():
+        return 0.0  # The grid may be that of float32 itself.
+    if step < 1 and math.frexp(step)[0] == 0.5:
+        return 0.0  # A power of 2 may be the step of float16, which follows the magnitude.
+    is_multiple = np.abs(gaps / step - np.rint(gaps / step)) < _STEP_TOLERANCE
+    return step if is_multiple.mean() >= _MIN_AGREEING_SHARE else 0.0
+
+
+def describe_class_units(images: Sequence[ImageValues]) -> str:
+    """Return an error message if a class has both smaller values and a finer grid, or "".
+
+    A dark class has fewer levels of the same quantization_step. A change of unit scales the step.
+    """
+    classes: dict[str, list[ImageValues]] = defaultdict(list)
+    for image in images:
+        classes[image.label].append(image)
+    grids = []
+    for label, members in classes.items():
+        steps = np.array([image.quantization_step for image in members])
+        step = float(np.median(steps))
+        is_equal = np.abs(steps[steps > 0] - step) < _STEP_TOLERANCE * step
+        if is_equal.sum() > 1 and is_equal.mean() >= _MIN_AGREEING_SHARE:
+            grids.append((step, float(np.median(list(map(_measure_peak, members)))), label))
+    for (step, peak, label), (other_step, other_peak, other) in combinations(sorted(grids), 2):
+        if other_step > _MIN_STEP_RATIO * step and other_peak > _MIN_GAP_RATIO * peak:
+            return (
+                f"data.source: the classes {label!r} and {other!r} differ in scale: they reach "
+                f"about {peak:.3g} in steps of {step:.3g}, and {other_peak:.3g} in steps of "
+                f"{other_step:.3g}. Convert them to one unit or, if they have one, round them alike"
+            )
+    return ""
 
 
 def describe_mixed_units(images: Sequence[ImageValues]) -> str:

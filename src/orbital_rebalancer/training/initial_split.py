@@ -1,6 +1,7 @@
 """Keeps the training images of training.initial_model out of the held-out splits."""
 
 import dataclasses
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,13 +11,16 @@ from safetensors import SafetensorError
 
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
-from orbital_rebalancer.datasets.dataset import Dataset, load_dataset
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
+from orbital_rebalancer.datasets.dataset import Dataset, find_split_seeds, load_dataset
 from orbital_rebalancer.datasets.spec import TileSpec
-from orbital_rebalancer.datasets.splits import SplitRecord
+from orbital_rebalancer.datasets.splits import SAMPLED_ID_COUNT, SplitRecord
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.export import ModelMetadata, read_metadata
+
+SEARCHED_SEEDS = range(128)
+"""The values of data.split_seed that are tried for a file without split records."""
 
 
 def adopt_initial_split(scenario: Scenario) -> Scenario:
@@ -67,6 +71,26 @@ def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
                 "inflate the accuracies. Use the unchanged data.source of that training with "
                 f"{record.settings}, or a data.source without its images."
             )
+    if metadata.splits and not is_resuming() and _has_unknown_boundaries(metadata, dataset):
+        raise InputError(
+            "data.source has changed since training.initial_model was trained on it, and that file "
+            "records no boundaries of its split, so this run may hold out its training images. "
+            "Start a short run from it on the unchanged data.source, and use that run's model."
+        )
+
+
+def _has_unknown_boundaries(metadata: ModelMetadata, dataset: Dataset) -> bool:
+    """Whether dataset is a changed source of a file that records only a sample of its images."""
+    record, own_record = metadata.splits[0], dataset.split_records[0]
+    is_in_source = _match_training_ids(record, dataset.image_ids)
+    is_sample = len(is_in_source) == SAMPLED_ID_COUNT and not record.training_ranges
+    if not (is_sample and is_in_source.any() and own_record.training_ranges):
+        return False
+    spec, own = metadata.spec, dataset.spec
+    is_comparable = (spec.tile_size, spec.bands) == (own.tile_size, own.bands)
+    return record.training_ids != own_record.training_ids or (
+        is_comparable and (spec.pixel_mean, spec.pixel_scale) != (own.pixel_mean, own.pixel_scale)
+    )
 
 
 def _infer_split_records(
@@ -74,20 +98,27 @@ def _infer_split_records(
 ) -> tuple[SplitRecord, ...]:
     """Find the split of a file without records by the pixel statistics of its training images.
 
-    The candidates are this source with the file's tiles, and data.split_seed or its default.
+    The candidates are this source with the file's tiles, and data.split_seed or SEARCHED_SEEDS.
     """
     spec = metadata.spec
     if spec.class_names != dataset.spec.class_names:
         return ()
     data = replace(scenario.data, tile_size=spec.tile_size, bands=spec.bands)
     data = replace(data, split_by_tile=data.has_custom_tiles and not metadata.has_default_split)
-    for seed in dict.fromkeys((data.split_seed, DataSettings().split_seed)):
+    for seed in _list_candidate_seeds(data, spec):
         with suppress(InputError):  # Another source may lack the file's bands.
             candidate = load_dataset(replace(scenario, data=replace(data, split_seed=seed)))
             statistics = candidate.spec.pixel_mean, candidate.spec.pixel_scale
             if statistics == (spec.pixel_mean, spec.pixel_scale):
                 return candidate.split_records
     return ()
+
+
+def _list_candidate_seeds(data: DataSettings, spec: TileSpec) -> Iterator[int]:
+    yield from dict.fromkeys((data.split_seed, DataSettings().split_seed))
+    if not is_resuming() and (data.split_by_tile or not data.has_custom_tiles):
+        with suppress(InputError):
+            yield from find_split_seeds(data, spec, SEARCHED_SEEDS)
 
 
 def list_initial_split_notices(scenario: Scenario) -> list[str]:
