@@ -13,5 +13,9 @@
   training and for a custom server step.
 - **Still open:** a loop in an import, a constructor, a factory or a model's first passes. These run in the command's own process.
   A first attempt in a worker would run the user's code twice, a model hub's client can fail after a fork, and a download may
-  outlast the timeout. A loop that begins only in a pilot's round is not ended either.
+  outlast the timeout. A limit on CPU time spares the download, but ends a factory that pretrains or fits a projection: no timeout
+  separates that from a loop.
+- **Second fix:** a loop that begins only in a pilot's round is ended. With a custom model or algorithm, the limit applies to each
+  update, server step and evaluated chunk there, and to the trial round's evaluation. `calibrate` has none, because its rounds can
+  be far larger than the job's.
 - **Test:** `tests/runs/test_plan_timeouts.py`, and the tests of `limit_call` in `tests/base/test_parallel.py`.

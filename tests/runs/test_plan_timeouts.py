@@ -58,3 +58,14 @@ def test_trial_round_ends_an_algorithm_that_loops(tmp_path, method):
     options = build_options(SETTINGS | {"training.algorithm": "looping:algorithm"})
     result = run_command("plan", shutil.copy(SCENARIO, tmp_path), *options, exit_status=2)
     assert "'looping:algorithm' did not return within cluster.stall_" in result.stderr
+
+
+def test_pilot_ends_an_algorithm_that_loops_in_a_later_round(tmp_path):
+    step = (
+        "Server.compute_step = lambda _, task: run_loop() if task.step_count > 3 else task.change"
+    )
+    (tmp_path / "looping.py").write_text(f"{LOOPING_MODULE}{LOOPING_ALGORITHM}{step}")
+    settings = SETTINGS | {"training.algorithm": "looping:algorithm", "planner.pilot": "true"}
+    options = build_options(settings)
+    result = run_command("plan", shutil.copy(SCENARIO, tmp_path), *options, exit_status=3)
+    assert "'looping:algorithm' in the pilot did not return within" in result.stderr

@@ -18,6 +18,7 @@ from orbital_rebalancer.prediction.trials import (
     run_trial,
     select_satellites,
 )
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
 from orbital_rebalancer.training.trainer import Trainer
@@ -40,11 +41,15 @@ def train_pilot(
     """Return the calibration, and the trials and samples that it took."""
     layout = trainer.model.layout
     planner = Planner(scenario, world, label_counts, dataset.spec.class_names, JobProfile(layout))
+    has_user_code = any(map(is_import_path, (scenario.training.model, scenario.training.algorithm)))
+    timeout_s = scenario.cluster.stall_timeout_s if has_user_code else 0.0
     try:
         specs = _list_trials(scenario, planner)
         pool = render_tile_pool(scenario, dataset, world)
         results = map_in_workers(
-            lambda spec: run_trial(scenario, dataset, pool, trainer, spec), specs, len(specs)
+            lambda spec: run_trial(scenario, dataset, pool, trainer, spec, timeout_s),
+            specs,
+            len(specs),
         )
     except InfeasibleError:
         results = []  # The run has no round or diverges too, and reports why.

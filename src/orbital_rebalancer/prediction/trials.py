@@ -63,11 +63,18 @@ def select_satellites(label_counts: IntArray, max_count: int) -> IntArray:
 
 
 def run_trial(
-    scenario: Scenario, dataset: Dataset, pool: ByteArray, trainer: Trainer, spec: TrialSpec
+    scenario: Scenario,
+    dataset: Dataset,
+    pool: ByteArray,
+    trainer: Trainer,
+    spec: TrialSpec,
+    call_timeout_s: float = 0.0,
 ) -> TrialResult:
     """Train until the scenario's targets are met, or for spec.max_round_count rounds."""
     training = scenario.training
-    trial = Trial(msgspec.structs.replace(scenario, seed=spec.seed), dataset, pool, trainer)
+    trial = Trial(
+        msgspec.structs.replace(scenario, seed=spec.seed), dataset, pool, trainer, call_timeout_s
+    )
     held_counts = raise_to_floor(spec.held_counts, spec.floor_count)
     just_below_target = math.nextafter(training.target_accuracy, 0)
     accuracies: list[float] = []

@@ -62,6 +62,7 @@ def load_pilot(inputs: "Inputs") -> Pilot:
     )
     with enter_stage("Training a pilot for the predictor"):
         if list_root_modules(scenario):  # The user's model or algorithm may read anything.
+            scenario = msgspec.structs.replace(scenario, cluster=inputs.scenario.cluster)
             return _train_pilot(scenario, inputs)
         fingerprinter = Fingerprinter()
         description = fingerprinter.describe_job(scenario, inputs.dataset)

@@ -81,7 +81,8 @@ def _run_stages(
     with _explain_failure(name, "a trial export"), tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "model.safetensors"
         save_model(path, trainer.export_tensors(parameters), name, spec)
-        expected = trainer.predict_logits(parameters, tiles)
+        with limit_call(f"an evaluation of {name!r}", scenario.cluster.stall_timeout_s):
+            expected = trainer.predict_logits(parameters, tiles)
         # The factory is not called again: a model hub's client can fail in a forked process.
         trainer.model.parameters.fill(0)
         trainer.model.import_tensors(read_model(path)[0])

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, ByteArray, Float32Array, FloatArray, IntArray
+from orbital_rebalancer.base.worker_monitor import limit_call
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.datasets.archive import TileArchive
 from orbital_rebalancer.datasets.dataset import Dataset
@@ -19,7 +20,7 @@ from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.records.updates import PackedUpdate
 from orbital_rebalancer.scenario.loader import apply_overrides
 from orbital_rebalancer.scenario.schema import Scenario
-from orbital_rebalancer.training.model import Tensors
+from orbital_rebalancer.training.model import EVALUATION_CHUNK_SIZE, Tensors
 from orbital_rebalancer.training.packing import add_updates
 from orbital_rebalancer.training.replay import ReplayRound, ReplayTable
 from orbital_rebalancer.training.reuse import adapt_to_reuse
@@ -69,8 +70,15 @@ class Trial:
     """A job's training from model version 0. Recipe and placement may change in every round."""
 
     def __init__(
-        self, scenario: Scenario, dataset: Dataset, pool: ByteArray, trainer: Trainer
+        self,
+        scenario: Scenario,
+        dataset: Dataset,
+        pool: ByteArray,
+        trainer: Trainer,
+        call_timeout_s: float = 0.0,
     ) -> None:
+        """In a worker, call_timeout_s limits each update, step and evaluated chunk, unless 0."""
+        self._limit_call = partial(limit_call, timeout_s=call_timeout_s)
         self._scenario, self._validation = scenario, dataset.validation
         self._pool, self._trainer = pool, trainer
         self._client_states: dict[int, Tensors] = {}
@@ -105,21 +113,32 @@ class Trial:
                 tile_ids = table.substitute_tiles(tile_ids, is_held, replay_round, rng)
             labels, indices = np.divmod(tile_ids, CLASS_ID_COUNT)
             tiles = self._pool[labels, indices % self._pool.shape[1]]
-            update, _, client_state, errors = compute_update(
-                model, recipe, broadcast, tiles, labels, rng, client_state
-            )
+            with self._limit_call(f"local training with {recipe.algorithm!r} in the pilot"):
+                update, _, client_state, errors = compute_update(
+                    model, recipe, broadcast, tiles, labels, rng, client_state
+                )
             if recipe.replay_share:
                 client_state |= table.add_round(tile_ids, errors).to_state()
             self._client_states[satellite] = client_state
             updates.append(update)
             if len(updates) == MAX_PENDING_UPDATES:
                 updates = [add_updates(updates)]
-        tiles, labels = self._validation.tiles, self._validation.labels
-        evaluate = partial(self._trainer.evaluate, tiles=tiles, labels=labels)
-        result = apply_update(model.layout, self.state, recipe, add_updates(updates))
+        with self._limit_call(f"the server's step of {recipe.algorithm!r} in the pilot"):
+            result = apply_update(model.layout, self.state, recipe, add_updates(updates))
         self.state = result.state
         self.round_count += 1
-        return TrialRound(result.parameters, result.loss, result.is_recovery, evaluate)
+        return TrialRound(result.parameters, result.loss, result.is_recovery, self._evaluate_model)
+
+    def _evaluate_model(self, parameters: Float32Array) -> FloatArray:
+        tiles, labels, logits = self._validation.tiles, self._validation.labels, []
+        self._trainer.model.parameters[:] = parameters
+        for start in range(0, len(tiles), EVALUATION_CHUNK_SIZE):
+            with self._limit_call(
+                f"an evaluation of {self._scenario.training.model!r} in the pilot"
+            ):
+                chunk = tiles[start : start + EVALUATION_CHUNK_SIZE]
+                logits.append(self._trainer.model.compute_logits(chunk).copy())
+        return self._trainer.compute_recalls(np.concatenate(logits).argmax(axis=1), labels)
 
 
 class _HeldTiles(NamedTuple):
