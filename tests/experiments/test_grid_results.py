@@ -263,3 +263,20 @@ def test_comparison_accepts_arrays_and_a_single_accuracy():
 def test_comparison_refuses_arguments_of_another_type(name, value):
     with pytest.raises(orbital.InputError, match=name):
         orbital.compare(**{name: value})
+
+
+def test_cell_that_another_attempt_has_overwritten_is_repeated():
+    for directory in ("grid", "other"):
+        sweep_seeds([1], directory)
+    [rounds_path], [attempt] = (
+        Path("grid").glob("runs/*/rounds.csv"),
+        Path("other").glob("runs/[!.]*"),
+    )
+    expected = rounds_path.read_text()
+    for name in ("result.json", "summary.json"):
+        (attempt / name).unlink()
+    (attempt / "rounds.csv").write_text("".join(expected.splitlines(keepends=True)[:2]))
+    shutil.copytree(attempt, rounds_path.parent, dirs_exist_ok=True, copy_function=shutil.move)
+    assert read_status(Path("grid"))["status_counts"] == {"pending": 1}
+    sweep_seeds([1])
+    assert len(rounds_path.read_text().splitlines()) == len(expected.splitlines())

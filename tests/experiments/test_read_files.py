@@ -3,6 +3,7 @@
 import os
 import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -50,6 +51,22 @@ def test_file_counts_in_every_mode_that_reads(read):
     assert is_unchanged()
     Path("floor.txt").write_text("7")
     assert not is_unchanged()
+
+
+def test_file_in_shared_memory_counts():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        (path := Path(directory, "floor.txt")).write_text("5")
+        is_unchanged = record_reads(path.read_text)
+        assert is_unchanged()
+        path.write_text("7")
+        assert not is_unchanged()
+
+
+def test_configuration_file_counts_unless_it_describes_the_machine():
+    with read_files.record_read_files(load_project(), Path("run").absolute()) as hashes:
+        for name in ("/etc/study/floor.txt", "/etc/machine-id"):
+            sys.audit("open", name, "r", os.O_RDONLY)
+    assert list(hashes) == ["/etc/study/floor.txt"]
 
 
 def test_file_counts_as_it_was_when_it_was_opened():

@@ -20,6 +20,7 @@ from orbital_rebalancer.experiments.read_files import (
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fingerprint import Fingerprinter
+from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.output_files import write_result
 from orbital_rebalancer.runs.outputs import FORMAT_VERSION, RESULT_FILE, read_json, write_json
 from orbital_rebalancer.runs.status import get_cell_lock_path, is_cell_resumed
@@ -53,9 +54,9 @@ def is_cell_current(scenario: Scenario, directory: Path, keep_run: bool) -> bool
 
     An infeasible cell has no run, and is validated again by every command.
     """
-    if "check" not in (read_cell_record(directory) or {}):
+    if "check" not in (record := read_cell_record(directory) or {}):
         return False
-    if keep_run and not RunDirectory(directory).commit_log.exists():
+    if keep_run and (record.get("is_pruned") or not RunDirectory(directory).commit_log.exists()):
         return False
     return not is_cell_outdated(scenario, directory)
 
@@ -96,6 +97,7 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
             raise InputError("an input file or the code changed while the grid ran.")
         if not keep_run and record["check"]["verdict"] == "passed":
             _prune_run(attempt_directory)
+            record["is_pruned"] = True
         write_json(attempt_directory / RESULT_FILE, record)
         if is_repeat:
             # The log marks a kept run, so it moves last.
@@ -112,9 +114,14 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
 
 
 def _has_unrecorded_work(scenario: Scenario, directory: Path) -> bool:
-    """Whether a run without result.json has finished, or has other settings from `resume --set`."""
+    """Whether a run without result.json has finished, or has other settings from `resume --set`.
+
+    A commit log beside a pruned result was copied from another attempt.
+    """
     run = RunDirectory(directory)
-    if (directory / RESULT_FILE).exists() or not run.scenario.exists():
+    if (record := read_cell_record(directory)) is not None:
+        return bool(record.get("is_pruned")) and run.commit_log.exists()
+    if not run.scenario.exists():
         return False
     return run.summary.exists() or run.scenario.read_bytes() != format_scenario(scenario).encode()
 
@@ -146,6 +153,7 @@ def _run_and_check(scenario: Scenario, directory: Path) -> dict[str, Any]:
         "status": status,
         "summary": summary,
         "check": check,
+        "run_name": read_identity(RunDirectory(directory)).options.run_name,
         "read_files": read_files,
         "roots": roots,
         "environment": hash_environment(scenario, read_files, variables),

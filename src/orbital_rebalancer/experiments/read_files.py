@@ -26,7 +26,11 @@ from orbital_rebalancer.runs.user_code import (
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths, make_path_absolute
 
-SYSTEM_DIRECTORIES = ("/dev", "/etc", "/proc", "/sys", os.path.dirname(os.__file__))
+SYSTEM_DIRECTORIES = ("/dev", "/proc", "/sys", os.path.dirname(os.__file__))
+SHARED_MEMORY_PREFIX = "/dev/shm/"
+"""Unlike the rest of /dev, it holds the user's files."""
+MACHINE_FILES = ("hostname", "hosts", "localtime", "machine-id", "mime.types", "os-release", "ssl")
+"""The entries of /etc that this package or a library reads. They differ between shards."""
 IGNORED_VARIABLES = {"_", "PYTHONPATH", *SINGLE_THREAD_ENVIRONMENT}
 """The shell or the grid sets these for each process."""
 ABSENT, CHANGED, WRITTEN = "absent", "changed", "written"
@@ -65,6 +69,7 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
         for normalize_path in (make_path_absolute, lambda path: Path(os.path.realpath(path)))
     ]
     system_prefixes = tuple(f"{path}/" for path in SYSTEM_DIRECTORIES)
+    system_prefixes += tuple(f"/etc/{name}" for name in MACHINE_FILES)
     # The fingerprint has the version of a library, but only the modules of the user's package.
     package_prefixes = list_installed_package_prefixes(module_paths)
     seen_versions, state = set(), threading.local()
@@ -74,9 +79,10 @@ def record_read_files(scenario: Scenario, run_directory: Path) -> Iterator[dict[
         def record_path(path: str, flags: int) -> None:
             if f"{path}/".startswith(prefixes) or os.path.isdir(path):
                 return
-            if not path.startswith(package_prefixes) and (
-                path.startswith(system_prefixes) or is_installed(Path(path))
-            ):
+            is_system = path.startswith(system_prefixes) and not path.startswith(
+                SHARED_MEMORY_PREFIX
+            )
+            if not path.startswith(package_prefixes) and (is_system or is_installed(Path(path))):
                 return
             version = _get_file_version(path)
             is_written = bool(flags & os.O_TRUNC or (flags & os.O_CREAT and not version))

@@ -10,6 +10,7 @@ from orbital_rebalancer.base.file_lock import is_locked
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.outputs import (
     ERROR_FILE,
+    IDENTITY_FILE,
     MANIFEST_FILE,
     RESULT_FILE,
     parse_json,
@@ -103,11 +104,22 @@ def _read_grid_status(directory: Path) -> dict[str, Any]:
 
 
 def is_cell_resumed(directory: Path) -> bool:
-    """Whether `resume` has reopened a kept run, so that result.json no longer describes it."""
+    """Whether result.json no longer describes the run in directory.
+
+    Either `resume` has reopened a kept run, or another attempt's files were copied over it.
+    """
     run = RunDirectory(directory)
-    if not (run.commit_log.exists() and (directory / RESULT_FILE).exists()):
+    if not (directory / RESULT_FILE).exists():
         return False
     if "check" not in (record := read_json(directory / RESULT_FILE)):
+        return False
+    if (
+        "run_name" in record
+        and (directory / IDENTITY_FILE).exists()
+        and read_json(directory / IDENTITY_FILE)["options"]["run_name"] != record["run_name"]
+    ):
+        return True
+    if not run.commit_log.exists():
         return False
     return not run.summary.exists() or read_json(run.summary) != record["summary"]
 
