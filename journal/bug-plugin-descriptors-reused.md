@@ -21,3 +21,7 @@ would then carry.
 **Cost.** One `fstat` for each inherited descriptor at a fork.
 
 **Test.** The first two tests of `tests/cli/test_plugin_side_effects.py`.
+
+**A regression,** found by the independent test of the late fixes. `O_APPEND` also redirects `pwrite`, so a plug-in read zeros from its scratch file, and scored 0.09 instead of 0.53.
+Only a named file that is open in text mode now gets it (`test_positioned_writes_reach_their_offset`). That costs one scan of the heap for each new read-write file. A binary log
+needs mode `ab` or `wb`.

@@ -1,6 +1,8 @@
 """The file descriptors that a forked process inherits from its parent and the user's code."""
 
 import fcntl
+import gc
+import io
 import os
 import socket
 import stat
@@ -12,6 +14,8 @@ from orbital_rebalancer.base.file_lock import LOCK_DESCRIPTORS
 _DIRECTORY = "/proc/self/fd"
 
 _user_descriptors: dict[int, os.stat_result] = {}
+_is_text_file: dict[tuple[int, int], bool] = {}
+"""By descriptor and inode."""
 
 
 def _list_descriptors() -> Iterator[tuple[int, os.stat_result]]:
@@ -27,10 +31,28 @@ def retain_open_descriptors() -> None:
 
     That code has then been loaded, and may have opened log files, data files or sockets.
     """
+    identify_text_files()
     _user_descriptors.clear()
     _user_descriptors.update(
         item for item in _list_descriptors() if item[0] not in LOCK_DESCRIPTORS
     )
+
+
+def identify_text_files() -> None:
+    """Record which named read-write files are open in text mode. Call this before gc.freeze."""
+    candidates = set()
+    for descriptor, status in _list_descriptors() if os.path.isdir(_DIRECTORY) else ():
+        if stat.S_ISREG(status.st_mode) and status.st_nlink and descriptor not in LOCK_DESCRIPTORS:
+            with suppress(OSError):  # Another thread may have closed it.
+                if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR:
+                    candidates.add((descriptor, status.st_ino))
+    candidates.difference_update(_is_text_file)
+    text_descriptors = set()
+    for value in gc.get_objects() if candidates else ():
+        if type(value) is io.TextIOWrapper:
+            with suppress(AttributeError, OSError, ValueError):  # closed, or without a descriptor
+                text_descriptors.add(value.fileno())
+    _is_text_file.update((key, key[0] in text_descriptors) for key in candidates)
 
 
 def _is_readable(descriptor: int) -> bool:
@@ -72,10 +94,11 @@ def separate_read_offsets() -> None:
             if stat.S_ISREG(status.st_mode) and _is_readable(descriptor):
                 flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
                 with suppress(OSError):
-                    # A file at its end is a log. Earlier children may have extended it.
+                    # A text file at its end is a log. Earlier children may have extended it.
                     offset = os.lseek(descriptor, 0, os.SEEK_CUR)
                     first_status = _user_descriptors.get(descriptor, status)
-                    if offset >= min(status.st_size, first_status.st_size):
+                    is_text = _is_text_file.get((descriptor, status.st_ino))
+                    if is_text and offset >= min(status.st_size, first_status.st_size):
                         flags |= os.O_APPEND
                     with open(os.open(f"{_DIRECTORY}/{descriptor}", flags), "rb", 0) as file:
                         file.seek(offset)

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
+from orbital_rebalancer.base.descriptors import identify_text_files
 from orbital_rebalancer.base.errors import InputError, UserCodeError
 from orbital_rebalancer.scenario.executed_files import track_executed_files
 
@@ -62,11 +63,13 @@ def import_object(import_path: str, key: str) -> Any:
     if module_name.partition(".")[0] != "orbital_rebalancer":
         track_executed_files()
     try:
-        return pkgutil.resolve_name(import_path)
+        value = pkgutil.resolve_name(import_path)
     except (Exception, SystemExit) as error:
         raise InputError(
             f"{key} = {import_path!r}: cannot import it: {type(error).__name__}: {error}"
         ) from error
+    identify_text_files()
+    return value
 
 
 @contextlib.contextmanager
