@@ -15,6 +15,7 @@ def write_tables(tmp_path, monkeypatch):
     (tmp_path / "walker.csv").write_text(CONTACT_HEADER + "sat0,gs0,0,900,1e9\nsat1,gs0,0,9,1\n")
     (tmp_path / "named.csv").write_text(CONTACT_HEADER + "dove,gs0,0,900,1e9\n")
     (tmp_path / "power.csv").write_text("satellite,idle_w,compute_w\nsat0,1,9\nsat1,2,\n")
+    (tmp_path / "speed.csv").write_text("satellite,tiles_per_s\ndove,500\n")
 
 
 @pytest.mark.parametrize(
@@ -36,6 +37,13 @@ def write_tables(tmp_path, monkeypatch):
             "constellation.overrides=power.csv constellation.contacts=walker.csv",
             "constellation.overrides=power.csv",
         ),
+        (
+            "training.tiles_per_s=5",
+            "constellation.overrides=speed.csv constellation.contacts=named.csv training.flops=1e9",
+            "constellation.overrides=speed.csv constellation.contacts=named.csv "
+            "training.aggregator=auto",
+        ),
+        ("training.gradient_clip=1", "training.algorithm=local_muon", "training.algorithm=fedavg"),
         ("constellation.phasing=0", "constellation.planes=1", ""),
         ("data.skew=iid", "data.label_counts=a.csv", ""),
         ("data.alpha=2", "", "data.skew=dirichlet"),

@@ -1,6 +1,7 @@
 import pytest
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.scenario.faults import Fault, read_faults
 from orbital_rebalancer.scenario.tables import read_table, read_text, write_table
 
@@ -134,3 +135,14 @@ def test_faults_are_sorted_and_targets_resolved(write_csv):
 def test_bad_fault_names_row_and_cause(write_csv, row, expected):
     with pytest.raises(InputError, match=f"row 2: .*{expected}"):
         read_faults(write_csv(f"time_s,kind,target,duration_s\n{row}\n"), NODE_NAMES, 2)
+
+
+@pytest.mark.parametrize("name", ["all", "coordinator", "leader", "standbys"])
+def test_fault_target_that_is_a_keyword_and_a_node_is_refused(write_csv, name):
+    header, node_names = "time_s,kind,target,duration_s\n", [name, "follower"]
+    assert read_faults(write_csv(f"{header}1,crash,follower,1"), node_names, 2)[0].targets == (1,)
+    path = write_csv(f"{header}1,crash,{name},1")
+    with pytest.raises(InputError, match=f"row 2: target '{name}' is both"):
+        read_faults(path, node_names, 2)
+    with select_readers(is_legacy=False, has_started=True):
+        assert read_faults(path, node_names, 2)[0].targets != (0,)

@@ -96,6 +96,8 @@ def _apply_setting_rules(scenario: Scenario) -> Iterator[tuple[list[str], str]]:
     if training.algorithm in ONE_GRADIENT_ALGORITHMS:
         keys = ["training.learning_rate", "training.gradient_clip"]
         yield keys, f"{training.algorithm} takes no local steps"
+    if training.algorithm == "local_muon":
+        yield ["training.gradient_clip"], "local_muon normalizes every step"
     if training.samples_per_round != "auto":
         yield ["training.max_samples_per_round"], 'training.samples_per_round is not "auto"'
     if training.aggregator == "ground":
@@ -113,6 +115,9 @@ def _apply_fleet_rules(
     settings = scenario.constellation
     if settings.overrides:
         keys = list_replaced_keys(settings.overrides, satellite_names)
+        if not scenario.training.flops and scenario.training.aggregator != "ground":
+            # The default of training.flops derives from this key, and not from the table.
+            keys = [key for key in keys if key != "training.tiles_per_s"]
         yield keys, "constellation.overrides has a value for every satellite"
     if settings.contacts and not has_orbits:
         cause = "the satellites of constellation.contacts have no orbits"
