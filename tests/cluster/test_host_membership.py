@@ -1,11 +1,13 @@
 """Hosts that run other code, and hosts that never return."""
 
+import os
 import shutil
 import signal
 
 from cli_runner import wait_until
 from cluster_support import HOST_COUNT, get_outcome
 from etcd_support import SECRET
+from runs.test_indirect_imports import ALGORITHM
 
 from orbital_rebalancer.runs.fingerprint import PACKAGE_DIRECTORY
 
@@ -18,6 +20,20 @@ def test_hosts_with_different_code_refuse_each_other(start_host, tmp_path):
     for launcher in launchers:
         launcher.wait(exit_status=2)
         assert "at 127.0.0.1 have different orbital-rebalancer code" in launcher.read_stderr()
+
+
+def test_hosts_with_different_dynamic_imports_refuse_each_other(start_host, tmp_path):
+    launchers = []
+    for index in (0, 2):
+        (directory := tmp_path / f"code-{index}").mkdir()
+        (directory / "entry.py").write_text(f"{ALGORITHM}__import__('constants')")
+        (directory / "constants.py").write_text(f"SCALE = {index}")
+        settings = {"training.algorithm": "entry:algorithm"}
+        import_path = os.pathsep.join([str(directory), os.environ.get("PYTHONPATH", "")])
+        launchers.append(start_host(index, settings, {"PYTHONPATH": import_path}))
+    for launcher in launchers:
+        launcher.wait(exit_status=2)
+        assert "have different settings, inputs or user modules" in launcher.read_stderr()
 
 
 def test_host_that_does_not_join_is_named(start_host):

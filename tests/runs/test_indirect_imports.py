@@ -88,3 +88,16 @@ def test_resume_accepts_a_module_that_an_earlier_launch_did_not_record(tmp_path)
     assert "has been added" in run_command(*arguments, exit_status=2).stderr
     path.write_text(json.dumps(identity | {"format_version": 4}))
     run_command(*arguments, exit_status=3)
+
+
+def test_resume_of_an_earlier_run_refuses_a_module_added_on_pythonpath(tmp_path, monkeypatch):
+    arguments = write_project(tmp_path, "import optimizer")
+    optional_import = "try: import local_settings\nexcept ImportError: pass"
+    (tmp_path / "library/optimizer.py").write_text(ALGORITHM + optional_import)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "library"), prepend=":")
+    run_command("run", *arguments, exit_status=3)
+    identity = json.loads((path := tmp_path / "output/run.json").read_text())
+    path.write_text(json.dumps(identity | {"format_version": 4}))
+    (tmp_path / "library/local_settings.py").touch()
+    result = run_command("resume", path.parent, "--set=training.horizon_s=4", exit_status=2)
+    assert "local_settings.py has been added" in result.stderr

@@ -165,7 +165,7 @@ def launch_host(
     stopping_values = [description.settings[key] for key in STOPPING_KEYS]
     contacts = inputs.world.contacts  # An empty replacement lacks a stored run's recorded rows.
     table = b"" if contacts.is_computed else contacts.rows.tobytes()
-    job_hash = hash_value([job.job_id, stopping_values, table])
+    job_hash = hash_value([job.job_id, stopping_values, table, description.loaded_module_hashes])
     fingerprint = Fingerprint(code_hash, job_hash)
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):

@@ -1,5 +1,6 @@
 """Verifies that a run continues with the settings, inputs and user code that it started with."""
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -71,9 +72,14 @@ def _list_changes(
     # Format version 1 recorded no module. Before version 5, `launch` omitted those that only the
     # user's own additions to sys.path make importable.
     may_omit_modules = read_identity(directory).format_version < 5
-    for name, path in find_user_code(job.scenario).module_paths.items():
+    module_paths = find_user_code(job.scenario).module_paths
+    roots = {name: _get_import_root(name, path) for name, path in module_paths.items()}
+    entries = *job.scenario.import_directories, *os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    searched_roots = {Path(os.path.abspath(entry)) for entry in entries if entry}
+    searched_roots |= {roots[name] for name in roots.keys() & stored.module_hashes.keys()}
+    for name, path in module_paths.items():
         is_unrecorded = may_omit_modules and name not in stored.module_hashes
-        if is_unrecorded and not _is_in_import_directories(job, name, path):
+        if is_unrecorded and roots[name] not in searched_roots:
             continue
         if stored.module_hashes and stored.module_hashes.get(name) != current.module_hashes[name]:
             change = "changed" if name in stored.module_hashes else "been added"
@@ -87,10 +93,9 @@ def _list_changes(
         yield f"the code in {path} has changed"
 
 
-def _is_in_import_directories(job: Job, module_name: str, path: Path) -> bool:
-    """Whether one of the scenario's import_directories is the sys.path entry of the module."""
-    root = path.parents[module_name.count(".") + (path.stem == "__init__")]
-    return root in map(Path, job.scenario.import_directories)
+def _get_import_root(module_name: str, path: Path) -> Path:
+    """Return the sys.path entry of the module at path."""
+    return path.parents[module_name.count(".") + (path.stem == "__init__")]
 
 
 def _require_no_decayed_satellite(directory: RunDirectory, job: Job) -> None:
