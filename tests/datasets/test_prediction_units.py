@@ -63,7 +63,8 @@ def test_another_sample_type_and_dark_scenes_are_accepted(tmp_path):
 
 
 def test_float_images_of_a_dark_training_class_are_accepted(tmp_path):
-    spec = fit_spec(tmp_path, REFLECTANCES, REFLECTANCES / 10_000)
+    speckle = np.random.default_rng(0).uniform(0.99, 1, REFLECTANCES.shape).astype(np.float32)
+    spec = fit_spec(tmp_path, REFLECTANCES, speckle * REFLECTANCES / 10_000)
     old_spec = msgspec.structs.replace(
         spec, source_scaling=msgspec.UNSET, source_levels=msgspec.UNSET
     )
