@@ -193,8 +193,19 @@ def validate_model_hops(world, schedule):
     return arrivals_s
 
 
+def is_probe_epoch(schedule, silent):
+    """Return whether schedule has no work, and each of its members is a suspect or a relay."""
+    hops = schedule.hops
+    plans, reports = (hops[hops["kind"] == kind] for kind in (HopKind.BROADCAST, HopKind.REDUCE))
+    has_work = len(schedule.training) or len(schedule.transfers) or schedule.eligible.any()
+    has_work = has_work or hops["has_model"].any() or len(plans) + len(reports) < len(hops)
+    return not has_work and {*plans["target"]} <= {*silent, *plans["source"], *reports["target"]}
+
+
 def validate_probes(world, snapshot, schedule):
     silent = set(snapshot.silent.nonzero()[0].tolist())
+    if silent.intersection(schedule.hops["target"]) and is_probe_epoch(schedule, silent):
+        return
     may_retry_links = len(schedule.training) > 0 and snapshot.round_count > 0
     failed = {frozenset(pair) for pair in snapshot.failed_links}
     for hop in schedule.hops:

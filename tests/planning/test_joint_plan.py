@@ -182,3 +182,14 @@ def test_contact_table_replaces_the_ground_rates_in_restorations_and_searches():
         return schedule.deadline_s, model.predict_outcome(action).time_s
 
     assert predict_times_s(1e9) == predict_times_s(1e6)
+
+
+def test_restoration_probes_the_only_uplink_gateway_through_the_downlink_gateway():
+    contacts = [(2, 0, 0, 9000, 1e9), (1, 2, 0, 9000, 1e9), *connect_pairs([(0, 1)])]
+    scenario, world = build_table_world(2, contacts)
+    snapshot = build_initial_snapshot(world, np.full((2, 10), 50))
+    snapshot = msgspec.structs.replace(snapshot, silent=np.array([True, False]))
+    planner = RestorationPlanner(scenario, world, 0.0)
+    for _ in range(2):
+        snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), world)
+    assert not snapshot.silent.any()

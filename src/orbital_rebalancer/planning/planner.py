@@ -30,6 +30,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_control_epoch,
     draft_round,
 )
+from orbital_rebalancer.planning.scheduling.probe_epoch import draft_probe_epoch, is_probe_due
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MIN_WAIT_S,
@@ -171,11 +172,13 @@ class Planner:
         if state.pending_flows and state.pending_flows.ready_s <= start_s:
             state.adopted_flows, state.pending_flows = state.pending_flows, None
         snapshot, draft, plan = self._prepare_epoch(snapshot, state)
+        draft, plan_age_s = draft.add_probes(self.world, snapshot), 0.0
+        if probes := self._schedule_probes(snapshot, state, draft):
+            return replace(probes, start_s=start_s)
         if len(draft.training):
             state.record_round(draft, snapshot, self._training.target_accuracy)
         state.silent_count = int(snapshot.silent.sum())
 
-        draft, plan_age_s = draft.add_probes(self.world, snapshot), 0.0
         packed = self.redistributor.pack(plan, snapshot, state, draft)
         if flows := state.adopted_flows:
             plan_age_s = float((packed.hops["start_s"] - flows.snapshot_s).max(initial=0))
@@ -233,6 +236,27 @@ class Planner:
             successor=successor,
             strategy_search_s=state.decision.search_s,
             path_search_s=None if successor is None or needs_ground else state.path.search_s,
+        )
+
+    def _schedule_probes(
+        self, snapshot: PlannerInput, state: PlannerState, draft: RoundDraft
+    ) -> Schedule | None:
+        """Return a probe epoch that replaces draft, if one is due and reaches further suspects."""
+        time_s, end_s, has_round = snapshot.time_s, draft.forest.deadline_s, len(draft.training) > 0
+        if state.probe_bounds_s and not is_probe_due(state.probe_bounds_s, time_s, has_round):
+            return None
+        if has_round:
+            end_s = min(time_s + self._training.contact_wait_s, self._training.horizon_s)
+            end_s = min(end_s, state.path.get_latest_deadline(snapshot.leader, time_s))
+        probes = draft_probe_epoch(self.world, snapshot, draft, end_s, self.scenario.seed)
+        if probes is None:
+            return None
+        state.probe_bounds_s = time_s, probes.forest.deadline_s
+        return replace(
+            probes.build_schedule(snapshot, PackedTransfers(FlowPlan())),
+            planner_state=state.to_bytes(),
+            leader=snapshot.leader,
+            strategy_search_s=state.decision.search_s,
         )
 
     def _awaits_release(self, snapshot: PlannerInput, state: PlannerState) -> bool:

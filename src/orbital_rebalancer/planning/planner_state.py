@@ -51,6 +51,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     busy_until_s: float = 0.0
     """Deadline of the last round, or of the last transfer before training."""
     silent_count: int = 0
+    probe_bounds_s: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
+    """Start and deadline of the last probe epoch."""
     path: LeaderPath = LeaderPath()
     supply_reason: MoveReason | None = None
     """Why tiles travel with the leader."""

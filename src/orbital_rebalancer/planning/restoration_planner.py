@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.arrays import BoolArray
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan
-from orbital_rebalancer.planning.routing.router import Router
+from orbital_rebalancer.planning.routing.router import PackedTransfers, Router
 from orbital_rebalancer.planning.routing.state import build_routing_state
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget
 from orbital_rebalancer.planning.scheduling.epoch import draft_control_epoch
 from orbital_rebalancer.planning.scheduling.links import get_ground_rate
+from orbital_rebalancer.planning.scheduling.probe_epoch import draft_probe_epoch
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MAX_WAIT_S,
@@ -50,6 +51,12 @@ class RestorationPlanner:
         # Tiles that arrive before the report need no further epoch for their handoff.
         state = replace(state, window_end_s=forest.departures_s[:count].clip(snapshot.time_s))
         schedule = draft.build_schedule(snapshot, self._router.pack(FlowPlan(), state))
+        if snapshot.epoch % 2 and (
+            probes := draft_probe_epoch(
+                world, snapshot, draft, forest.deadline_s, self._scenario.seed
+            )
+        ):
+            schedule = probes.build_schedule(snapshot, PackedTransfers(FlowPlan()))
         require_budget(self._scenario.training.energy_budget_wh, world, snapshot, schedule)
         if self._target_s is None:
             return replace(schedule, planner_state=snapshot.planner_state)
