@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray, RecordArray
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, UnusableFileError
 from orbital_rebalancer.scenario.tables import read_table, write_table
 
 COLUMN_NAMES = ("source", "target", "class", "tile_count")
@@ -16,6 +16,15 @@ def read_target_counts(
     path: Path, satellite_names: Sequence[str], class_names: Sequence[str], label_counts: IntArray
 ) -> IntArray:
     """Return the counts that the table's moves would leave each satellite with."""
+    try:
+        return _apply_moves(path, satellite_names, class_names, label_counts)
+    except InputError as error:
+        raise UnusableFileError(str(error)) from error
+
+
+def _apply_moves(
+    path: Path, satellite_names: Sequence[str], class_names: Sequence[str], label_counts: IntArray
+) -> IntArray:
     table = read_table(path, COLUMN_NAMES)
     sources = table.get_indices("source", satellite_names)
     targets = table.get_indices("target", satellite_names)
