@@ -18,13 +18,13 @@
 Restored literally, 2 of 88 seeds failed, and 8 of 12 seeds of the job with 50 s contacts, one station and downlinks of 5 Mbit/s.
 The first guess was that forks fail to merge. In fact new ones kept arising, two to six in each failed seed, over a minute after the last fault.
 The simulator picks standbys at random, and such a standby takes over when its link to the leader closes. So the bound had counted epochs that
-were not free of faults. In that one job with slow downlinks, the production planner now chooses the standbys once the faults end, and the bound stays.
+were not free of faults. In that one job with slow downlinks, the production planner then chose the standbys once the faults ended.
 
 That was first done for all seeds, in the belief that the planner picks standbys that stay connected. The independent test of the fixes showed that it picks none in
 fleets this small, so all other seeds have their random standbys again.
 
-The exception is still needed in that job. Without it, 24 of its first 40 seeds exceed the bound. Without the bound too, 10 of the first 12 recover, in up to 197 epochs,
-and two reach the simulator's step limit. `check` finds no violation in any of the 12.
+Without the exception, 24 of that job's first 40 seeds exceeded the bound. The forks were [a bug of the protocol](bug-standby-takes-over-in-contact-gap.md),
+and since its fix the exception is gone.
 
 Seed 7000107 then needed 67 epochs. Its four forks used 24 of them in 90 s. Checkpoints then arrived at least 43 s, or four epochs,
 apart, and the job needed three more to end. No promise gives a bound in epochs, but the limit was not raised.

@@ -145,8 +145,6 @@ class RotatingPlanner:
         self.settings: Settings = ()
         self.is_settling = False
         """Once set, the leader changes only when it has to."""
-        self.has_random_standbys = True
-        """A random standby may lose its link to the leader, and then forks the chain."""
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
         rng = Random(self._seed + snapshot.epoch)
@@ -161,8 +159,6 @@ class RotatingPlanner:
         if rng.random() < self._handover_probability and not self.is_settling:
             nodes = set(range(len(snapshot.silent) + 1)) - {snapshot.leader}
             return replace(schedule, standbys=(), successor=rng.choice(sorted(nodes)))
-        if not self.has_random_standbys:
-            return schedule
         members = schedule.hops["target"][schedule.hops["kind"] == HopKind.BROADCAST].tolist()
         members = [
             node for node in members if node != snapshot.leader and not snapshot.silent[node]

@@ -29,10 +29,6 @@ class StrictOrbitSimulation(OrbitSimulation):
             settings |= _SLOW_DOWNLINK
         self._settings = tuple(settings.items())
         self._last_fault_epoch = 0
-        self._has_endless_forks = (
-            "links.max_contact_s" in overrides and "ground.rate_bps" in settings
-        )
-        """Random standbys lose their links sooner than a checkpoint can settle each fork."""
         super().__init__(seed, settings=self._settings)
 
     def _build_planner(self) -> EpochPlanner:
@@ -41,8 +37,6 @@ class StrictOrbitSimulation(OrbitSimulation):
         return self._rotating_planner
 
     def _update_phase(self, step: int) -> bool:
-        if self._has_endless_forks and self._rotating_planner.is_settling:
-            self._rotating_planner.has_random_standbys = False
         epoch = self._armed_tag.epoch
         if self._recovery is None:
             self._last_fault_epoch = epoch

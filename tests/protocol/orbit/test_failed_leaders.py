@@ -313,3 +313,20 @@ def test_leader_leaves_a_group_that_never_reaches_a_station_again(tmp_path):
     settings |= {"training.samples_per_round": 16, "constellation.period_s": 200}
     cluster = run_planned_job(build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **settings))
     assert max(list_version_times_s(cluster)) > 200
+
+
+def build_standby_gap_job(directory):
+    """sat1 has no contact from 35 s to 70 s."""
+    rows = ["sat0,sat1,0,35,1e9", "sat0,sat1,70,9000,1e9", "sat1,sat2,70,9000,1e9"]
+    rows += ["gs0,sat2,0,20,1e9", "gs0,sat2,100,9000,1e9"]
+    return build_mesh_job(directory, **write_contacts(directory, rows, satellites=(0, 2, 3)))
+
+
+@pytest.mark.parametrize("has_leader_crashed", [False, True])
+def test_standby_takes_over_after_a_contact_gap_only_if_the_leader_has_failed(
+    tmp_path, has_leader_crashed
+):
+    faults = [build_fault("crash", (0,), 36, 9000)] * has_leader_crashed
+    cluster = run_job(build_standby_gap_job(tmp_path), faults, standbys=(1,))
+    assert ((1, "takeover") in list_successions(cluster)) == has_leader_crashed
+    assert get_violation_codes(cluster) == set()

@@ -319,6 +319,13 @@ class LeaderOutbox:
             del self._tenure.standbys[standby]
             yield from self._send_bundle(standby, Replication(lease=self._lease, epoch=epoch))
 
+    def _predict_replication_s(self, standby: int, tensors: bytes, time_s: float) -> Effects[float]:
+        """Return when a bundle with tensors that leaves at time_s will reach standby."""
+        bundle = Bundle(lease=self._lease, tensors=tensors)
+        request = self._courier.build_request(standby, bundle, self._replica.state)
+        routing: Routing = yield AskService(replace(request, ready_s=time_s))
+        return routing.arrival_s
+
     def replicate_plan(self, plan: Plan, last_sum: bytes) -> Effects[dict[int, float]]:
         """Bring the standbys up to plan, and return when each takes over.
 
@@ -340,6 +347,9 @@ class LeaderOutbox:
             routing = yield from self._courier.route_bundle(standby, bundle, replica.state)
             latency_s = routing.arrival_s - self._courier.time_s
             delay_s = MIN_TAKEOVER_DELAY_S + TAKEOVER_LATENCY_FACTOR * latency_s
+            next_arrival_s = yield from self._predict_replication_s(standby, last_sum, deadline_s)
+            if takeover_s + delay_s <= next_arrival_s < math.inf:
+                takeover_s = next_arrival_s  # the next Replication has to wait for a contact
             bundle = replace(bundle, takeover_s=takeover_s + delay_s)
             if self._post_bundle(standby, bundle, routing) < math.inf:
                 takeovers_s[standby] = takeover_s = bundle.takeover_s
