@@ -62,6 +62,9 @@ class ScriptedPlanner:
         standbys = standbys if successor is None else ()
         return replace(self._schedules[key], standbys=standbys, successor=successor)
 
+    def schedule_amendment(self, snapshot, targets):
+        return self._planner.schedule_amendment(snapshot, targets)
+
 
 def build_fault(kind, targets, start_s, end_s):
     return Fault(start_s, kind, targets, False, end_s - start_s)

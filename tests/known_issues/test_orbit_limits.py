@@ -15,6 +15,7 @@ from protocol.orbit.test_failed_leaders import (
     list_successions,
     write_rows,
 )
+from protocol.orbit.test_restoration_between_leases import run_extended_job
 from protocol.test_last_copies import RECEIVER, SENDER, build_move, replace_disk
 
 from orbital_rebalancer.base.ranges import subtract_ranges
@@ -88,3 +89,10 @@ def test_tile_survives_damage_just_before_the_senders_deletion(tmp_path):
     ownership = cluster.leader.committed.ownership
     missing = list_intervals(ownership, ownership.is_missing)
     assert subtract_ranges(move.tiles, missing) == move.tiles
+
+
+@mark_known_issue("behind slow ground links, a job in orbit restores tiles only after its target")
+def test_extension_restores_tiles_through_slow_ground_links(tmp_path):
+    with guard_setup():
+        cluster = run_extended_job(tmp_path, rate_bps=2e7)
+    assert not cluster.leader.committed.ownership.is_missing.any()

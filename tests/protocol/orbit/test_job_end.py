@@ -20,7 +20,7 @@ from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
 PASSES = ["gs0,sat0,0,10,1e8", "gs0,sat0,200,9000,1e8"]
 
 
-def extend_job(cluster, job):
+def extend_job(cluster, job, planner=None):
     """Reopen the finished job with the settings of job, and run it to its end."""
     log = cluster.leader._log
     debited_wh = sum_debited_wh(cluster.events)
@@ -28,7 +28,9 @@ def extend_job(cluster, job):
     run_effects(handler, cluster._execute_leader_effect)
     cluster.job = job
     cluster.leader_config = dataclasses.replace(
-        cluster.leader_config, scenario=job.scenario, planner=ScriptedPlanner(job.planner)
+        cluster.leader_config,
+        scenario=job.scenario,
+        planner=planner or ScriptedPlanner(job.planner),
     )
     cluster.restart_job()
     while cluster.run_step():

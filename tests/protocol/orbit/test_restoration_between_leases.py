@@ -1,0 +1,32 @@
+"""The ground restores lost tiles from its archive before it grants the next lease."""
+
+import pytest
+from orbit_support import build_fault, build_mesh_job, get_violation_codes, write_contacts
+from protocol.orbit.test_failed_leaders import list_holders, list_station_rows, run_planned_job
+from protocol.orbit.test_job_end import extend_job
+
+
+def run_extended_job(directory, rate_bps=1e9, faults=()):
+    """sat1 loses its tiles under the first lease, which ends at the first horizon."""
+    settings = write_contacts(directory, list_station_rows("gs0", [2, 3], rate_bps))
+    settings |= {"planner.policy": "none", "data.tile_bytes": 1e5, "training.target_accuracy": 0.99}
+    job = build_mesh_job(directory, **settings)
+    cluster = run_planned_job(job, [build_fault("wipe_disk", (1,), 25, 25), *faults])
+    assert cluster.leader.committed.restorable_counts.sum() == 40
+    job = build_mesh_job(directory, **settings, **{"training.horizon_s": 300})
+    extend_job(cluster, job, job.planner)
+    assert get_violation_codes(cluster) == set()
+    return cluster
+
+
+def test_extension_restores_the_tiles_and_then_grants_a_lease(tmp_path):
+    cluster = run_extended_job(tmp_path)
+    assert not cluster.leader.committed.ownership.is_missing.any()
+    assert len(list_holders(cluster)) == 2
+
+
+@pytest.mark.parametrize(
+    "options", [{"rate_bps": 2e7}, {"faults": [build_fault("crash", (1,), 105, 9000)]}]
+)
+def test_slow_ground_link_or_dead_owner_does_not_prevent_the_next_lease(tmp_path, options):
+    assert len(list_holders(run_extended_job(tmp_path, **options))) == 2
