@@ -227,7 +227,10 @@ def launch_host(
             # After a stop, the difference from run.json makes `resume` repeat the reopening.
             must_reopen |= mode != "finish" and prepare_replacement(job, log)
             if must_reopen:
-                undo_reopening = log.reopen_job(polls_satellites)
+                published_wh = sum(
+                    (summary or {}).get(key, 0.0) for key in ("energy_wh", "energy_after_target_wh")
+                )
+                undo_reopening = log.reopen_job(polls_satellites, published_wh)
                 on_refusal.append(partial(_restore_finish, job, log, undo_reopening, summary))
             if mode != "finish" and options.host_index > 0:
                 log.publish_gauges(None)

@@ -428,9 +428,12 @@ class StoppedLog:
         sync_path(self.directory.root)
 
     @enter_stage("Reopening the commit log")
-    def reopen_job(self, polls_satellites: bool = True) -> Callable[[], bool]:
+    def reopen_job(
+        self, polls_satellites: bool = True, published_wh: float = 0.0
+    ) -> Callable[[], bool]:
         """Revoke the log's Finish, if it ends with one, and the inventories that followed it.
 
+        A budget counts at least published_wh, the summary's energy, as spent.
         Return host 0's function to undo both. Its result is False if a leader has appended since.
         """
 
@@ -457,6 +460,7 @@ class StoppedLog:
         debited_wh = 0.0
         if self.scenario.training.energy_budget_wh and self.deployment.host_index == 0:
             debited_wh = sum_energy_wh(read_loads(self.directory, Debited, LoadDebited))
+            debited_wh = max(debited_wh, published_wh)
 
         had_finished = len(self.deployment.hosts) > 1 and self.read_state().has_finished
         paths = self.directory.history.glob("host-*.inventory.json") if had_finished else ()

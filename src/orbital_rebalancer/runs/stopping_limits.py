@@ -17,6 +17,7 @@ from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import (
     Commit,
     Continuation,
+    Delivery,
     Finish,
     Lease,
     Plan,
@@ -45,6 +46,8 @@ class LoggedEnergy(NamedTuple):
     last_lease: Lease | None
     is_at_finish: bool
     """Whether the last entry is a Finish or a Continuation. See Continuation.debited_wh."""
+    reserved_wh: float
+    """What the leases may spend beyond their commits. See Delivery."""
 
 
 def _apply_loads(
@@ -57,11 +60,13 @@ def _apply_loads(
 
 def _replay_energy(energy: EnergyModel, payloads: Iterable[bytes]) -> LoggedEnergy:
     planned_wh, time_s, levels_wh, lease = 0.0, 0.0, energy.initial_wh, None
-    open_loads, is_at_finish = np.empty(0, LOAD), False
+    open_loads, is_at_finish, reserved_wh = np.empty(0, LOAD), False, 0.0
     for record in map(decode_log_record, payloads):
         is_at_finish = isinstance(record, Finish | Continuation)
         if isinstance(record, Lease):
             lease = record
+        elif isinstance(record, Delivery) and record.reserved_wh is not None:
+            reserved_wh = record.reserved_wh
         elif isinstance(record, Plan):
             schedule = record.schedule
             loads = energy.build_loads(schedule.hops, schedule.build_compute_rows())
@@ -71,7 +76,7 @@ def _replay_energy(energy: EnergyModel, payloads: Iterable[bytes]) -> LoggedEner
         elif isinstance(record, Commit) and lease is None:
             time_s, levels_wh, open_loads = record.time_s, record.levels_wh, open_loads[:0]
     levels = _apply_loads(energy, levels_wh, time_s, open_loads)
-    return LoggedEnergy(planned_wh, levels, lease, is_at_finish)
+    return LoggedEnergy(planned_wh, levels, lease, is_at_finish, reserved_wh)
 
 
 def contains_lease(payloads: Iterable[bytes]) -> bool:
@@ -188,4 +193,10 @@ def require_feasible_limits(
             raise InputError(
                 "training.energy_budget_wh cannot be added to an unfinished run that satellites "
                 "have led without one. Run `resume --finish`, and then repeat this command."
+            )
+        if logged.reserved_wh and not logged.is_at_finish:  # only a Continuation stops its leader
+            raise InputError(
+                "training.energy_budget_wh cannot be lowered in an unfinished run whose ended "
+                f"leases may still spend {logged.reserved_wh:.6g} Wh. Run `resume --finish`, and "
+                "then repeat this command."
             )

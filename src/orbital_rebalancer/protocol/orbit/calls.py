@@ -82,6 +82,8 @@ class Wake(msgspec.Struct, frozen=True, tag=True):
     """The number of a plan that starts now. It is unique over all forks, like a timestamp."""
     entries: list[bytes]
     """The last plan that this node journaled, and its commit. Its disk may lack them."""
+    first_funded_lease: int = 0
+    """See GroundLog. Like the budget itself, `resume` gives it to every satellite."""
 
 
 class Transmit(msgspec.Struct, frozen=True, tag=True):

@@ -138,7 +138,8 @@ class OrbitLeader:
             call.epoch,
         )
         account = yield from self._member.read_account(time_s)
-        if time_s > tenure.takeover_s or account.lease > replica.notice.lease:
+        is_superseded = max(account.lease, call.first_funded_lease) > replica.notice.lease
+        if time_s > tenure.takeover_s or is_superseded:
             if self._budget_wh:
                 self._charge_lost_plans(plan)
                 yield from self._outbox.confirm_stop(knows_total=True)

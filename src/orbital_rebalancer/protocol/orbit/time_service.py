@@ -98,7 +98,8 @@ class TimeService:
                 yield from self._note_failure(node)
             else:
                 entries = self._journal.last_entries.get(node, [])
-                yield from self._call_node(node, calls.Wake(self._journal.epoch + 1, entries))
+                wake = calls.Wake(self._journal.epoch + 1, entries, self._log.first_funded_lease)
+                yield from self._call_node(node, wake)
 
     def _find_next_event(self, next_fault_s: float) -> tuple[float, int, int, int]:
         """Return (time, kind, node, index of the parcel)."""
@@ -109,6 +110,8 @@ class TimeService:
         for node, status in self._statuses.items():
             queues = set()
             for index, parcel in enumerate(status.parcels):
+                if parcel.lease < self._log.first_funded_lease and not parcel.is_urgent:
+                    continue
                 ready_s = min(ready_s, parcel.ready_s)
                 if (queue := (parcel.route[0], parcel.is_urgent)) not in queues:
                     queues.add(queue)
