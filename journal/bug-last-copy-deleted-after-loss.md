@@ -23,7 +23,16 @@ that the ground leads (`delete-before-release`). The fault check's audit has a r
 | The owner reads a tile once, before the release | The first version. Corruption during the holder's gap still destroyed the tile. |
 | Explicit releases with an archive too | No copy in orbit is the last one there, and every plan with transfers would grow. |
 
-One race remains, and no protocol can close it: the owner's disk can fail after its last report and before the deletion.
+## The remaining race has no fix
+The owner's disk can fail after its last report and before the deletion. Take any protocol that deletes the sender's copy, and a run
+without faults in which it does so at time `t`. Let `s` be the last time at which the owner read its disk for a message that reached the
+sender by `t`. Messages take time, so `s < t`. In a second run the owner's disk fails between `s` and `t`. The sender has the same
+state and messages in both runs, so it deletes in the second one too, and the tile has no copy.
+
+A further report, a delay or a hidden copy only moves `s` and `t`. The expected failure is independent of them: it finds the step of the
+deletion, and destroys the disk just before it. Only a sender that never deletes would pass. Every move would then be a replication,
+against P1's limit on copies, and would free none of `data.storage_bytes`. The same failure just after `t` loses the tile in any
+design with one copy, as it does every tile that never moved. `ground.archive` is the second copy.
 
 ## Cost
 Without an archive, a moved range adds up to three rows to plans, and the new owner reads it twice instead of once. After 20
