@@ -7,6 +7,8 @@ from checker.recording import Recording
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.records.log import Lease
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.fault_effects import list_fault_effects
+from orbital_rebalancer.report.run_data import read_run
 from orbital_rebalancer.runs.log_summary import read_summary
 
 
@@ -47,3 +49,10 @@ def test_revocation_may_name_only_the_leader_as_a_suspect(directory, suspect):
     run.edit_record(lease, suspect=suspect)
     messages = [violation.message for violation in run.check().violations]
     assert any("names the suspect" in message for message in messages) == (suspect != lease.suspect)
+
+
+def test_wait_for_the_revocation_counts_as_recovery(directory):
+    summary = read_summary(RunDirectory(directory))
+    assert summary["recovery_s"] > 10 > summary["store_and_forward_s"]
+    (effect,) = list_fault_effects(read_run(RunDirectory(directory)))
+    assert effect.added_s == pytest.approx(summary["recovery_s"])

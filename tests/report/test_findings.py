@@ -17,6 +17,7 @@ SUMMARY = {"reached_target": True, "mission_time_s": 100, "policy": "planned"}
 def build_epoch(end_s, contributor_count=2, recovery_s=0, silent=(0, 0), lost_counts=(0, 0)):
     return EpochData(**dict.fromkeys(EpochData._fields))._replace(
         end_s=end_s,
+        outage_s=0.0,
         missed_update_count=2 - contributor_count,
         phases_s=np.array([0, 0, 0, recovery_s, 0 if contributor_count else 10]),
         reported=~np.array(silent, bool),

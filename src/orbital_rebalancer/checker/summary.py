@@ -50,7 +50,11 @@ def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, in
 
 
 def _bound_fault_counts(
-    log: LogReplay, history: History, states: list[ChainState], has_faults: bool
+    log: LogReplay,
+    history: History,
+    states: list[ChainState],
+    has_faults: bool,
+    counts_only_suspects: bool = False,
 ) -> dict[str, tuple[float, float]]:
     """Return the closed interval in which each count of faults and their effects must lie."""
     min_missed_count = max_missed_count = failed_count = silenced_count = amendment_count = 0
@@ -64,8 +68,11 @@ def _bound_fault_counts(
         trainers = plans[0].schedule.training["satellite"]
         if outcome:
             is_expected, is_absent = suspects.copy(), np.ones(log.satellite_count, bool)
-            is_expected[trainers], is_absent[outcome.contributions["satellite"]] = True, False
-            min_missed_count += int((is_expected & is_absent).sum())
+            has_tiles = np.asarray(log.genesis.initial_counts.any(axis=1) | counts_only_suspects)
+            is_expected |= silent & commit.silent & (not counts_only_suspects)
+            is_expected[trainers] = has_tiles[trainers] = True
+            is_absent[outcome.contributions["satellite"]] = False
+            min_missed_count += int((is_expected & has_tiles & is_absent).sum())
             # The summary also counts a satellite for as long as it has lost all of its tiles.
             max_missed_count += int(((is_expected | has_lost) & is_absent).sum())
         failed_count += outcome is None and len(trainers) > 0
@@ -268,6 +275,11 @@ def check_summary(
                 expected[key] = expected.get(key, 0.0) + value
     has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
     bounds = _bound_fault_counts(log, history, states, has_faults)
+    if summary.get("format_version") in (1, 2, 3, 4, 5):  # These may omit the cut-off satellites.
+        key = "missed_update_count"
+        minimum, maximum = _bound_fault_counts(log, history, states, has_faults, True)[key]
+        if isinstance(actual := summary.get(key), int) and minimum <= actual <= maximum:
+            bounds[key] = minimum, maximum
     bounds["restored_tile_count"] = restored_count, _count_moves(log, log.head.list_ancestors())[2]
     bounds["term_count"] = (findings.counts["term_count"],) * 2
     for key, (minimum, maximum) in bounds.items():

@@ -99,7 +99,7 @@ def _find_loss_epoch(run: RunData, first: int, satellite: int) -> int:
 def _get_costs(epoch: EpochData) -> tuple[float, int, int]:
     has_failed = not epoch.contributor_count and epoch.trainer_count > 0
     added_s = epoch.phases_s[PHASE_NAMES.index("uncommitted" if has_failed else "recovery")]
-    return added_s, epoch.missed_update_count, int(epoch.lost_tile_counts.sum())
+    return added_s + epoch.outage_s, epoch.missed_update_count, int(epoch.lost_tile_counts.sum())
 
 
 def _format_target(run: RunData, fault: FaultInjected) -> str:

@@ -61,6 +61,8 @@ class EpochData(NamedTuple):
     """The links that delivered tiles crossed."""
     busy_s: FloatArray
     """Scheduled link time: tiles between satellites, models between satellites, ground links."""
+    outage_s: float = 0.0
+    """See LoggedEpoch."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -136,7 +138,7 @@ def read_run(directory: RunDirectory) -> RunData:
         links = link_series.compute_columns(record)
         link_totals = sum_link_columns([link_totals, links])
         move_reasons.append(record.plans[0].schedule.move_reason)
-        epochs.append(_summarize_epoch(record, satellites, links))
+        epochs.append(_summarize_epoch(record, satellites, links, genesis.initial_counts))
     # The summary of an earlier format lacks some keys.
     summary = tables.build_summary() | stored_summary
     contacts, stations = read_contacts(directory), genesis.node_names[len(sent_counts) :]
@@ -178,7 +180,7 @@ def _get_end_time(summary: dict[str, Any]) -> float:
 
 
 def _summarize_epoch(
-    epoch: LoggedEpoch, satellites: SatelliteColumns, links: LinkColumns
+    epoch: LoggedEpoch, satellites: SatelliteColumns, links: LinkColumns, initial_counts: IntArray
 ) -> EpochData:
     commit, outcome = epoch.commit, epoch.commit.get_round()
     is_ground = np.maximum(links.source, links.target) >= len(commit.levels_wh)
@@ -195,7 +197,8 @@ def _summarize_epoch(
         is_unavailable=commit.silent | find_emptied_satellites(epoch.committed),
         trainer_count=len(epoch.plans[0].schedule.training),
         contributor_count=len(outcome.contributions) if outcome else 0,
-        missed_update_count=count_missed_updates(epoch),
+        missed_update_count=count_missed_updates(epoch, initial_counts),
+        outage_s=epoch.outage_s,
         lost_tile_counts=_count_new_losses(epoch),
         moved_tile_count=epoch.committed.moved_tile_count,
         flows=LinkColumns._make(column[links.tile_count > 0] for column in links),

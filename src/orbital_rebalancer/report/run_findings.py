@@ -170,7 +170,8 @@ def describe_payoff(run: RunData, times: Sequence[TimeToTarget]) -> Finding:
 
 
 def describe_promises(run: RunData, check: dict[str, Any] | None) -> list[Finding]:
-    margin = f"The smallest margin was {format_number(run.summary['min_reserve_margin_wh'])} Wh."
+    margin_wh = format_number(run.summary["min_reserve_margin_wh"])
+    margin = f"The smallest margin within the mission time was {margin_wh} Wh."
     findings = []
     for key, (name, statement) in PROMISES.items():
         answer, state = PROMISE_ANSWERS[check["promises"][key] if check else "unchecked"]

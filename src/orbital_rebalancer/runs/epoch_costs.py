@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, RecordArray
+from orbital_rebalancer.base.arrays import BoolArray, IntArray, RecordArray
 from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.records.arrays import LOOPBACK_CONTACT
 from orbital_rebalancer.records.run_directory import WorldRecord
@@ -60,15 +60,18 @@ def find_emptied_satellites(state: CommittedState) -> BoolArray:
     return np.asarray((held_counts == 0) & (missing_counts > 0))
 
 
-def count_missed_updates(epoch: LoggedEpoch) -> int:
+def count_missed_updates(epoch: LoggedEpoch, initial_counts: IntArray) -> int:
     """Return the updates that the epoch's round lacks because of failures.
 
     These satellites were planned to train, or were left out because they were silent or had lost
-    all of their tiles.
+    all of their tiles. A relay without tiles, now and in initial_counts, has no update to miss.
     """
     if (outcome := epoch.commit.get_round()) is None:
         return 0
-    is_missed = epoch.previous.suspects | find_emptied_satellites(epoch.previous)
+    previous = epoch.previous
+    is_missed = previous.suspects | (previous.silent & epoch.commit.silent)
+    is_missed &= (initial_counts + previous.ownership.counts[0]).any(axis=1)
+    is_missed |= find_emptied_satellites(previous)
     is_missed[epoch.plans[0].schedule.training["satellite"]] = True
     is_missed[outcome.contributions["satellite"]] = False
     return int(is_missed.sum())

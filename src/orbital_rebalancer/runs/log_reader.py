@@ -9,6 +9,7 @@ from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.protocol.committed_state import CommittedState
+from orbital_rebalancer.protocol.orbit.lease_manager import SILENCE_REASON
 from orbital_rebalancer.protocol.stopping import StoppingRule
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry, get_author
 from orbital_rebalancer.records.log import (
@@ -41,6 +42,8 @@ class LoggedEpoch(NamedTuple):
     """The plans whose transfers have handoffs in commit, and the tiles of each transfer."""
     ground_time_s: float
     """When the ground committed the epoch. With a leader in orbit, that is after commit.time_s."""
+    outage_s: float = 0.0
+    """The time since the previous epoch in which a failed leader in orbit had no replacement."""
 
 
 class LoggedVersion(NamedTuple):
@@ -62,6 +65,13 @@ def _list_deliveries(plans: dict[int, Plan], commit: Commit) -> list[tuple[Plan,
         counts = np.bincount(rows["transfer"], rows["stop"] - rows["first"], size)
         deliveries.append((plans[epoch], counts.astype(np.int64)))
     return deliveries
+
+
+def _ends_outage(record: Lease | Succession, has_reports: bool) -> bool:
+    """has_reports describes the last commit. With reports, a "restart" ends a wait for a limit."""
+    if isinstance(record, Lease):
+        return record.reason == SILENCE_REASON
+    return record.cause == "takeover" or (record.cause == "restart" and not has_reports)
 
 
 def read_genesis(directory: RunDirectory) -> Genesis:
@@ -106,7 +116,7 @@ class LogReader:
         committed, plans = CommittedState.from_genesis(self.genesis), []
         rule, horizon_s = StoppingRule(self.scenario, committed), self.scenario.training.horizon_s
         opening_plans: dict[int, Plan] = {}
-        self.successions = []
+        self.successions, outage_s, has_reports = [], 0.0, True
         for record, time_s in self._read_chain():
             self.finish = record if isinstance(record, Finish) else None
             is_in_results = not rule.is_restoring and time_s <= horizon_s
@@ -118,8 +128,9 @@ class LogReader:
                 opening_plans[record.epoch] = plans[0]
                 deliveries = _list_deliveries(opening_plans, record)
                 yield LoggedEpoch(
-                    plans, record, previous, committed, is_in_results, deliveries, time_s
+                    plans, record, previous, committed, is_in_results, deliveries, time_s, outage_s
                 )
+                outage_s, has_reports = 0.0, bool(record.reported.any())
                 if record.model is not None:
                     yield LoggedVersion(record.model, time_s, committed, is_in_results)
                 epochs = np.unique(committed.ledger.transfers.rows["id"] >> ROW_BITS).tolist()
@@ -131,6 +142,8 @@ class LogReader:
                 for checkpoint in record.checkpoints:
                     yield LoggedVersion(checkpoint.model, time_s, committed, is_in_results)
             elif isinstance(record, Lease | Succession):
+                if _ends_outage(record, has_reports):
+                    outage_s += max(record.time_s - committed.time_s, 0.0)
                 committed = committed.apply_change_of_leader(record)
                 rule.add_change_of_leader(committed)
                 if isinstance(record, Succession) and is_in_results:

@@ -137,7 +137,7 @@ class LogSummary:
             "recovery_s": commit.time_s - (schedule.start_s if has_failed else schedule.deadline_s),
             "round_count": int(outcome is not None),
             "epoch_count": 1,
-            "missed_update_count": count_missed_updates(epoch),
+            "missed_update_count": count_missed_updates(epoch, self._reader.genesis.initial_counts),
             "move_energy_wh": move_energy_wh,
             "energy_wh": commit.energy_wh,
             "transfer_energy_wh": commit.transfer_energy_wh,
@@ -147,6 +147,7 @@ class LogSummary:
             "failed_round_count": int(has_failed),
             "silenced_count": int((commit.silent & ~self._last_silent).sum()),
         }
+        increments["recovery_s"] += epoch.outage_s
         self._last_silent = commit.silent
         for name, increment in increments.items():
             totals[name] += increment

@@ -1,0 +1,55 @@
+"""The summary attributes missed updates and lost time to the faults that cause them."""
+
+import pytest
+
+import orbital_rebalancer as orbital
+
+CLASS_NAMES = (
+    "AnnualCrop,Forest,HerbaceousVegetation,Highway,Industrial,Pasture,PermanentCrop,Residential,"
+    "River,SeaLake"
+)
+SCENARIO = """
+constellation.contacts = "contacts.csv"
+faults.schedule = "faults.csv"
+data = { label_counts = "counts.csv", tile_size = 8 }
+planner = { policy = "none", pilot = false }
+cluster.failure_timeout_s = 30
+
+[training]
+model = "mlp"
+samples_per_round = 32
+tiles_per_s = 3
+target_accuracy = 0.99
+horizon_s = 200
+"""
+
+
+def run_chain(directory, aggregator, ground_intervals, fault_row):
+    """Return the result for the chain gs0, sat0, ..., sat3. sat1 owns no tile."""
+    contacts = [f"sat{index},sat{index + 1},0,9000,2e9" for index in range(3)]
+    contacts += [f"gs0,sat0,{interval},1e9" for interval in ground_intervals]
+    counts = [f"sat{index}" + f",{count}" * 10 for index, count in enumerate([50, 0, 50, 50])]
+    for name, lines in {
+        "contacts.csv": ["source,target,start_s,end_s,rate_bps", *contacts],
+        "counts.csv": [f"satellite,{CLASS_NAMES}", *counts],
+        "faults.csv": ["time_s,kind,target,duration_s", fault_row],
+        "scenario.toml": [SCENARIO, f'aggregator = "{aggregator}"'],
+    }.items():
+        (directory / name).write_text("\n".join(lines) + "\n")
+    result = orbital.run(
+        orbital.load_scenario(directory / "scenario.toml"), output=directory / "run"
+    )
+    assert orbital.check(directory / "run").violations == []
+    return result
+
+
+def test_missed_updates_are_those_of_the_satellites_behind_a_failed_relay(tmp_path):
+    result = run_chain(tmp_path, "ground", ["0,9000"], "20,crash,sat1,9000")
+    expected_count = sum(3 - count for count in result.rounds["contributor_count"])
+    assert result.summary["missed_update_count"] == expected_count > 10
+
+
+def test_outage_of_a_leader_that_returns_counts_as_recovery(tmp_path):
+    summary = run_chain(tmp_path, "orbit", ["0,10", "160,9000"], "30,crash,leader,100").summary
+    assert summary["recovery_s"] == pytest.approx(110, abs=10)
+    assert summary["store_and_forward_s"] < 10
