@@ -11,7 +11,7 @@ of a killed host 0 has a gap up to the end of the log, so epochs that the other 
 
 **Rejected.** Reading etcd also beside an existing copy, as `open_run` does. A host 0 that stopped cleanly has no gap, so every later
 epoch would be a false violation. The first version of this fix had that defect for a host 0 that could not reach etcd when it stopped.
-Such a directory is still refused.
+Such a directory has [its own fix](bug-check-refuses-stopped-host-0.md).
 
 **Cost.** One interpreter start and one copy of the log, only for such runs.
 

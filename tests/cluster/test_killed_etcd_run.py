@@ -1,5 +1,6 @@
 """`check` and `report` read the commit log of a killed run from etcd."""
 
+import re
 import signal
 
 import pytest
@@ -37,8 +38,8 @@ def test_killed_run_is_checked_and_reported(start_run, etcd_settings, tmp_path, 
         assert "cannot read the commit log from etcd" in stderr
 
 
-def continue_without_host_0(start_host, signal_number):
-    settings = {"cluster.standby_count": 2}
+def continue_without_host_0(start_host, signal_number, overrides=None):
+    settings = {"cluster.standby_count": 2} | (overrides or {})
     launchers = [start_host(index, settings, is_gated=True) for index in range(HOST_COUNT)]
     launchers[0].wait_for_middle_epoch()
     launchers[0].stop(signal_number)
@@ -48,10 +49,18 @@ def continue_without_host_0(start_host, signal_number):
     return launchers
 
 
-def test_stopped_host_0_is_not_checked_against_later_epochs(start_host):
-    directory = continue_without_host_0(start_host, signal.SIGINT)[0].directory
+@pytest.mark.parametrize("aggregator", ["ground", "orbit"])
+def test_stopped_host_0_is_not_checked_against_later_epochs(start_host, aggregator):
+    overrides = {"training.aggregator": aggregator}
+    directory = continue_without_host_0(start_host, signal.SIGINT, overrides)[0].directory
     (directory / "commit-log.sqlite").unlink(missing_ok=True)  # as if etcd had been unreachable
-    assert "Resume the run first" in run_command("check", directory, exit_status=2).stderr
+    result = run_json_command("check", directory, exit_status=4)
+    assert result["violations"] == []
+    assert result["counts"]["log_entry_count"] >= 2 * MIDDLE_EPOCH
+    (path,) = directory.glob("history/host-0-*.jsonl")
+    path.write_bytes(re.sub(rb'{"event":"Trained".*', b"", path.read_bytes()))
+    violations = run_json_command("check", directory, exit_status=1)["violations"]
+    assert "contribution-not-trained" in [violation["code"] for violation in violations]
 
 
 def test_epochs_after_the_kill_of_host_0_are_unverified(start_host):

@@ -684,7 +684,19 @@ def test_restored_host_zero_that_is_killed_alone_is_not_checked_against_later_ep
     launcher = resume_host(directory)
     wait_until(lambda: len(list(directory.glob("history/host-0-*.jsonl"))) == 2)
     launcher.stop(signal.SIGKILL)
-    assert "Resume the run first" in run_command("check", directory, exit_status=2).stderr
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []
+
+
+def test_second_resume_of_a_restored_host_zero_alone_is_no_violation(
+    start_host, resume_host, tmp_path
+):
+    directory = restore_host_zero(start_host, tmp_path)[0].directory
+    expected_rows = (directory / "rounds.csv").read_text()
+    # This is the state after a resume that is killed before it creates its history file.
+    (directory / "commit-log.sqlite").unlink()
+    resume_host(directory, "--set=cluster.stall_timeout_s=2").wait(exit_status=3)
+    assert run_json_command("check", directory, exit_status=4)["violations"] == []
+    assert (directory / "rounds.csv").read_text() == expected_rows
 
 
 def test_hosts_that_were_upgraded_before_the_first_entry_use_one_job_id(start_host, resume_host):

@@ -12,13 +12,11 @@ from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.check import check_run
 from orbital_rebalancer.checker.run_files import (
     exclude_launchers,
-    find_last_event,
     list_history_files,
 )
-from orbital_rebalancer.records.history import HostStopped
 from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.covered_log import has_host_zero_stopped
 from orbital_rebalancer.runs.etcd_snapshot import open_current_log
-from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.identity import read_identity
 from orbital_rebalancer.runs.outputs import RESULT_FILE
 from orbital_rebalancer.runs.status import require_run_directory
@@ -53,17 +51,12 @@ def open_checkable_log(directory: RunDirectory) -> Iterator[RunDirectory]:
     options = read_identity(directory).options
     if options.host_index:
         raise InputError(f"{directory.root} is one host's part of a run. Use host 0's directory.")
-    paths = [path for path, index in list_history_files(directory).items() if index == 0]
-    # A start that took part in no term shows nothing about the epochs since the previous one.
-    active_paths = list(filter(find_last_terms(directory).__contains__, paths))
-    stops = (find_last_event(path, HostStopped) for path in paths[-1:] + active_paths[-1:])
-    if len(options.hosts) > 1 and (not paths or any(stops)):
-        # Only the history of a killed host has a gap for the epochs that followed without it.
+    if len(options.hosts) > 1 and 0 not in list_history_files(directory).values():
         raise InputError(
-            f"{directory.commit_log} is absent, and the other hosts may have gone on since this "
-            "one stopped. Resume the run first."
+            f"{directory.commit_log} is absent, and this host has no history. Resume the run first."
         )
-    with open_current_log(directory) as current_directory:
+    is_truncated = len(options.hosts) > 1 and has_host_zero_stopped(directory)
+    with open_current_log(directory, is_truncated=is_truncated) as current_directory:
         path = current_directory.commit_log
         if not (path.exists() and path.stat().st_size):
             raise InputError(f"{directory.commit_log} is absent, and etcd has no log of this run.")

@@ -1,7 +1,8 @@
 """Lets the readers of a run directory see a commit log that is still in etcd.
 
-`python -m MODULE RUN_DIRECTORY SQLITE_PATH` copies the log. It has its own interpreter, because a
-caller that has threads cannot fork safely, and one that has opened etcd can no longer fork at all.
+`python -m MODULE RUN_DIRECTORY SQLITE_PATH [--truncate]` copies the log. It has its own
+interpreter, because a caller that has threads cannot fork safely, and one that has opened etcd can
+no longer fork at all.
 """
 
 import contextlib
@@ -35,12 +36,15 @@ class SnapshotDirectory(RunDirectory):
 
 @contextlib.contextmanager
 def open_current_log(
-    directory: RunDirectory, on_fallback: Callable[[InputError], None] = lambda _: None
+    directory: RunDirectory,
+    on_fallback: Callable[[InputError], None] = lambda _: None,
+    is_truncated: bool = False,
 ) -> Iterator[RunDirectory]:
     """Yield directory, with a temporary commit_log if etcd may have entries that its own lacks.
 
     Raise InputError if the log cannot be copied and directory has none. No file of it changes.
     If directory has one, on_fallback gets that error instead.
+    If is_truncated, the copy ends at find_covered_prefix.
     """
     if not _may_lag_behind_etcd(directory):
         yield directory
@@ -48,6 +52,7 @@ def open_current_log(
     with tempfile.TemporaryDirectory() as temporary_directory:
         path = Path(temporary_directory) / directory.commit_log.name
         command = [sys.executable, "-P", "-m", __name__, str(directory.root), str(path)]
+        command += ["--truncate"] if is_truncated else []
         with start_child(command, stderr=subprocess.PIPE) as process:
             cause = process.communicate()[1].decode(errors="replace").strip()
         if process.returncode == 0 and (path.exists() or not directory.commit_log.exists()):
@@ -71,8 +76,9 @@ def _may_lag_behind_etcd(directory: RunDirectory) -> bool:
     return not directory.commit_log.exists() or len(read_identity(directory).options.hosts) > 1
 
 
-def _copy_log(directory: RunDirectory, path: Path) -> None:
+def _copy_log(directory: RunDirectory, path: Path, is_truncated: bool) -> None:
     """Create path, unless the log in etcd is empty. Exit with the cause of a failure."""
+    from orbital_rebalancer.runs.covered_log import find_covered_prefix
     from orbital_rebalancer.runs.inherited_log import (
         copy_inherited_log,
         has_later_commits,
@@ -99,10 +105,10 @@ def _copy_log(directory: RunDirectory, path: Path) -> None:
             ):
                 copy_inherited_log(log, directory, path)
             elif entry:
-                copy_log(log, path)
+                copy_log(log, path, find_covered_prefix(log, directory) if is_truncated else None)
     except (InputError, LogCorruptError, LogUnavailableError) as error:
         sys.exit(str(error))
 
 
 if __name__ == "__main__":
-    _copy_log(RunDirectory(Path(sys.argv[1])), Path(sys.argv[2]))
+    _copy_log(RunDirectory(Path(sys.argv[1])), Path(sys.argv[2]), "--truncate" in sys.argv[3:])

@@ -384,7 +384,7 @@ def _run_cluster(
     copied_prefix = log.read_copied_prefix() if topology.host_count > 1 else None
     if copied_prefix and copied_prefix.term_count < max([0, *find_last_terms(directory).values()]):
         copied_prefix = None  # The history has a later term, such as that of a reopening.
-    initial_activity = copied_prefix and _describe_activity(directory)
+    initial_activity = _describe_activity(directory) if topology.host_count > 1 else None
     log.discard_copy()
     with contextlib.ExitStack() as stack:
         stack.enter_context(record_executed_modules(job.scenario, directory))
@@ -419,8 +419,10 @@ def _run_cluster(
                 # The log may be empty or unreachable, and the disk full.
                 with contextlib.suppress(InputError, InfeasibleError, OSError):
                     # Only another host's history shows that a restored backup lacks a start.
-                    is_isolated = initial_activity == _describe_activity(directory)
-                    log.save_snapshot(prefix=copied_prefix if is_isolated else None)
+                    if initial_activity == _describe_activity(directory):
+                        log.save_isolated_snapshot(copied_prefix)
+                    else:
+                        log.save_snapshot()
                     write_results(job, directory)
             raise
         for task in tasks:

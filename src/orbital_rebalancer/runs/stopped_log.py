@@ -39,6 +39,7 @@ from orbital_rebalancer.records.log import (
 )
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import Gauge
+from orbital_rebalancer.runs.covered_log import find_covered_prefix, has_host_zero_stopped
 from orbital_rebalancer.runs.etcd_snapshot import SnapshotDirectory
 from orbital_rebalancer.runs.fault_history import read_loads
 from orbital_rebalancer.runs.inherited_log import copy_inherited_log, has_later_commits
@@ -312,6 +313,21 @@ class StoppedLog:
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_entries, timeout_s)
+
+    def save_isolated_snapshot(self, copied_prefix: LogPrefix | None) -> None:
+        """Like save_snapshot, after a start that has learned nothing about later entries.
+
+        copied_prefix is the result of read_copied_prefix before that start.
+        """
+
+        def copy_entries(log: CommitLog) -> None:
+            if log.get_length():
+                self._update_copy(log, find_covered_prefix(log, self.directory))
+
+        if copied_prefix is None and has_host_zero_stopped(self.directory):
+            self._use_log(copy_entries, SNAPSHOT_TIMEOUT_S)
+        else:
+            self.save_snapshot(prefix=copied_prefix)
 
     def read_copied_prefix(self) -> LogPrefix | None:
         """Return the size of the directory's copy of the log in etcd, if it has entries."""
