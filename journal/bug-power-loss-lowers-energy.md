@@ -13,7 +13,6 @@ The same run now has exactly the undisturbed energy.
 
 **Cost.** A third sync for each such debit, after those of the journal and the gauge. That run has 112 of them.
 
-**Open.** A host that is lost for good takes up to 0.25 s of events that host 0 has not copied. Closing that needs a round trip
-to another host for each debit. The expected failure is in `tests/known_issues/test_runtime_limits.py`.
+A host that is lost for good has [its own fix](bug-lost-host-lowers-energy.md).
 
 **Test.** `test_debit_outside_a_plan_is_durable_once_it_is_recorded` in `tests/runtime/test_history_writer.py`.

@@ -87,18 +87,3 @@ def test_pending_stale_disk_fault_restores_an_old_disk_in_an_extension(tmp_path)
         kinds = [event["event"] for event in events]
         recovery = events[kinds.index("Recovered", kinds.index("DiskDamaged"))]
     assert recovery["journal_byte_count"] == expected_byte_count
-
-
-@mark_known_issue("energy_wh lacks the bundles' debits that a lost host had not sent to host 0")
-def test_energy_is_complete_after_the_history_has_lost_its_tail(tmp_path):
-    directory = tmp_path / "run"
-    with guard_setup():
-        expected = run_to_horizon(directory, {"training.aggregator": "orbit"})
-        (path,) = directory.glob("history/host-0-*.jsonl")
-        # As after the loss of a host's disk, the last debit and all later events are lost.
-        content = path.read_bytes()
-        path.write_bytes(content[: content.rindex(b'{"event":"LoadDebited"')])
-        (directory / "summary.json").unlink()
-        summary = run_json_command("resume", directory, exit_status=3)
-        assert summary["model_sha256"] == expected["model_sha256"]
-    assert summary["energy_wh"] == pytest.approx(expected["energy_wh"], rel=1e-12)

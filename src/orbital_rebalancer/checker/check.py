@@ -6,6 +6,8 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from orbital_rebalancer.base.arrays import RecordArray
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.checker import run_files
@@ -18,6 +20,7 @@ from orbital_rebalancer.checker.inventory import Inventory, read_inventories, st
 from orbital_rebalancer.checker.observed import check_observed_entries
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.replay import Replay
+from orbital_rebalancer.checker.replicated_debits import list_lost_loads
 from orbital_rebalancer.checker.rollback import (
     LogPosition,
     collect_file_evidence,
@@ -27,7 +30,7 @@ from orbital_rebalancer.checker.stated_losses import check_stated_losses
 from orbital_rebalancer.checker.stores import MemoryFiles, verify_store
 from orbital_rebalancer.checker.summary import check_summary
 from orbital_rebalancer.records.codec import FORMAT_VERSION
-from orbital_rebalancer.records.history import HistoryEvent
+from orbital_rebalancer.records.history import HistoryEvent, LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory, WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
 
@@ -159,6 +162,8 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     if not local_files or (summary is not None and not local_files[-1].is_stopped):
         findings.add_violation("history-incomplete", "the history of host 0 is absent or truncated")
     if summary is not None:
+        lost_loads = list_lost_loads(directory, history.list_events(LoadDebited))
+        debits = debits._replace(bundle_loads=np.vstack([debits.bundle_loads, *lost_loads]))
         check_summary(summary, log, history, scenario, world, debits, findings)
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):

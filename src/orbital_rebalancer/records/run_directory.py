@@ -84,6 +84,11 @@ class RunDirectory:
         return self.root / "history"
 
     @property
+    def replicated_debits(self) -> Path:
+        """On host 0 of several, the LoadDebited events that etcd held, as JSON lines."""
+        return self.root / "replicated-debits.jsonl"
+
+    @property
     def models(self) -> Path:
         return self.root / "models"
 

@@ -4,7 +4,7 @@ import contextlib
 import mmap
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -15,6 +15,7 @@ import numpy as np
 from orbital_rebalancer.base.arrays import Ranges, RecordArray
 from orbital_rebalancer.base.ranges import merge_ranges
 from orbital_rebalancer.checker.inventory import read_inventories
+from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
 from orbital_rebalancer.checker.run_files import find_last_event, list_history_files
 from orbital_rebalancer.records.arrays import HOP, LOAD, HopKind
 from orbital_rebalancer.records.history import (
@@ -104,8 +105,12 @@ def read_undamaged_tiles(directory: RunDirectory, satellites: set[int]) -> dict[
 
 def read_debits(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> Debits:
     """Return the debits of these types. A load that was recorded again counts once."""
+    return _merge_debits(_find_events(directory, "host-*.jsonl", *types))
+
+
+def _merge_debits(events: Iterable[Debited | LoadDebited]) -> Debits:
     debits: Debits = {}
-    for event in _find_events(directory, "host-*.jsonl", *types):
+    for event in events:
         key = event.key if isinstance(event, LoadDebited) else (event.epoch, event.attempt)
         previous = debits.setdefault((event.satellite, key), event.loads)
         if previous != event.loads:  # The action was executed again at another time.
@@ -122,8 +127,10 @@ def build_load_rows(debits: Debits) -> RecordArray:
 
 
 def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
-    """Return the LOAD rows of the debits of these types."""
-    return build_load_rows(read_debits(directory, *types))
+    """Return the LOAD rows of the debits of these types, including the replicated ones."""
+    replicated = read_replicated_debits(directory) if LoadDebited in types else []
+    events = chain(_find_events(directory, "host-*.jsonl", *types), replicated)
+    return build_load_rows(_merge_debits(events))
 
 
 def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, float]]:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
+from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
@@ -248,6 +249,8 @@ class StoppedLog:
                         "continue finished backups of all hosts, first run `free-etcd --delete`"
                     )
                 log.restore_log(copy)
+                with contextlib.suppress(FencedError):  # This directory still has the debits.
+                    log.write_debits(copy.get_leadership().leader_id, self._read_debit_lines())
 
         if self._has_copy():
             with enter_stage("Copying the commit log back to etcd"):
@@ -301,6 +304,15 @@ class StoppedLog:
 
     def _collect_histories(self, log: CommitLog) -> None:
         collect_history_handovers(self.deployment, self.scenario, self.directory, log.get_length())
+        self._collect_debits(log)
+
+    def _read_debit_lines(self) -> set[bytes]:
+        return set(map(msgspec.json.encode, read_replicated_debits(self.directory)))
+
+    def _collect_debits(self, log: Any) -> None:
+        stored_lines = self._read_debit_lines()
+        if (lines := stored_lines.union(log.read_debits())) != stored_lines:
+            publish_file(self.directory.replicated_debits, [b"\n".join(sorted(lines)), b"\n"])
 
     def save_snapshot(
         self, timeout_s: float | None = SNAPSHOT_TIMEOUT_S, prefix: LogPrefix | None = None
@@ -310,6 +322,8 @@ class StoppedLog:
         def copy_entries(log: CommitLog) -> None:
             if log.get_length():
                 self._update_copy(log, prefix)
+                if prefix is None:
+                    self._collect_debits(log)
 
         if self.scenario.cluster.etcd_endpoints:
             self._use_log(copy_entries, timeout_s)

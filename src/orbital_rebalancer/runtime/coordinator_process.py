@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from typing import Any
+from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 
@@ -23,7 +23,6 @@ from orbital_rebalancer.protocol.committed_state import CommittedState
 from orbital_rebalancer.protocol.leader import Leader
 from orbital_rebalancer.protocol.lookahead import SpeculativePlan, prepare_feasible_epoch
 from orbital_rebalancer.protocol.messages import (
-    MESSAGE_DECODER,
     Notification,
     Tag,
     Tick,
@@ -34,6 +33,7 @@ from orbital_rebalancer.runtime.activity import set_parity
 from orbital_rebalancer.runtime.append_position import write_append_position
 from orbital_rebalancer.runtime.children import describe_failure
 from orbital_rebalancer.runtime.control import BeginEpoch, FaultFired, LogFailure, Progress, StopRun
+from orbital_rebalancer.runtime.debit_replication import FRAME_DECODER, DebitReport
 from orbital_rebalancer.runtime.election import Election
 from orbital_rebalancer.runtime.history_writer import HistoryWriter
 from orbital_rebalancer.runtime.host import Host
@@ -52,6 +52,9 @@ from orbital_rebalancer.storage.commit_log import (
 from orbital_rebalancer.storage.sqlite_log import LogPrefix
 from orbital_rebalancer.transport.connection import Connection, serve_connections
 from orbital_rebalancer.transport.links import OutboundLinks
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
 
 THREAD_SWITCH_INTERVAL_S = 0.0005
 """The planning thread yields this soon to the thread that handles reports."""
@@ -89,6 +92,9 @@ class CoordinatorProcess:
         self._plan_faults = PlanFaults(host.job)
         self._is_election_synced = False
         self._is_forkable = bool(settings.etcd_endpoints) and not host.deployment.hosts
+        self._coordinator_id = ""
+        self._pending_debits: set[bytes] = set()
+        self._stored_debits: set[bytes] = set()
 
     def _build_executor(self, term: int) -> LeaderExecutor:
         satellite_count = self._host.topology.satellite_count
@@ -108,7 +114,7 @@ class CoordinatorProcess:
 
     async def serve_job(self, coordinator_id: str, is_first_start: bool) -> None:
         """Acquire a term whenever the leader is absent. Notify the launchers when the run ends."""
-        topology = self._host.topology
+        topology, self._coordinator_id = self._host.topology, coordinator_id
         for listener in topology.listeners[topology.satellite_count + self._slot]:
             serve_connections(asyncio.get_running_loop(), listener, self._read_frame)
         monitor = asyncio.ensure_future(self._hosts.monitor_hosts())
@@ -179,7 +185,16 @@ class CoordinatorProcess:
     def _report_log_failure(self, error: LogUnavailableError) -> None:
         self._control.send(encode(LogFailure(str(error))))
 
+    def _store_debits(self) -> None:
+        """Make the reported debits durable before the leader acts on the replies behind them."""
+        with self._waits.enter_wait(Wait.COMMIT_LOG, sum(map(len, self._pending_debits))):
+            cast("EtcdLog", self._log).write_debits(self._coordinator_id, self._pending_debits)
+        self._stored_debits |= self._pending_debits
+        self._pending_debits.clear()
+
     async def _execute_effect(self, effect: effects.Effect) -> Any:
+        if self._pending_debits and not isinstance(effect, effects.Record):
+            self._store_debits()
         match effect:
             case effects.AppendEntry():
                 self._history.flush()
@@ -244,7 +259,10 @@ class CoordinatorProcess:
                 await background
 
     def _read_frame(self, connection: Connection, frame: bytearray) -> None:
-        self._queue_event(MESSAGE_DECODER.decode(frame))
+        if isinstance(message := FRAME_DECODER.decode(frame), DebitReport):
+            self._pending_debits |= set(message.lines) - self._stored_debits
+        else:
+            self._queue_event(message)
 
     def _queue_event(self, event: HarnessEvent) -> None:
         if self._leader is not None:

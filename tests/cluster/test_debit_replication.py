@@ -1,0 +1,65 @@
+"""Under a leader in orbit, energy_wh includes the bundles' debits of a host that is lost."""
+
+import contextlib
+import json
+import signal
+
+import pytest
+from cli_runner import run_json_command
+from cluster.test_log_identity import ENVIRONMENT, SETTINGS, start_hosts, wait_for_exits
+from cluster_support import GATE_EPOCH, stop_launchers
+from etcd_support import SECRET
+
+from orbital_rebalancer.records.history import LoadDebited
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.runs.fault_history import build_load_rows, read_debits, read_loads
+from orbital_rebalancer.storage.commit_log import FencedError
+from orbital_rebalancer.storage.etcd_log import EtcdLog
+from orbital_rebalancer.transport.credentials import derive_credentials
+
+ORBIT_JOB = SETTINGS | {"training.aggregator": "orbit"}
+
+
+def test_energy_includes_the_debits_of_a_lost_history(start_host, start_launcher):
+    def finish_host(directory, exit_status):
+        options = "resume", directory, "--finish"
+        start_launcher(directory, *options, environment=ENVIRONMENT).wait(exit_status)
+        return json.loads((directory / "summary.json").read_text())
+
+    launchers = start_hosts(start_host, ORBIT_JOB, is_gated=True)
+    launchers[0].advance_to_epoch(GATE_EPOCH)
+    stop_launchers(launchers, signal.SIGINT)
+    directories = [launcher.directory for launcher in launchers]
+    lost_paths = list(directories[0].glob("history/host-*.jsonl"))
+    moved = directories[0].rename(f"{directories[0]}-moved")  # The log then stays in etcd.
+    resumed = [
+        start_launcher(path, "resume", path, environment=ENVIRONMENT)
+        for path in (moved, *directories[1:])
+    ]
+    expected, *_ = wait_for_exits(resumed, 0, 0, 0)
+    directory = RunDirectory(moved)
+    expected_loads = sorted(build_load_rows(read_debits(directory, LoadDebited)).tolist())
+    for path in *(directory.history / path.name for path in lost_paths), *moved.glob("*.jsonl"):
+        path.unlink()
+    assert len(build_load_rows(read_debits(directory, LoadDebited))) < len(expected_loads)
+    directory.summary.unlink()
+    assert finish_host(moved, 4)["energy_wh"] == expected["energy_wh"]
+    assert sorted(read_loads(directory, LoadDebited).tolist()) == expected_loads
+    directory.replicated_debits.unlink()
+    violations = run_json_command("check", moved, exit_status=1)["violations"]
+    assert [violation["code"] for violation in violations] == ["summary-mismatch"]
+
+
+def test_coordinator_of_an_earlier_job_stores_no_debit(etcd_settings, tmp_path):
+    endpoints = json.loads(etcd_settings["cluster.etcd_endpoints"])
+    credentials = derive_credentials(SECRET, tmp_path)
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.acquire_term(0, "earlier")
+        log.write_debits("earlier", lines := [b"%03d" % index for index in range(200)])
+        log.write_debits("earlier", lines[:1])
+        assert sorted(log.read_debits()) == lines
+        log.delete_log()
+        log.acquire_term(0, "later")
+        with pytest.raises(FencedError):
+            log.write_debits("earlier", lines)
+        assert log.read_debits() == []
