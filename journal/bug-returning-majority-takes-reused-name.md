@@ -9,7 +9,7 @@ while the name has no term. Otherwise they exit 2, since a finished launcher wou
 
 **Rejected.** Ending as finished on any empty log would hide an etcd that lost its data.
 
-**Left.** A coordinator that is restarted during the isolation does not know the first leader.
+A coordinator that is restarted during the isolation has [its own fix](bug-coordinator-takes-term-of-other-job.md).
 
 **Cost.** One read of etcd at a coordinator's start, and one at each takeover.
 

@@ -6,6 +6,7 @@ import json
 import shutil
 import signal
 from functools import partial
+from pathlib import Path
 
 import psutil
 import pytest
@@ -16,12 +17,16 @@ from cluster_support import (
     build_options,
     get_outcome,
     list_events,
+    read_records,
     stop_launchers,
 )
 from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
 from etcd_support import SECRET
+from msgspec.structs import replace
 
 import orbital_rebalancer as orbital
+from orbital_rebalancer.records.codec import encode
+from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, list_log_names
 from orbital_rebalancer.transport.credentials import derive_credentials
@@ -32,6 +37,18 @@ SHORT_JOB = SETTINGS | {"training.horizon_s": 150}
 FAILOVER = {"cluster.failure_timeout_s": 1, "cluster.standby_count": 2}
 HANDOVER_BYTES = 2**16
 """More than the newest model of the scenario, and less than all of them."""
+COORDINATOR_ID_PATCH = """
+import os
+from orbital_rebalancer.runtime.election import Election
+
+initialize = Election.__init__
+
+def record_process_id(self, host, *arguments):
+    host.directory.root.with_suffix(".pid").write_text(str(os.getpid()))
+    initialize(self, host, *arguments)
+
+Election.__init__ = record_process_id
+"""
 WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
 
 
@@ -737,3 +754,35 @@ def test_extension_that_only_host_zero_has_started_is_no_violation(start_host, r
     options = "--set=training.horizon_s=200", "--set=cluster.stall_timeout_s=2"
     resume_host(launchers[0].directory, *options).wait(exit_status=3)
     assert orbital.check(launchers[0].directory).violations == []
+
+
+def test_restarted_coordinators_acquire_no_term_of_a_repetition_of_their_job(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    (tmp_path / "sitecustomize.py").write_text(COORDINATOR_ID_PATCH)
+    start_patched_host = partial(start_host, environment={"PYTHONPATH": str(tmp_path)})
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        with finish_with_paused_majority(start_patched_host, resume_host, tmp_path) as launchers:
+            (genesis,) = read_records(launchers[0].directory, Genesis)
+            log.clear_archive()
+            log.append(log.acquire_term(0, "0-later"), 0, encode(genesis))
+            for launcher in launchers[1:]:
+                psutil.Process(int(launcher.directory.with_suffix(".pid").read_text())).kill()
+        wait_until(lambda: log.get_leadership().term > 1 or launchers[1].process.poll() is not None)
+        assert (log.get_leadership(), log.read_metadata("limits")) == ((1, "0-later"), None)
+    wait_for_exits(launchers[1:], 2, 2)
+
+
+def test_waiting_hosts_leave_the_term_and_limits_of_a_job_that_took_their_name(
+    start_host, etcd_access, tmp_path, reference
+):
+    launchers = [start_host(index, FAILOVER) for index in (0, 1)]
+    wait_until(lambda: any(tmp_path.glob("host-0/history/host-1-*")))
+    (genesis,) = read_records(Path(reference["directory"]), Genesis)
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.write_metadata("limits", b"other")
+        log.append(log.acquire_term(0, "0-other"), 0, encode(replace(genesis, job_id="other")))
+        wait_for_exits(launchers, 2, 2)
+        assert (log.get_leadership(), log.read_metadata("limits")) == ((1, "0-other"), b"other")

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 from orbital_rebalancer.base.errors import InfeasibleError
 from orbital_rebalancer.base.stages import enter_stage
-from orbital_rebalancer.records.log import Continuation, Genesis, decode_log_record
+from orbital_rebalancer.records.log import Continuation, decode_log_record
 from orbital_rebalancer.records.store import Gauge
 from orbital_rebalancer.runs.log_guard import build_violation
 from orbital_rebalancer.runs.stopped_log import (
@@ -14,13 +14,8 @@ from orbital_rebalancer.runs.stopped_log import (
     StoppedLog,
 )
 from orbital_rebalancer.runtime.cluster import has_executed_plans, mark_provisioned
+from orbital_rebalancer.runtime.joined_log import begins_job
 from orbital_rebalancer.runtime.log_state import LogState
-
-
-def begins_job(job_id: str, payloads: Iterable[bytes]) -> bool:
-    """Return whether the first of payloads is the Genesis of job_id."""
-    genesis = next(map(decode_log_record, payloads), None)
-    return isinstance(genesis, Genesis) and genesis.job_id == job_id
 
 
 def continues_job(job_id: str, payloads: Iterable[bytes]) -> bool:

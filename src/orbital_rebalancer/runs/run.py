@@ -42,7 +42,7 @@ from orbital_rebalancer.runs.identity import (
     read_identity,
 )
 from orbital_rebalancer.runs.inputs import Inputs
-from orbital_rebalancer.runs.late_host import begins_job, continues_job, wait_for_open_job
+from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
 from orbital_rebalancer.runs.module_records import record_executed_modules
@@ -82,6 +82,7 @@ from orbital_rebalancer.runtime.cluster import (
 from orbital_rebalancer.runtime.control import Progress
 from orbital_rebalancer.runtime.gauge_file import read_gauges
 from orbital_rebalancer.runtime.history_writer import truncate_at_holes
+from orbital_rebalancer.runtime.joined_log import begins_job
 from orbital_rebalancer.runtime.tasks import Task
 from orbital_rebalancer.runtime.topology import ClusterTopology, Deployment, Fingerprint
 from orbital_rebalancer.scenario.imports import is_import_path

@@ -32,6 +32,9 @@ class SharedCounters:
         self.wait_byte_counts = allocate_counters(endpoint_count)
         self.wait_counts = allocate_counters(endpoint_count)
         """These four are per coordinator, whose WaitTracker writes them."""
+        self.initial_term = allocate_counters(1)
+        self.first_leader_id = mmap.mmap(-1, mmap.PAGESIZE)
+        """JoinedLog writes these two. The id is padded with NUL bytes."""
 
 
 def set_parity(counters: memoryview, index: int, is_odd: bool) -> None:

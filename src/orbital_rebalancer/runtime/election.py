@@ -21,6 +21,7 @@ from orbital_rebalancer.records.log import (
 from orbital_rebalancer.runtime.activity import TICK_S
 from orbital_rebalancer.runtime.host import Host
 from orbital_rebalancer.runtime.host_links import HostLinks
+from orbital_rebalancer.runtime.joined_log import JoinedLog
 from orbital_rebalancer.runtime.quorum import has_majority
 from orbital_rebalancer.runtime.takeover import LeaderState, TakeoverRule
 from orbital_rebalancer.storage.commit_log import (
@@ -70,9 +71,7 @@ class Election:
         self._hosts = hosts
         self._coordinator_id = coordinator_id
         self._may_acquire_immediately = False
-        self._initial_term = 0
-        """The first nonzero term that this coordinator has read or acquired."""
-        self._first_leader_id = ""
+        self._joined_log = JoinedLog(host, log)
 
     async def wait_for_hosts(self, slot: int, is_first_start: bool) -> None:
         """Wait for the launchers: for all of them before epoch 1, and briefly after it."""
@@ -118,7 +117,7 @@ class Election:
         try:
             if waited_s < grace_s and _ends_with(self._log, Continuation):
                 return False
-            return self._log.get_length() > 0
+            return self._log.get_length() > 0 or self._joined_log.is_job_archived()
         except LogUnavailableError:
             return False
 
@@ -133,20 +132,17 @@ class Election:
             cast("EtcdLog", self._log).write_metadata(LEADER_LIMITS_KEY, limits)
 
     def _identify_log(self, term: int) -> None:
-        """Record which log this coordinator has joined, since a later job may reuse its name."""
-        if term and self._topology.host_count > 1:
-            self._first_leader_id = cast("EtcdLog", self._log).read_first_leader_id()
-        self._initial_term = term
+        if term:
+            self._joined_log.record_term(term)
+            self._joined_log.verify_genesis()
 
-    def _is_job_archived(self, term: int) -> bool:
-        if term == 0 and self._log.is_archived():
-            return True
-        log = cast("EtcdLog", self._log)
-        return bool(self._first_leader_id) and log.is_job_archived(self._first_leader_id)
+    def _is_job_archived(self) -> bool:
+        """Call this if the log has no term."""
+        return self._log.is_archived() or self._joined_log.is_job_archived()
 
     def _require_approved_limits(self, term: int) -> None:
-        """Raise InputError if host 0 has reopened the job with other limits since _initial_term."""
-        if self._topology.host_count == 1 or term == self._initial_term:
+        """Raise InputError if host 0 has reopened the job with other limits since initial_term."""
+        if self._topology.host_count == 1 or term == self._joined_log.initial_term:
             return
         log = cast("EtcdLog", self._log)
         if not (approval := log.read_metadata(APPROVAL_KEY)):
@@ -168,24 +164,23 @@ class Election:
                 # The other hosts exit when the job ends, so a late host never finds them again.
                 is_connected = has_majority(len(self._hosts.get_statuses()), host_count)
                 if not is_connected and await asyncio.to_thread(has_job_finished, self._log):
+                    self._joined_log.reject_reused_name()
                     return None
                 # etcd may be electing its own leader, and HostLinks must keep counting ticks.
                 leadership = await asyncio.to_thread(self._log.get_leadership)
-                if not self._initial_term:
-                    await asyncio.to_thread(self._identify_log, leadership.term)
-                if leadership.term == 0 and await asyncio.to_thread(self._is_job_archived, 0):
+                await asyncio.to_thread(self._identify_log, leadership.term)
+                if leadership.term == 0 and await asyncio.to_thread(self._is_job_archived):
                     return None
                 should_acquire = rule.should_acquire_term(leadership, self._hosts.get_statuses())
                 if self._may_acquire_immediately or should_acquire:
                     self._may_acquire_immediately = False
-                    if leadership.term and self._is_job_archived(leadership.term):
-                        # A launcher that ends as finished would hand its history to that job.
-                        raise InputError("this job has finished, and another job uses its run name")
+                    if leadership.term:
+                        self._joined_log.reject_reused_name()
                     self._require_approved_limits(leadership.term)
                     self._write_limits()
                     if term := self._log.acquire_term(leadership.term, self._coordinator_id):
-                        if term == 1 and host_count > 1:
-                            self._initial_term, self._first_leader_id = term, self._coordinator_id
+                        if term == 1:
+                            self._joined_log.record_term(term, self._coordinator_id)
                         return term
                 is_impaired = rule.leader_state == LeaderState.IMPAIRED
                 if is_impaired and not await asyncio.to_thread(probe_disk, self._probe_path):

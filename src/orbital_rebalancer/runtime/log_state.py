@@ -8,6 +8,7 @@ import msgspec
 
 from orbital_rebalancer.runtime.election import RESTART_GRACE_FACTOR, has_job_finished
 from orbital_rebalancer.runtime.host import Host
+from orbital_rebalancer.runtime.joined_log import JoinedLog
 from orbital_rebalancer.storage.commit_log import CommitLog, LogCorruptError, LogUnavailableError
 
 if TYPE_CHECKING:
@@ -57,5 +58,6 @@ def wait_for_job_end(host: Host) -> None:
             with contextlib.suppress(LogUnavailableError):
                 has_finished = read_log_state(log).has_finished
                 if has_finished and had_finished:
+                    JoinedLog(host, log).reject_reused_name()
                     return
                 had_finished = has_finished
