@@ -17,7 +17,7 @@ again. It also left no way to continue a backup of all hosts, so `free-etcd --de
 length now also has a key under its first leader's id, which later jobs leave alone. `free-etcd --delete` removes these keys only
 if the name has no entries: otherwise deleting a later, stopped job would admit the backup again.
 
-**Left.** The markers of 0.3.0 are empty, and a job that finished before the second fix has only the name's marker. A backup of a run on one host holds the whole job, and may still continue.
+**Left.** The markers of earlier formats have [their own entry](bug-backup-of-earlier-release-accepted.md). A backup of a run on one host holds the whole job, and may still continue.
 
 **Cost.** One more scan of the log's manifests when it is archived, and one small key in etcd for each finished job.
 

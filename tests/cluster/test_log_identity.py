@@ -29,6 +29,7 @@ from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.log import Genesis
 from orbital_rebalancer.runtime.etcd_cluster import run_local_etcd
 from orbital_rebalancer.storage.etcd_log import EtcdLog, count_log_entries, list_log_names
+from orbital_rebalancer.storage.memory_log import MemoryLog
 from orbital_rebalancer.transport.credentials import derive_credentials
 
 ENVIRONMENT = {"ORBITAL_REBALANCER_SECRET": SECRET}
@@ -786,3 +787,35 @@ def test_waiting_hosts_leave_the_term_and_limits_of_a_job_that_took_their_name(
         log.append(log.acquire_term(0, "0-other"), 0, encode(replace(genesis, job_id="other")))
         wait_for_exits(launchers, 2, 2)
         assert (log.get_leadership(), log.read_metadata("limits")) == ((1, "0-other"), b"other")
+
+
+def downgrade_archive_marker(log, format_version):
+    """Leave in etcd what archive_log of format_version wrote."""
+    log.delete_archived_lengths()
+    if format_version == 3:
+        log.clear_archive()
+        log.delete_archived_lengths()
+        log.archive_log()
+
+
+def test_stopped_backup_of_a_job_that_format_3_finished_is_refused(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    directory = restore_host_zero(start_host, tmp_path)[0].directory
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        log.archive_log()
+        downgrade_archive_marker(log, 3)
+        resume_host(directory, "--finish").wait(exit_status=1)
+        assert log.get_length() == 0
+
+
+def test_length_of_a_job_that_format_4_finished_outlives_a_later_job(etcd_access, tmp_path):
+    (endpoints, credentials), copy = etcd_access, MemoryLog()
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        copy.acquire_term(0, "0-first")
+        log.append(log.acquire_term(0, "0-first"), 0, b"entry")
+        log.archive_log()
+        downgrade_archive_marker(log, 4)
+        log.clear_archive()
+        assert log.read_archived_length(copy) == 1

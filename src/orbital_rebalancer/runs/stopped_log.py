@@ -248,6 +248,11 @@ class StoppedLog:
                         f"finished with {archived_length} in another directory of host 0. To "
                         "continue finished backups of all hosts, first run `free-etcd --delete`"
                     )
+                if archived_length == 0 and not (is_current or has_job_finished(copy)):
+                    raise build_violation(
+                        f"{self.directory.commit_log} has no Finish, but the job finished with "
+                        "release 0.3.0 in another directory of host 0"
+                    )
                 log.restore_log(copy)
                 with contextlib.suppress(FencedError):  # This directory still has the debits.
                     log.write_debits(copy.get_leadership().leader_id, self._read_debit_lines())

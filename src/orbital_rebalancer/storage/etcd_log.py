@@ -186,13 +186,15 @@ class EtcdLog:
     def archive_log(self) -> None:
         """Delete a finished log that has been copied. A marker tells hosts that return later."""
         marker = _build_archive_marker(self) or self._read_value(self._archived_key)
-        length, _, origin = marker.partition(b" ")
-        operations = [_build_put(self._archived_key, marker)]
-        if origin:
-            operations.append(_build_put(self._archived_lengths_prefix + origin, length))
+        operations = [_build_put(self._archived_key, marker), *self._build_length_puts(marker)]
         with suppress(LogUnwritableError):  # above the quota, etcd accepts only the deletion
             self._client.call("Txn", rpc.TxnRequest(success=operations))
         self.delete_log()
+
+    def _build_length_puts(self, marker: bytes) -> list[Any]:
+        """Return the operation that stores the length in marker under its job's own key, if any."""
+        length, _, origin = marker.partition(b" ")
+        return [_build_put(self._archived_lengths_prefix + origin, length)] if origin else []
 
     def restore_log(self, source: CommitLog) -> None:
         """Undo archive_log from its copy. The log stays empty until the last transaction."""
@@ -278,6 +280,7 @@ class EtcdLog:
     def clear_archive(self) -> None:
         """Free the name of an archived log for a new job. A log with a term is not changed."""
         operations = [
+            *self._build_length_puts(self._read_value(self._archived_key)),  # for format version 4
             _build_delete(self._archived_key, b""),
             _build_delete(self._root, prefix_range_end(self._root)),
         ]
