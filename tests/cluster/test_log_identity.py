@@ -50,6 +50,12 @@ def record_process_id(self, host, *arguments):
 
 Election.__init__ = record_process_id
 """
+DELETION_KILL_PATCH = """
+import signal
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+
+StoppedLog.delete_from_etcd = lambda self: signal.raise_signal(signal.SIGKILL)
+"""
 WAITING_STAGE = "Waiting for host 0 to start or reopen the job"
 
 
@@ -819,3 +825,17 @@ def test_length_of_a_job_that_format_4_finished_outlives_a_later_job(etcd_access
         downgrade_archive_marker(log, 4)
         log.clear_archive()
         assert log.read_archived_length(copy) == 1
+
+
+@pytest.mark.parametrize("command", ["launch", "resume"])
+def test_repeated_command_deletes_the_log_of_a_host_that_was_killed_after_its_summary(
+    start_host, resume_host, etcd_access, tmp_path, command
+):
+    (tmp_path / "sitecustomize.py").write_text(DELETION_KILL_PATCH)
+    launchers = start_hosts(start_host, SHORT_JOB, environment={"PYTHONPATH": str(tmp_path)})
+    wait_for_exits(launchers, -signal.SIGKILL, 0, 0)
+    directory = launchers[0].directory
+    resume_host(shutil.copytree(directory, tmp_path / "copy")).wait(exit_status=3)
+    assert count_log_entries(*etcd_access)[tmp_path.name] > 0
+    (start_host(0, SHORT_JOB) if command == "launch" else resume_host(directory)).wait(3)
+    assert tmp_path.name not in list_log_names(*etcd_access)

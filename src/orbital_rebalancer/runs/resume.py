@@ -16,7 +16,12 @@ from orbital_rebalancer.runs.log_reader import LoggedVersion, LogReader
 from orbital_rebalancer.runs.outputs import read_json
 from orbital_rebalancer.runs.relocation import read_relocated_scenario
 from orbital_rebalancer.runs.results import restore_deleted_models
-from orbital_rebalancer.runs.run import LaunchMode, ProgressCallback, launch_host
+from orbital_rebalancer.runs.run import (
+    LaunchMode,
+    ProgressCallback,
+    delete_finished_log,
+    launch_host,
+)
 from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.runs.stored_readers import select_stored_readers
 from orbital_rebalancer.scenario.loader import Overrides, apply_overrides, parse_overrides
@@ -54,6 +59,7 @@ def resume_run(
             verify_finished_run(directory, read_identity(directory).job_id)
             if not summary.get("host_index"):
                 restore_deleted_models(directory)
+                delete_finished_log(scenario, directory, lambda: read_secret(secret_file))
             return summary
     scenario = apply_overrides(scenario, values)
     try:

@@ -41,6 +41,7 @@ from orbital_rebalancer.runs.identity import (
     compute_job_id,
     read_identity,
 )
+from orbital_rebalancer.runs.inherited_log import is_at_recorded_path
 from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
@@ -95,6 +96,7 @@ __all__ = [
     "LaunchMode",
     "Progress",
     "ProgressCallback",
+    "delete_finished_log",
     "launch_host",
     "open_deployment",
     "run_scenario",
@@ -176,6 +178,7 @@ def launch_host(
             mode = "reopen"
         if mode != "reopen" and directory.summary.exists():
             verify_finished_run(directory, job.job_id)
+            delete_finished_log(job.scenario, directory, lambda: secret)
             return read_json(directory.summary)
     else:
         require_empty_directory(directory.root)
@@ -471,6 +474,26 @@ def _write_summary(
     if not summary["missing_tile_counts"]:  # `resume` needs the log to restore them
         log.delete_from_etcd()
     return summary
+
+
+def delete_finished_log(
+    scenario: Scenario, directory: RunDirectory, get_secret: Callable[[], str | None]
+) -> None:
+    """Repeat the last step of _write_summary, in case its launcher was killed before it."""
+    identity = read_identity(directory)
+    if not (scenario.cluster.etcd_endpoints and is_at_recorded_path(directory, identity)):
+        return
+    if identity.options.host_index or read_json(directory.summary)["missing_tile_counts"]:
+        return
+    with (
+        contextlib.suppress(InputError, InfeasibleError),  # A finished run needs no etcd.
+        open_deployment(scenario, identity.options, get_secret()) as deployment,
+    ):
+        log = StoppedLog(scenario, deployment, directory, range(0))
+        if log.is_fully_copied():
+            with _lock_directory(directory):
+                if directory.summary.exists() and log.is_fully_copied():
+                    separate_from_original(log).delete_from_etcd()
 
 
 def _publish_host_summary(

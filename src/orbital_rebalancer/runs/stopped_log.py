@@ -19,6 +19,7 @@ from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.files import publish_file, sync_path
 from orbital_rebalancer.base.stages import enter_stage
 from orbital_rebalancer.checker.replicated_debits import read_replicated_debits
+from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.constellation.energy import sum_energy_wh
 from orbital_rebalancer.records.chain import ChainResolver, decode_entry
 from orbital_rebalancer.records.codec import FORMAT_VERSION, encode
@@ -366,6 +367,16 @@ class StoppedLog:
 
         if self._has_copy():
             self._use_log(delete_copy)
+
+    def is_fully_copied(self) -> bool:
+        """Return whether etcd has a log, with the same terms and length as the directory's copy."""
+
+        def compare_logs(log: CommitLog) -> bool:
+            with open_log(self.directory, is_reversed=True) as (entries, terms):
+                last_index = next((index for index, _, _ in entries), None)
+                return (log.get_length() - 1, log.read_terms()) == (last_index, terms)
+
+        return self._has_copy() and self._use_log(compare_logs, SNAPSHOT_TIMEOUT_S)
 
     def delete_from_etcd(self) -> None:
         if self.scenario.cluster.etcd_endpoints and not self.is_shared:
