@@ -16,8 +16,8 @@ A finished run keeps `injector/`. The checkpoint is now synced too, since a powe
 At first, the extension of a run that an earlier release had finished still skipped the fault, since that run has no checkpoint.
 `runs/fault_checkpoint.py` now rebuilds one from the history: a disk fault is pending if it began, and no damage of its kind and
 target followed. The log cannot tell this, because it lacks the boundaries of a job that is led from orbit. In doubt, a fault
-counts as applied, so none is applied twice. The old copy of a pending `stale_disk` fault was deleted, so that fault restores the
-disk as it is at the extension.
+counts as applied, so none is applied twice. The old copy of a pending `stale_disk` fault was deleted, so such an extension is
+[refused](bug-extension-restores-current-disk.md).
 
 ## Cost
 Two syncs per attempt in a run with scheduled faults. The old copies of pending faults stay on the disk.

@@ -1,15 +1,13 @@
 """Open limits of the commands and of the detection of faults."""
 
-import json
 import shutil
 import subprocess
 from unittest import mock
 
 import pytest
-from cli_runner import COMMAND, TIMEOUT_S, run_json_command
-from cluster_support import SCENARIO, build_options, write_faults
+from cli_runner import COMMAND, TIMEOUT_S
+from cluster_support import SCENARIO, build_options
 from known_issues.support import guard_setup, mark_known_issue
-from runs.test_lifecycle import EXTENSION, run_to_horizon
 from runs.test_plan_timeouts import SETTINGS
 
 from orbital_rebalancer.runtime import heartbeats
@@ -63,27 +61,3 @@ def test_coordinator_port_of_a_peer_is_probed(monkeypatch):
     with guard_setup():
         assert {2, 3} <= set(endpoints)
     assert 5 in endpoints  # after 4 satellites and the coordinator of host 0
-
-
-def read_events(path):
-    return [json.loads(line) for line in path.read_text().splitlines() if line]
-
-
-@mark_known_issue("0.3.0 deleted the old copy of a pending stale_disk fault when a run finished")
-def test_pending_stale_disk_fault_restores_an_old_disk_in_an_extension(tmp_path):
-    with guard_setup():
-        end_s = run_to_horizon(tmp_path / "reference", {})["mission_time_s"]
-        rows = [f"{end_s - 0.01},stale_disk,sat3,{end_s - 1}"]
-        settings = write_faults(tmp_path / "faults.csv", rows)
-        directory = tmp_path / "run"
-        summary = run_to_horizon(directory, settings | {"training.horizon_s": end_s + 0.01})
-        assert summary["fault_count"] == 1
-        (copy_path,) = directory.glob("injector/*-3")
-        expected_byte_count = sum(path.stat().st_size for path in copy_path.glob("journal-*"))
-        shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
-        run_json_command("resume", directory, *EXTENSION, exit_status=3)
-        events = read_events(max(directory.glob("history/host-0-*.jsonl")))
-        events = [event for event in events if event.get("satellite") == 3]
-        kinds = [event["event"] for event in events]
-        recovery = events[kinds.index("Recovered", kinds.index("DiskDamaged"))]
-    assert recovery["journal_byte_count"] == expected_byte_count

@@ -217,3 +217,18 @@ def test_reason_counts_the_time_of_an_open_lease_without_a_round(tmp_path):
     summary = run_to_horizon(tmp_path / "run", settings)
     assert summary["round_count"] == 0
     assert "No round committed in the last 130 s" in summary["reason"]
+
+
+@pytest.mark.parametrize("delay_s", [-0.01, 100], ids=["pending", "future"])
+def test_extension_is_refused_if_a_stale_disk_fault_has_lost_its_old_disk(tmp_path, delay_s):
+    end_s = run_to_horizon(tmp_path / "reference", {})["mission_time_s"]
+    rows = [f"{end_s + delay_s},stale_disk,sat3,{end_s + delay_s - 1}"]
+    settings = write_faults(tmp_path / "faults.csv", rows) | {"training.horizon_s": end_s + 0.01}
+    run_to_horizon(directory := tmp_path / "run", settings)
+    shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
+    assert "stale_disk fault at" in assert_refused(directory, 2, *EXTENSION)
+    if delay_s > 0:
+        option = f"--set=training.horizon_s={end_s + delay_s / 2}"
+        assert (
+            run_json_command("resume", directory, option, exit_status=3)["mission_time_s"] > end_s
+        )

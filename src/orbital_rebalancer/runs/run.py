@@ -25,6 +25,7 @@ from orbital_rebalancer.prediction.ground_training import estimate_ground_traini
 from orbital_rebalancer.records.codec import FORMAT_VERSION
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.copied_run import read_machine_hash, separate_from_original
+from orbital_rebalancer.runs.fault_checkpoint import require_old_disks
 from orbital_rebalancer.runs.fault_history import find_last_terms
 from orbital_rebalancer.runs.fingerprint import (
     Fingerprinter,
@@ -215,6 +216,8 @@ def launch_host(
         summary = read_json(directory.summary) if directory.summary.exists() else None
         if options.host_index > 0 and mode == "finish":
             log.require_entries()
+        if mode == "reopen" and summary is not None and polls_satellites:
+            require_old_disks(job, directory, topology)
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         if mode == "reopen" and not must_reopen and must_fetch_result(job, log):
             is_replacement = not has_executed_plans(directory, log.satellites)
