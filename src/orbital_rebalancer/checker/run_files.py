@@ -2,8 +2,11 @@
 
 import hashlib
 import mmap
+import os
 import re
+import shutil
 import sqlite3
+import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -153,6 +156,21 @@ def hash_model(directory: RunDirectory) -> str:
 
 
 @contextmanager
+def _connect_read_only(path: Path) -> Iterator[sqlite3.Connection]:
+    # immutable creates no -wal and -shm files, but would ignore the WAL of a killed run.
+    has_wal = Path(f"{path}-wal").exists()
+    with ExitStack() as stack:
+        if has_wal and not (Path(f"{path}-shm").exists() or os.access(path.parent, os.W_OK)):
+            # SQLite must create the -shm file to read the WAL.
+            copy_path = Path(stack.enter_context(tempfile.TemporaryDirectory()), path.name)
+            for suffix in "", "-wal":
+                shutil.copyfile(f"{path}{suffix}", f"{copy_path}{suffix}")
+            path = copy_path
+        uri = f"{path.as_uri()}?{'mode=ro' if has_wal else 'mode=ro&immutable=1'}"
+        yield stack.enter_context(closing(sqlite3.connect(uri, uri=True)))
+
+
+@contextmanager
 def open_log(
     directory: RunDirectory,
     on_damage: Callable[[int], None] | None = None,
@@ -172,12 +190,7 @@ def open_log(
                 on_damage(index)
             yield index, term, payload
 
-    # immutable creates no -wal and -shm files, but would ignore the WAL of a killed run.
-    mode = "mode=ro" if Path(f"{path}-wal").exists() else "mode=ro&immutable=1"
-    with (
-        translate_errors(path),
-        closing(sqlite3.connect(f"{path.as_uri()}?{mode}", uri=True)) as connection,
-    ):
+    with translate_errors(path), _connect_read_only(path) as connection:
         tables = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
         if "terms" not in tables:  # the run stopped while it created the log
             yield iter(()), []
