@@ -12,3 +12,6 @@ Each of these was known from reading, or from another fix. All seven reproduce, 
 | [A handover under a budget](bug-failed-link-repeats-handovers.md) | Two handovers fail. Without a budget the first takes a detour. | The same. |
 | [`energy_wh` after the loss of a host](bug-power-loss-lowers-energy.md) | With the history cut at its last debit, it is 6.6290 instead of 6.6326 Wh. | The log does not hold the bundles' debits. |
 | [Damage just before a deletion](bug-last-copy-deleted-after-loss.md) | Three tiles stay missing. | No protocol can close that window. |
+
+Fixed since: [the coordinator port](bug-filtered-coordinator-port-stalls-rounds.md), [the `stale_disk` fault](bug-extension-restores-current-disk.md)
+and [`energy_wh`](bug-lost-host-lowers-energy.md).

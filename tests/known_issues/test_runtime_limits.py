@@ -2,16 +2,12 @@
 
 import shutil
 import subprocess
-from unittest import mock
 
 import pytest
 from cli_runner import COMMAND, TIMEOUT_S
 from cluster_support import SCENARIO, build_options
 from known_issues.support import guard_setup, mark_known_issue
 from runs.test_plan_timeouts import SETTINGS
-
-from orbital_rebalancer.runtime import heartbeats
-from orbital_rebalancer.runtime.topology import ClusterTopology
 
 LOOP_EXIT_STATUS = 77
 LOOPING_MODULE = f"""
@@ -48,16 +44,3 @@ def test_plan_ends_a_loop_while_it_loads_user_code(tmp_path, key, name, statemen
     with guard_setup():
         assert (tmp_path / "started").exists(), process.stderr
     assert not (tmp_path / "not-ended").exists()
-
-
-@mark_known_issue("only the satellites' ports of another host are probed")
-def test_coordinator_port_of_a_peer_is_probed(monkeypatch):
-    routes = [mock.Mock(address=endpoint) for endpoint in range(6)]
-    host = mock.Mock(topology=ClusterTopology(4, 2, 2, 0, routes=routes))
-    host.job.scenario.cluster.failure_timeout_s = 1.0
-    monkeypatch.setattr(heartbeats, "PortProbe", lambda address, _: address)
-    monkeypatch.setattr(heartbeats.resource, "setrlimit", mock.Mock())
-    endpoints = heartbeats._create_probes(host, {1})[1]
-    with guard_setup():
-        assert {2, 3} <= set(endpoints)
-    assert 5 in endpoints  # after 4 satellites and the coordinator of host 0

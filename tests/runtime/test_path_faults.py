@@ -45,7 +45,8 @@ def test_probe_times_out_if_its_packets_are_dropped():
 
 
 @pytest.mark.parametrize(
-    ("filtered_port", "expected"), [(None, [9000, 1448, 9000]), (3, []), (4, []), (5, [])]
+    ("filtered_port", "expected"),
+    [(None, [9000, 1448, 9000]), (3, []), (4, []), (5, []), (7, []), (9, [9000, 1448, 9000])],
 )
 def test_heartbeats_fill_a_segment_and_need_each_satellite_port(
     monkeypatch, filtered_port, expected
@@ -54,7 +55,9 @@ def test_heartbeats_fill_a_segment_and_need_each_satellite_port(
     host.counters.launcher_ticks, host.job.scenario.cluster.failure_timeout_s = [0, 0], 2**-10
     host.read_coordinators.return_value = {}
     host.topology.get_satellites.return_value = range(3, 6)
-    host.topology.routes = [SimpleNamespace(address=port) for port in range(6)]
+    host.topology.routes = [SimpleNamespace(address=port) for port in range(10)]
+    host.topology.satellite_count, host.topology.get_slots.return_value = 6, [1, 3]
+    host.counters.leader_endpoint = [7]  # Endpoint 9 is a standby.
     clock = mock.Mock(measure_tick_s=iter([0.0] * 3).__next__)
     connection = mock.Mock(is_connecting=False, is_closed=False)
     connection.get_segment_bytes.side_effect = [0, 1448, 65483]  # handshake, Ethernet, loopback

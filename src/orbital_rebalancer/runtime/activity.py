@@ -32,6 +32,8 @@ class SharedCounters:
         self.wait_byte_counts = allocate_counters(endpoint_count)
         self.wait_counts = allocate_counters(endpoint_count)
         """These four are per coordinator, whose WaitTracker writes them."""
+        self.leader_endpoint = allocate_counters(1)
+        """Of the coordinator that sent the last BeginEpoch, or 0 before the first one."""
         self.initial_term = allocate_counters(1)
         self.first_leader_id = mmap.mmap(-1, mmap.PAGESIZE)
         """JoinedLog writes these two. The id is padded with NUL bytes."""

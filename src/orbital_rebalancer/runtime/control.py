@@ -59,6 +59,7 @@ class BeginEpoch(msgspec.Struct, frozen=True, tag=True):
     """As in BeginAttempt."""
     stale_releases: dict[str, Ranges] = {}
     """By cause: those of each start of a host, and all tiles for each host that is left out."""
+    coordinator_slot: int = 0
 
 
 class EpochReady(msgspec.Struct, frozen=True, tag=True):

@@ -330,6 +330,7 @@ class CoordinatorProcess:
                 effect.is_led_by_ground,
                 effect.charged_until_s,
                 stale_releases,
+                self._slot,
             )
             link.connection.send_frame(encode(message))
             link.contact_count = len(contacts)

@@ -29,25 +29,39 @@ MAX_PADDING_BYTES = 9000
 """A jumbo frame. Only loopback has larger segments."""
 
 
-def _create_probes(host: Host, peers: set[int]) -> dict[int, list[PortProbe]]:
-    """Return per peer a probe of each satellite's port, as far as the open file limit allows."""
+def _create_probes(host: Host, peers: set[int]) -> dict[int, dict[int, PortProbe]]:
+    """Return by peer and endpoint a probe of each port, as far as the open file limit allows."""
     topology, timeout_s = host.topology, host.job.scenario.cluster.failure_timeout_s
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     max_count = max(hard_limit // len(peers) - DESCRIPTOR_RESERVE, 1)
+
+    def list_endpoints(peer: int) -> list[int]:
+        coordinators = (topology.satellite_count + slot for slot in topology.get_slots(peer))
+        return [*topology.get_satellites(peer), *coordinators][-max_count:]
+
     return {
-        peer: [
-            PortProbe(topology.routes[satellite].address, PROBE_TIMEOUT_FACTOR * timeout_s)
-            for satellite in topology.get_satellites(peer)[-max_count:]
-        ]
+        peer: {
+            endpoint: PortProbe(topology.routes[endpoint].address, PROBE_TIMEOUT_FACTOR * timeout_s)
+            for endpoint in list_endpoints(peer)
+        }
         for peer in peers
     }
+
+
+def _has_filtered_port(host: Host, probes: dict[int, PortProbe]) -> bool:
+    """A standby's port does not count, because no satellite sends to it."""
+    satellite_count, leader = host.topology.satellite_count, host.counters.leader_endpoint[0]
+    return any(
+        probe.is_filtered and (endpoint < satellite_count or endpoint == leader)
+        for endpoint, probe in probes.items()
+    )
 
 
 def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
     """Send heartbeats unless the process launcher_id is stopped, or has been blocked for long.
 
-    A peer with a filtered satellite port gets none, so it reports that it is cut off.
+    A peer that filters the port of a satellite or of the leader gets none, and so is cut off.
     """
     topology, ticks = host.topology, host.counters.launcher_ticks
     timeout_s = host.job.scenario.cluster.failure_timeout_s
@@ -81,12 +95,12 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
             if connection.is_closed or is_overdue:
                 connection.abort()
                 connections[peer] = connect_peer(peer)
-            for probe in probes[peer]:
+            for probe in probes[peer].values():
                 if connections[peer][0].is_connecting or connection.is_closed:
                     probe.reset_connection()  # an absent host says nothing about its filter
                 else:
                     probe.poll_connection(elapsed_s)
-            if not any(probe.is_filtered for probe in probes[peer]):
+            if not _has_filtered_port(host, probes[peer]):
                 segment_bytes = connection.get_segment_bytes() or MAX_PADDING_BYTES
                 padding = bytes(min(segment_bytes, MAX_PADDING_BYTES))
                 heartbeat = Heartbeat(*fields, padding, is_in_disk_wait)

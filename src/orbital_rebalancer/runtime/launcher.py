@@ -356,6 +356,7 @@ class Launcher:
             return
         self._term, self._stalled_s, self._log_failure = begin.tag.term, 0.0, None
         counters = self._host.counters
+        counters.leader_endpoint[0] = self._host.topology.satellite_count + begin.coordinator_slot
         for index in range(self._host.topology.host_count):
             set_parity(counters.exclusions, index, index in begin.excluded_hosts)
         own_index = self._host.topology.host_index
