@@ -839,3 +839,24 @@ def test_repeated_command_deletes_the_log_of_a_host_that_was_killed_after_its_su
     assert count_log_entries(*etcd_access)[tmp_path.name] > 0
     (start_host(0, SHORT_JOB) if command == "launch" else resume_host(directory)).wait(3)
     assert tmp_path.name not in list_log_names(*etcd_access)
+
+
+def test_launch_in_empty_directories_leaves_the_log_of_a_stopped_job(
+    start_host, resume_host, etcd_access, tmp_path
+):
+    settings = SETTINGS | {"training.aggregator": "orbit"}
+    launchers = start_hosts(start_host, settings, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    stopped = [each.directory.rename(f"{each.directory}-stopped") for each in launchers]
+    endpoints, credentials = etcd_access
+    with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
+        expected = log.get_leadership(), log.get_length()
+        wait_for_exits(launchers := start_hosts(start_host, settings), 2, 2, 2)
+        assert (log.get_leadership(), log.get_length()) == expected
+    for launcher, path in zip(launchers, stopped, strict=True):
+        assert "free-etcd --delete" in launcher.read_stderr()
+        assert not (launcher.directory / "scenario.toml").exists()
+        shutil.rmtree(launcher.directory)
+        path.rename(launcher.directory)
+    wait_for_exits([resume_host(launcher.directory) for launcher in launchers], 0, 0, 0)

@@ -31,6 +31,7 @@ from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.store import JOURNAL_NAME, get_segment_name
 from orbital_rebalancer.runtime.activity import SharedCounters
 from orbital_rebalancer.runtime.control import Progress, StopRun
+from orbital_rebalancer.runtime.election import build_empty_hosts_error
 from orbital_rebalancer.runtime.gauge_file import initialize_gauges
 from orbital_rebalancer.runtime.history_handover import delete_handovers, write_history_handover
 from orbital_rebalancer.runtime.history_sync import remove_inventory
@@ -285,6 +286,11 @@ def run_host(
         )
     if is_fresh and topology.host_index == 0 and job.scenario.cluster.etcd_endpoints:
         _clear_previous_job(host)
+    has_files = has_journals or directory.progress.exists() or any(directory.tensors.glob("*"))
+    if deployment.hosts and state.is_open and not has_files:
+        if topology.host_count == 1:
+            raise build_empty_hosts_error(deployment.run_name)
+        host = replace(host, is_empty_replacement=True)
     _prepare_stores(host, is_fresh)
     provisioning_wall_s = time.perf_counter() - started_s
     # What is computed before the forks is shared (journal/satellite-memory.md).

@@ -98,6 +98,8 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """See Job."""
     start_id: int = 0
     """As in HostStarted."""
+    is_empty_replacement: bool = False
+    """As in Host, but False once the launcher has begun an attempt."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):

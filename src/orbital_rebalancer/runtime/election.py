@@ -51,6 +51,14 @@ def _ends_with(log: CommitLog, record_type: type) -> bool:
     return any(isinstance(decode_log_record(entry.payload), record_type) for entry in entries)
 
 
+def build_empty_hosts_error(run_name: str) -> InputError:
+    return InputError(
+        f"etcd has the log {run_name!r} of an unfinished job, but no host has that job's files in "
+        "its --output directory. Resume the job in its own directories. To start a new one, use "
+        f"another --run-name, or first run `free-etcd --delete {run_name}`."
+    )
+
+
 class Election:
     """Polls the log and the launchers' statuses, and acts on TakeoverRule."""
 
@@ -67,6 +75,7 @@ class Election:
         self._settings = host.job.scenario.cluster
         self._training = host.job.scenario.training
         self._probe_path = host.directory.lock
+        self._run_name = host.deployment.run_name
         self._log = log
         self._hosts = hosts
         self._coordinator_id = coordinator_id
@@ -155,6 +164,14 @@ class Election:
                 "Run `resume` on this host with the same --set options."
             )
 
+    def _verify_job_files(self) -> bool:
+        """Return whether a reachable host has files of the job. Raise InputError if no host has."""
+        statuses = self._hosts.get_statuses().values()
+        empty_count = sum(status.is_empty_replacement for status in statuses)
+        if empty_count == self._topology.host_count:
+            raise build_empty_hosts_error(self._run_name)
+        return empty_count < len(statuses)
+
     async def acquire_term(self) -> int | None:
         """Stand by until this coordinator leads, and return its term. None if the job is over."""
         host_count, timeout_s = self._topology.host_count, self._settings.failure_timeout_s
@@ -172,7 +189,7 @@ class Election:
                 if leadership.term == 0 and await asyncio.to_thread(self._is_job_archived):
                     return None
                 should_acquire = rule.should_acquire_term(leadership, self._hosts.get_statuses())
-                if self._may_acquire_immediately or should_acquire:
+                if self._may_acquire_immediately or (should_acquire and self._verify_job_files()):
                     self._may_acquire_immediately = False
                     if leadership.term:
                         self._joined_log.reject_reused_name()

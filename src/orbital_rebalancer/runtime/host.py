@@ -38,6 +38,8 @@ class Host:
     counters: SharedCounters
     workers: ModelWorkers | None = None
     training_queue: TrainingQueue | None = None
+    is_empty_replacement: bool = False
+    """Whether the job had begun at this start, although the directory had never taken part."""
 
     @property
     def satellites(self) -> range:

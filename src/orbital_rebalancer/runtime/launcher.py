@@ -270,6 +270,7 @@ class Launcher:
             peer_tick_counts=self._heartbeats.tick_counts,
             stale_releases=self._host.job.stale_releases,
             start_id=get_start_id(self._host.history_path),
+            is_empty_replacement=self._host.is_empty_replacement and not self._term,
         )
         self._notify_subscribers(status)
 
