@@ -80,9 +80,17 @@ class Injector:
     def _get_copy_path(self, fault_id: str, satellite: int) -> Path:
         return self._host.fault_directory / f"{fault_id}-{satellite}"
 
+    def _ensure_directory(self, satellite: int) -> Path:
+        """Recreate a deleted store, since the satellite may be killed before it does so itself."""
+        directory = self._host.directory.get_satellite_directory(satellite)
+        if not directory.exists():
+            self._history.write(DiskDamaged(satellite, "replaced"))
+            directory.mkdir(parents=True, exist_ok=True)
+        return directory
+
     def _copy_once(self, key: str, satellite: int) -> None:
         if not (copy_path := self._get_copy_path(key, satellite)).exists():  # kept on resume
-            copy_directory(self._host.directory.get_satellite_directory(satellite), copy_path)
+            copy_directory(self._ensure_directory(satellite), copy_path)
 
     def _undo_rewound_damage(self, begin: BeginEpoch) -> None:
         """A resume repeats the open epoch and its faults, so it needs the undamaged disks."""
@@ -120,14 +128,13 @@ class Injector:
         _write_struct(path, VolatileState(in_memory, self._read_saved_state(satellite, None)))
 
     def _read_saved_state(self, satellite: int, volatile: VolatileState | None) -> SavedState:
-        directory = self._host.directory.get_satellite_directory(satellite)
-        with closing(DirectoryDisk(directory)) as disk:
+        with closing(DirectoryDisk(self._ensure_directory(satellite))) as disk:
             disk.open_directory()
             return read_saved_state(disk, volatile)
 
     def _damage_disk(self, fault_id: str, fault: Fault, satellite: int) -> None:
+        directory = self._ensure_directory(satellite)
         self._history.write(DiskDamaged(satellite, fault.kind))
-        directory = self._host.directory.get_satellite_directory(satellite)
         self._record_intact_tiles(satellite, [])
         if fault.kind == "corrupt_disk":  # a kill before the checkpoint repeats the fault
             copy_or_restore_directory(directory, self._get_copy_path(fault_id, satellite))
