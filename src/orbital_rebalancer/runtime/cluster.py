@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
@@ -286,7 +287,8 @@ def run_host(
         )
     if is_fresh and topology.host_index == 0 and job.scenario.cluster.etcd_endpoints:
         _clear_previous_job(host)
-    has_files = has_journals or directory.progress.exists() or any(directory.tensors.glob("*"))
+    paths = chain(directory.tensors.glob("*"), directory.satellites.glob("*/segment-*"))
+    has_files = has_journals or directory.progress.exists() or any(paths)
     if deployment.hosts and state.is_open and not has_files:
         if topology.host_count == 1:
             raise build_empty_hosts_error(deployment.run_name)
