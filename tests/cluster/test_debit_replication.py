@@ -2,17 +2,19 @@
 
 import contextlib
 import json
+import shutil
 import signal
 
 import pytest
 from cli_runner import run_json_command
 from cluster.test_log_identity import ENVIRONMENT, SETTINGS, start_hosts, wait_for_exits
-from cluster_support import GATE_EPOCH, stop_launchers
+from cluster_support import GATE_EPOCH, SATELLITE_COUNT, stop_launchers
 from etcd_support import SECRET
 
 from orbital_rebalancer.records.history import LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import build_load_rows, read_debits, read_loads
+from orbital_rebalancer.runtime.gauge_file import read_gauges
 from orbital_rebalancer.storage.commit_log import FencedError
 from orbital_rebalancer.storage.etcd_log import EtcdLog
 from orbital_rebalancer.transport.credentials import derive_credentials
@@ -63,3 +65,21 @@ def test_coordinator_of_an_earlier_job_stores_no_debit(etcd_settings, tmp_path):
         with pytest.raises(FencedError):
             log.write_debits("earlier", lines)
         assert log.read_debits() == []
+
+
+def test_only_a_restored_host_discards_its_gauges(start_host, tmp_path):
+    def restart_alone():
+        start_host(1, ORBIT_JOB | {"cluster.stall_timeout_s": 1}).wait(exit_status=3)
+        return read_gauges(directory, SATELLITE_COUNT)
+
+    directory = tmp_path / "host-1"
+    for epoch in 2, GATE_EPOCH + 3:
+        launchers = start_hosts(start_host, ORBIT_JOB, is_gated=True)
+        launchers[0].advance_to_epoch(epoch)
+        stop_launchers(launchers, signal.SIGINT)
+        shutil.copytree(directory, tmp_path / f"backup-{epoch}")
+    expected = read_gauges(directory, SATELLITE_COUNT)
+    assert restart_alone() == expected != {}
+    shutil.rmtree(directory)
+    (tmp_path / "backup-2").rename(directory)
+    assert restart_alone() == {}

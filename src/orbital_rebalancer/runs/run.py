@@ -247,6 +247,8 @@ def launch_host(
             if len(options.hosts) <= 1:
                 on_accept()
             if mode != "finish":
+                if has_started:
+                    log.discard_stale_gauges()
                 if stale_releases := find_stale_releases(job, log):
                     job = dataclasses.replace(job, stale_releases=stale_releases)
                 if not job.scenario.ground.archive:

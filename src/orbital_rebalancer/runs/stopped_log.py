@@ -53,6 +53,7 @@ from orbital_rebalancer.runs.log_guard import (
 )
 from orbital_rebalancer.runs.log_reader import LogReader
 from orbital_rebalancer.runs.log_summary import LogSummary, summarize_log
+from orbital_rebalancer.runs.stale_gauges import discard_stale_gauges
 from orbital_rebalancer.runtime.cluster import call_in_child, query_log_state
 from orbital_rebalancer.runtime.election import APPROVAL_KEY, LEADER_LIMITS_KEY, has_job_finished
 from orbital_rebalancer.runtime.history_handover import collect_history_handovers, delete_handovers
@@ -203,6 +204,21 @@ class StoppedLog:
 
             self._use_log(copy_gauges)
             return msgspec.msgpack.decode(file.read(), type=dict[int, Gauge])
+
+    def discard_stale_gauges(self) -> None:
+        """On one of several hosts, compare the gauges with the log. See runs/stale_gauges.py."""
+
+        def compare_gauges(log: Any) -> None:
+            payloads = (entry.payload for entry in log.read_entries())
+            debits = (msgspec.json.decode(line, type=LoadDebited) for line in log.read_debits())
+            try:
+                discard_stale_gauges(self.directory, self.satellites, payloads, debits)
+            except LogCorruptError:
+                if not log.is_archived():  # otherwise the job has finished meanwhile
+                    raise
+
+        if len(self.deployment.hosts) > 1 and self.scenario.training.aggregator != "ground":
+            self._use_log(compare_gauges)
 
     def fork_log(self, run_name: str) -> "StoppedLog":
         """Return the log run_name, which restore_snapshot fills from this one's SQLite copy."""

@@ -14,7 +14,7 @@ _SLOT = struct.Struct("<?6d15x")
 
 
 def initialize_gauges(directory: Path, gauges: Mapping[int, Gauge]) -> None:
-    """Durably write the gauges by satellite. It must precede the first entry of the commit log."""
+    """Durably replace all gauges, by satellite. The first call must precede the log's Genesis."""
     with replace_file(directory / GAUGE_FILE_NAME) as path, path.open("wb") as file:
         for satellite, gauge in gauges.items():
             file.seek(satellite * _SLOT.size)
