@@ -280,3 +280,26 @@ def test_cell_that_another_attempt_has_overwritten_is_repeated():
     assert read_status(Path("grid"))["status_counts"] == {"pending": 1}
     sweep_seeds([1])
     assert len(rounds_path.read_text().splitlines()) == len(expected.splitlines())
+
+
+def test_kept_run_with_another_result_archives_the_first():
+    scenario = orbital.load_scenario(None, [*QUICK_OVERRIDES, "planner.planning_s=measured"])
+    run_sweep(scenario, {}, [1], options=GridOptions(output_directory=Path("grid")))
+    paths = Path("grid/results.csv"), *Path("grid").glob("runs/*/summary.json")
+    expected = {path.relative_to("grid"): path.read_text() for path in paths}
+    run_sweep(scenario, {}, [1], options=GridOptions(output_directory=Path("grid"), keep_runs=True))
+    assert {name: Path("grid/previous-1", name).read_text() for name in expected} == expected
+    assert paths[1].with_name("commit-log.sqlite").exists()
+    assert read_status(Path("grid"))["state"] == "finished"
+
+
+def test_overlapping_commands_keep_both_tables():
+    def run_other_command(results, index):
+        if index is None:
+            sweep_seeds([7])
+
+    sweep_seeds([1], on_progress=run_other_command)
+    for directory, seed in ((Path("grid"), 1), (Path("grid/previous-1"), 7)):
+        [cell] = json.loads((directory / "experiment.json").read_text())["cells"]
+        assert cell["labels"]["seed"] == seed
+        assert pandas.read_csv(directory / "results.csv")["seed"].tolist() == [seed]

@@ -12,6 +12,11 @@ from orbital_rebalancer.runs.output_files import has_user_content
 from orbital_rebalancer.runs.outputs import MANIFEST_FILE
 from orbital_rebalancer.runs.status import get_cell_lock_path
 
+RESULTS_FILE = "results.csv"
+RATIOS_FILE = "ratios.csv"
+COMPARISON_FILE = "comparison.json"
+TABLE_NAMES = (RESULTS_FILE, RATIOS_FILE, COMPARISON_FILE)
+
 
 def get_grid_lock_path(directory: Path) -> Path:
     return get_cell_lock_path(directory / "runs" / "grid")

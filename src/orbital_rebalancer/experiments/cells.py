@@ -10,7 +10,7 @@ from typing import Any
 from orbital_rebalancer.base.errors import InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import sync_path
-from orbital_rebalancer.experiments.archive import archive_results, lock_grid
+from orbital_rebalancer.experiments.archive import TABLE_NAMES, archive_results, lock_grid
 from orbital_rebalancer.experiments.read_files import (
     are_files_unchanged,
     hash_environment,
@@ -87,7 +87,8 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
         with run_lock, lock_grid(directory.parents[1]):
             if is_cell_outdated(scenario, directory) or _has_unrecorded_work(scenario, directory):
                 archive_results(directory.parents[1], (), [directory])
-        is_repeat = (directory / RESULT_FILE).exists()
+        previous_record = read_cell_record(directory) or {}
+        is_repeat = bool(previous_record)
         attempt_directory = directory.with_name(f".{directory.name}") if is_repeat else directory
         if attempt_directory.exists():
             shutil.rmtree(attempt_directory)
@@ -99,7 +100,12 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
             _prune_run(attempt_directory)
             record["is_pruned"] = True
         write_json(attempt_directory / RESULT_FILE, record)
-        if is_repeat:
+        if "check" in previous_record and _get_outcome(previous_record) != _get_outcome(record):
+            with lock_grid(directory.parents[1]):
+                archive_results(directory.parents[1], TABLE_NAMES, [directory])
+                attempt_directory.rename(directory)
+            sync_path(directory.parent)
+        elif is_repeat:
             # The log marks a kept run, so it moves last.
             log_path = RunDirectory(attempt_directory).commit_log
             for path in sorted(attempt_directory.iterdir(), key=log_path.__eq__):
@@ -111,6 +117,11 @@ def execute_cell(scenario: Scenario, directory: Path, keep_run: bool) -> None:
                     path.replace(target)
             attempt_directory.rmdir()
             sync_path(directory)
+
+
+def _get_outcome(record: dict[str, Any]) -> list[object]:
+    """Return values that differ if a run does not repeat, as with another BLAS kernel."""
+    return [record["summary"].get(key) for key in ("model_sha256", "mission_time_s", "energy_wh")]
 
 
 def _has_unrecorded_work(scenario: Scenario, directory: Path) -> bool:

@@ -7,14 +7,20 @@ from typing import Any
 import numpy as np
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.experiments.archive import archive_results, lock_grid
-from orbital_rebalancer.experiments.grid import (
+from orbital_rebalancer.experiments.archive import (
+    COMPARISON_FILE,
+    RATIOS_FILE,
     RESULTS_FILE,
+    TABLE_NAMES,
+    lock_grid,
+)
+from orbital_rebalancer.experiments.grid import (
     Cell,
     CellResult,
     GridOptions,
     require_cell_count,
     run_grid,
+    write_manifest,
 )
 from orbital_rebalancer.experiments.grid_table import (
     Row,
@@ -37,9 +43,6 @@ from orbital_rebalancer.scenario.tables import read_table
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS
 
 DEFAULT_POLICIES = ("planned", "none", "full")
-COMPARISON_FILE = "comparison.json"
-RATIOS_FILE = "ratios.csv"
-TABLE_NAMES = (RESULTS_FILE, RATIOS_FILE, COMPARISON_FILE)
 MEAN_COLUMNS = ("round_count", "test_accuracy", "moved_tile_count", "energy_wh")
 RATIO_BOUNDS = {
     (False, False): "exact",
@@ -109,7 +112,7 @@ def run_comparison(
         "runs": rows,
     }
     with lock_grid(directory):
-        archive_results(directory, TABLE_NAMES)
+        write_manifest("comparison", directory, results, TABLE_NAMES)
         write_rows(directory / RESULTS_FILE, rows)
         write_rows(directory / RATIOS_FILE, ratios)
         with write_output(directory / COMPARISON_FILE) as temporary_path:

@@ -58,7 +58,6 @@ MAX_CELL_COUNT = 100_000
 CORES_PER_JOB = 2
 MAX_ATTEMPT_COUNT = 3
 """Attempts at a run without an unscheduled fault."""
-RESULTS_FILE = "results.csv"
 
 
 @dataclass(frozen=True)
@@ -139,15 +138,7 @@ def run_grid(
         for path in outdated_runs:
             if is_locked(RunDirectory(path).lock):
                 raise InputError(f"{path} must be repeated, but is in use by `resume` or `check`.")
-        loses_rows = not _read_run_ids(directory).issubset(run_ids)
-        archive_results(directory, table_names, list(dict.fromkeys(outdated_runs)), loses_rows)
-        manifest = [
-            {"run_id": result.directory.name, "labels": result.cell.labels} for result in results
-        ]
-        write_json(
-            directory / MANIFEST_FILE,
-            {"format_version": FORMAT_VERSION, "kind": kind, "cells": manifest},
-        )
+        write_manifest(kind, directory, results, table_names, list(dict.fromkeys(outdated_runs)))
         for index, result in enumerate(results):
             if result.status == "infeasible":
                 results[index] = _record_infeasible(result, result.summary["reason"])
@@ -161,6 +152,24 @@ def run_grid(
                 "to archive that run and run its cell again."
             )
     return directory, results
+
+
+def write_manifest(
+    kind: str,
+    directory: Path,
+    results: Sequence[CellResult],
+    table_names: Sequence[str],
+    outdated_runs: Sequence[Path] = (),
+) -> None:
+    """Archive the tables if those of results would lose a row or an edit, and list the cells.
+
+    Hold lock_grid. Call this again before writing the tables: another command may have run since.
+    """
+    run_ids = {result.directory.name for result in results}
+    archive_results(directory, table_names, outdated_runs, not _read_run_ids(directory) <= run_ids)
+    cells = [{"run_id": result.directory.name, "labels": result.cell.labels} for result in results]
+    manifest = {"format_version": FORMAT_VERSION, "kind": kind, "cells": cells}
+    write_json(directory / MANIFEST_FILE, manifest)
 
 
 def _require_applied_overrides(

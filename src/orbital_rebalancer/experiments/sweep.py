@@ -7,13 +7,13 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.experiments.archive import archive_results, lock_grid
+from orbital_rebalancer.experiments.archive import RESULTS_FILE, lock_grid
 from orbital_rebalancer.experiments.grid import (
-    RESULTS_FILE,
     Cell,
     GridOptions,
     require_cell_count,
     run_grid,
+    write_manifest,
 )
 from orbital_rebalancer.experiments.grid_table import (
     build_result_row,
@@ -82,7 +82,7 @@ def run_sweep(
     )
     rows = [build_result_row(result) for result in results]
     with lock_grid(directory):
-        archive_results(directory, [RESULTS_FILE])
+        write_manifest("sweep", directory, results, [RESULTS_FILE])
         write_rows(directory / RESULTS_FILE, rows)
     conclusions = {
         point: f"{ranking.headline} {ranking.explanation}"

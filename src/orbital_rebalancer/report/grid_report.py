@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.experiments.compare import COMPARISON_FILE
+from orbital_rebalancer.experiments.archive import COMPARISON_FILE
 from orbital_rebalancer.experiments.grid_table import Row, count_statuses
 from orbital_rebalancer.report import grid_figures, grid_findings
 from orbital_rebalancer.report.content import (
