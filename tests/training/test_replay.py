@@ -46,6 +46,16 @@ def test_a_scarce_class_keeps_a_draw(planned_count, min_kept_count):
     assert (np.array(rounds) >= 5000).sum(axis=1).min() == min_kept_count
 
 
+def test_the_only_frequent_class_loses_only_the_replay_share():
+    rng, drawn_ids = np.random.default_rng(0), np.array([500, 1000, 2000, 3000])
+    table = ReplayTable().add_round(np.arange(100), np.ones(100, np.float32))
+    replay_round = ReplayRound(0.6, range(0, 5000, 1000), np.array([9, 9, 9, 10]))
+    rounds = [
+        table.substitute_tiles(drawn_ids, table.ages > 0, replay_round, rng) for _ in range(500)
+    ]
+    assert np.mean([3000 in tile_ids for tile_ids in rounds]) == pytest.approx(0.4, abs=0.07)
+
+
 def test_a_tile_takes_exactly_its_eight_orientations():
     rng = np.random.default_rng(0)
     tile = rng.integers(0, 256, (1, SPEC.pixel_byte_count), np.uint8)

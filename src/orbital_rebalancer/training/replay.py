@@ -34,10 +34,13 @@ class ReplayRound(NamedTuple):
     def find_labels(self, tile_ids: IntArray) -> IntArray:
         return np.searchsorted(self.class_offsets, tile_ids, "right") - 1
 
+    def is_frequent(self, tile_ids: IntArray) -> BoolArray:
+        return self.class_counts[self.find_labels(tile_ids)] >= MIN_FREQUENT_SAMPLE_COUNT
+
     def list_replaceable_draws(self, sorted_ids: IntArray) -> IntArray:
         """A satellite keeps one draw of each scarce class, so that the round covers that class."""
         labels = self.find_labels(sorted_ids)
-        is_replaceable = self.class_counts[labels] >= MIN_FREQUENT_SAMPLE_COUNT
+        is_replaceable = self.is_frequent(sorted_ids)
         is_replaceable[1:] |= labels[1:] == labels[:-1]
         return np.flatnonzero(is_replaceable)
 
@@ -72,7 +75,10 @@ class ReplayTable(NamedTuple):
         is_planned = replay_round.class_counts[replay_round.find_labels(self.tile_ids)] > 0
         candidates = np.flatnonzero(is_usable & is_planned & ~self._find_entries(drawn_ids))
         replaceable = replay_round.list_replaceable_draws(drawn_ids)
-        expected_count = replay_round.share * min(len(drawn_ids), len(candidates) / RAMP_ROUNDS)
+        # Replacing the kept draws' share too could remove a frequent class from the whole round.
+        has_frequent_class = replay_round.is_frequent(drawn_ids).any()
+        draw_count = len(replaceable if has_frequent_class else drawn_ids)
+        expected_count = replay_round.share * min(draw_count, len(candidates) / RAMP_ROUNDS)
         count = min(int(expected_count + rng.random()), len(replaceable))
         if not count:
             return drawn_ids
