@@ -54,6 +54,7 @@ from orbital_rebalancer.prediction.predictor import bind_held_counts
 from orbital_rebalancer.records.schedule import PlannerInput, Schedule
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import sends_one_gradient
+from orbital_rebalancer.training.deep_recipes import adapt_to_incomplete_move
 from orbital_rebalancer.training.reuse import adapt_to_reuse
 from orbital_rebalancer.training.sampler import compute_sample_counts
 
@@ -216,6 +217,9 @@ class Planner:
             state.pending_flows = self.redistributor.solve_supply(later, state, draft)
         recipe = adapt_to_reuse(
             option.recipe, self._training, sample_counts, snapshot.held_counts, snapshot.round_count
+        )
+        recipe = adapt_to_incomplete_move(
+            recipe, self.scenario, self.profile.layout, snapshot.held_counts
         )
         paused_s, planned_s = draft.paused_satellite_s, schedule.deadline_s - ready_s
         if ready_s > start_s and planned_s > 0 and not len(draft.training):

@@ -2,6 +2,11 @@
 
 from typing import Any
 
+import msgspec
+import numpy as np
+
+from orbital_rebalancer.base.arrays import IntArray
+from orbital_rebalancer.records.recipe import Recipe
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.training.algorithms.registry import ALGORITHMS, WHITENING_SETTINGS
 from orbital_rebalancer.training.layout import ParameterLayout
@@ -12,6 +17,10 @@ MIN_VERY_DEEP_MATRIX_COUNT = 10
 TUNED_MATRIX_COUNT = 6
 """Of conv_net, on which the settings were tuned."""
 
+MIN_BATCH_NORM_TILE_COUNT = 10
+"""Batch statistics work with this many tiles of each class (journal/deep-model-recipes.md)."""
+MAX_DEFICIT_SHARE = 0.1
+"""The share of the pairs of a satellite and a class that may have fewer."""
 SOAP_SETTINGS = {
     "batch_size": 64,
     "update_bits": 8,
@@ -118,3 +127,17 @@ def should_freeze_statistics(scenario: Scenario, layout: ParameterLayout) -> boo
     starts_skewed = is_skewed and scenario.planner.policy not in ("free", "full-first")
     is_chosen = scenario.training.algorithm == "auto"
     return is_chosen and layout.has_batch_statistics and (layout.is_pretrained or starts_skewed)
+
+
+def adapt_to_incomplete_move(
+    recipe: Recipe, scenario: Scenario, layout: ParameterLayout, held_counts: IntArray
+) -> Recipe:
+    """Freeze the statistics if the move of full-first has left held_counts[N, C] skewed."""
+    is_chosen = scenario.training.algorithm == "auto" and layout.has_batch_statistics
+    if not is_chosen or scenario.planner.policy != "full-first":
+        return recipe
+    balanced_counts = np.outer(held_counts.sum(1), held_counts.sum(0) / max(held_counts.sum(), 1))
+    required_counts = np.minimum(balanced_counts // 2, MIN_BATCH_NORM_TILE_COUNT)
+    if (held_counts < required_counts).sum() <= MAX_DEFICIT_SHARE * (required_counts > 0).sum():
+        return recipe
+    return msgspec.structs.replace(recipe, freezes_statistics=True)
