@@ -3,8 +3,12 @@
 import numpy as np
 import pytest
 
+from orbital_rebalancer.scenario.schema import TrainingSettings
+from orbital_rebalancer.training.algorithms.factors import get_factor_shapes
 from orbital_rebalancer.training.layout import Matrix, ParameterLayout, Segment
 from orbital_rebalancer.training.packing import CHUNK_LENGTH, add_updates, compute_checksum
+from orbital_rebalancer.training.recipes import build_recipe
+from orbital_rebalancer.training.round import get_components
 from orbital_rebalancer.training.sketches import decode_peaks, encode_peaks
 from orbital_rebalancer.training.update_codec import (
     FixedPointCodec,
@@ -133,11 +137,25 @@ def test_sum_with_overflows_is_independent_of_order_and_has_a_linear_checksum():
 
 @pytest.mark.parametrize("magnitude", [0.0, 1e-5, 100.0])
 def test_factor_beyond_its_range_keeps_direction_and_magnitude(magnitude):
-    codec = StochasticCodec(LAYOUT, {"other": (6,)}, 10, ["other"])
+    codec = StochasticCodec(LAYOUT, {"other": (6,)}, 10, ["other"], sketches_factors=False)
     updates = draw_updates([magnitude])
     mean, _ = codec.decode(*encode_updates(codec, updates, [3], codec.initial_ranges, 0))
     expected = updates[0].statistics["other"]
     np.testing.assert_allclose(mean.statistics["other"], expected, atol=0.01 * magnitude)
+
+
+def test_mean_of_kronecker_factors_beyond_their_range_is_unbiased():
+    layout = ParameterLayout(6, 2, 1.0, (Matrix("layer", 2, 2, 0, 4),), (), ())
+    codec = get_components(layout, recipe := build_recipe("kfac", TrainingSettings())).update_codec
+    [(name, (size,))] = get_factor_shapes(layout, recipe).items()
+    factors = np.eye(2, size, dtype=np.float32) * np.float32([[10], [1]])
+    updates = [Update(np.zeros(6, np.float32), {name: factor}, 0.0) for factor in factors]
+    rng, means = np.random.default_rng(0), []
+    for seed in range(2000):
+        grid = UpdateGrid(1.0, np.ones_like(codec.initial_ranges), seed)
+        mean, _ = codec.decode(add_updates([codec.encode(each, 1, grid, rng) for each in updates]))
+        means.append(mean.statistics[name])
+    np.testing.assert_allclose(np.mean(means, axis=0), factors.mean(axis=0), atol=0.3)
 
 
 def test_sum_of_peak_words_bounds_the_largest_peak():

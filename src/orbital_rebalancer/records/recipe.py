@@ -24,6 +24,8 @@ class Recipe(
     update_bits: int = EXACT_BITS
     range_headroom: float = 2.0
     """A tensor's range over the largest magnitude of any satellite in the round before."""
+    sketches_factors: bool = False
+    """Whether the excess of a Kronecker factor is sketched. If not, the factor is scaled down."""
     has_recovery: bool = False
     """Whether the server recovers from divergence. If not, divergence is an error."""
     has_tally: bool = False

@@ -72,6 +72,7 @@ def build_recipe(
         values = WHITENING_SETTINGS | values
     elif training.whitening is not None:
         values |= dict.fromkeys(WHITENING_SETTINGS, 0.0)
+    values.setdefault("sketches_factors", values["update_bits"] != EXACT_BITS)
     values["has_tally"] = any(map(values.get, TALLY_FIELDS))
     try:
         return msgspec.convert(values | {"algorithm": algorithm}, Recipe)

@@ -130,6 +130,7 @@ def get_components(layout: ParameterLayout, recipe: Recipe) -> RoundComponents:
         client.get_statistic_shapes(),
         recipe.update_bits,
         get_factor_shapes(layout, client.recipe),
+        recipe.sketches_factors,
     )
     broadcast_codec = BroadcastCodec(
         model_codec, layout, len(update_codec.initial_ranges), server.broadcast_names
@@ -317,7 +318,8 @@ def apply_update(
     mean, peaks = components.update_codec.decode(update_sum)
     with np.errstate(all="ignore"):
         next_state = take_server_step(components.server, state, mean, tally)
-    if step_count := int(get_scalar(next_state, f"{recipe.algorithm}/step_count")):
+    step_count = int(get_scalar(next_state, f"{recipe.algorithm}/step_count"))
+    if step_count or (recipe.sketches_factors and mean.statistics):
         ranges = _get_ranges(components.update_codec, state, recipe)
         next_state[f"{recipe.algorithm}/ranges"] = components.update_codec.predict_ranges(
             ranges, peaks, recipe.range_headroom, step_count

@@ -46,7 +46,8 @@ SEED_COUNT = 2**24
 SAMPLE_NOISE_RATIO = 3.0
 """A typical ratio of one tile's gradient to the mean gradient of a satellite's tiles."""
 FACTOR_HEADROOM_RATIO = 0.5
-"""A factor needs resolution more than range, since exceeding the range only scales it down."""
+"""Without sketches_factors, a factor needs resolution more than range."""
+INITIAL_FACTOR_RANGE = 32
 MAX_RANGE_DECAY = 0.9
 RANGE_RAMP_ROUNDS = 4
 """The initial ranges are a guess, so ranges may shrink faster in the first rounds."""
@@ -90,7 +91,10 @@ class UpdateCodec(Protocol):
     def predict_ranges(
         self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
     ) -> Float32Array:
-        """Return the ranges of the round after step_count, which had ranges and peaks."""
+        """Return the ranges of the round after step_count, which had ranges and peaks.
+
+        step_count is 0 after a round that only measured the model.
+        """
 
 
 class FixedPointCodec:
@@ -152,9 +156,9 @@ class StochasticCodec:
     The part of an element beyond the range enters a count sketch, so the decoded mean is unbiased
     for any ranges. Good ranges only make it precise.
 
-    The statistics in factor_names are Kronecker factors, which only precondition and must stay
-    positive semidefinite. One that exceeds its range is scaled down as a whole, and the server
-    restores the magnitude of the mean.
+    The statistics in factor_names are Kronecker factors. Without sketches_factors, as before format
+    version 6, one that exceeds its range is scaled down as a whole, and the server restores the
+    magnitude of the mean. That is biased.
 
     The exact part is the weight, the loss, the seed, each tensor's magnitude and the share of the
     grid that it fills, the buffers, each tensor's peak words, and the sketches.
@@ -166,6 +170,7 @@ class StochasticCodec:
         statistic_shapes: TensorShapes,
         bits: int,
         factor_names: Collection[str] = (),
+        sketches_factors: bool = True,
     ) -> None:
         self._layout, self._statistic_shapes, self._bits = layout, statistic_shapes, bits
         shapes = [part.shape for part in layout.trainable] + list(statistic_shapes.values())
@@ -174,15 +179,17 @@ class StochasticCodec:
         self._is_factor = np.array(
             [False] * len(layout.trainable) + [name in factor_names for name in statistic_shapes]
         )
+        self._is_scaled = self._is_factor & (not sketches_factors)
         self._max_level = 2 ** (bits - 1) - 1
         self._float_type: Any = np.float32 if bits <= 16 else np.float64
-        bucket_counts = np.where(self._is_factor, 0, -(-sizes // ELEMENTS_PER_BUCKET))
+        bucket_counts = np.where(self._is_scaled, 0, -(-sizes // ELEMENTS_PER_BUCKET))
         buffer_size = sum(part.size for part in layout.buffers)
         counts = [2, 1, 2 * len(sizes), buffer_size, PEAK_WORD_COUNT * len(sizes), *bucket_counts]
         self._exact_boundaries = np.cumsum(counts)[:-1]
         self.exact_count = int(sum(counts))
         self.value_count = 8 * math.ceil(self._offsets[-1] / 8)  # every plane is whole bytes
-        self.initial_ranges = np.where(self._is_factor, 0, 1).astype(np.float32)
+        factor_range = INITIAL_FACTOR_RANGE if sketches_factors else 0
+        self.initial_ranges = np.where(self._is_factor, factor_range, 1).astype(np.float32)
 
     def encode(
         self, update: Update, sample_count: int, grid: UpdateGrid, rng: np.random.Generator
@@ -192,7 +199,7 @@ class StochasticCodec:
         scalars, seed, scales, buffers, peak_words, *sketches = self._split_exact(exact)
         tensors = self._list_segments(update)
         peaks = weight * np.array([max(map(compute_peak, parts)) for parts in tensors])
-        limits = np.maximum(grid.ranges, np.maximum(peaks * self._is_factor, MIN_PEAK))
+        limits = np.maximum(grid.ranges, np.maximum(peaks * self._is_scaled, MIN_PEAK))
         values = np.zeros(self.value_count, get_unsigned_type(self._bits))
         for index, segments in enumerate(tensors):
             scale, offset = weight * self._max_level / limits[index], self._offsets[index]
@@ -206,7 +213,7 @@ class StochasticCodec:
                 offset += len(segment)
         scalars[:] = _to_fixed_point([weight, weight * min(update.loss, MAX_MAGNITUDE)])
         seed[:] = grid.seed
-        magnitudes = np.where(self._is_factor, peaks, limits)
+        magnitudes = np.where(self._is_scaled, peaks, limits)
         scales[:] = _to_fixed_point([np.minimum(magnitudes, MAX_PEAK), magnitudes / limits]).ravel()
         if len(buffers):
             changes = np.concatenate([part.read(update.change) for part in self._layout.buffers])
@@ -242,10 +249,14 @@ class StochasticCodec:
     def predict_ranges(
         self, ranges: Float32Array, peaks: Float32Array, headroom: float, step_count: int
     ) -> Float32Array:
-        decay = min(MAX_RANGE_DECAY, 1 / (1 + (RANGE_RAMP_ROUNDS / step_count) ** 2))
+        decay = min(MAX_RANGE_DECAY, 1 / (1 + (RANGE_RAMP_ROUNDS / max(step_count, 1)) ** 2))
         factor_headroom = max(FACTOR_HEADROOM_RATIO * headroom, 1.0)
-        predicted = peaks * np.where(self._is_factor, factor_headroom, headroom)
-        predicted = np.where(peaks > 0, np.maximum(predicted, decay * ranges), ranges)
+        predicted = peaks * np.where(self._is_scaled, factor_headroom, headroom)
+        # Factors differ by orders of magnitude, so their first peaks replace the initial range.
+        is_initial = self._is_factor & (step_count <= 1)
+        min_ranges = np.where(is_initial, 0, decay * ranges)
+        is_measured = (peaks > 0) & (self._is_factor | (step_count > 0))
+        predicted = np.where(is_measured, np.maximum(predicted, min_ranges), ranges)
         # A multiple of MIN_PEAK is exact in fixed point, so decode recovers the range exactly.
         return np.asarray(np.ceil(predicted.clip(0, MAX_PEAK) / MIN_PEAK) * MIN_PEAK, np.float32)
 
@@ -307,7 +318,8 @@ def build_update_codec(
     statistic_shapes: TensorShapes,
     bits: int,
     factor_names: Collection[str] = (),
+    sketches_factors: bool = True,
 ) -> UpdateCodec:
     if bits == EXACT_BITS:
         return FixedPointCodec(layout, statistic_shapes)
-    return StochasticCodec(layout, statistic_shapes, bits, factor_names)
+    return StochasticCodec(layout, statistic_shapes, bits, factor_names, sketches_factors)
