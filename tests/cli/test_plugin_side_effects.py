@@ -70,7 +70,7 @@ def test_processes_read_an_inherited_file_at_their_own_offsets(tmp_path, mode, l
 
 
 def test_positioned_writes_reach_their_offset(tmp_path):
-    on_train = "offset = os.getpid(); os.pwrite(file.fileno(), b'1', offset); "
+    on_train = "if role != 'probe': offset = os.getpid(); os.pwrite(file.fileno(), b'1', offset); "
     on_train += "assert os.pread(file.fileno(), 1, offset) == b'1'"
     write_plugin(tmp_path, 'file = open("scratch.bin", "w+b")', on_train=on_train)
     run_command("validate", *OPTIONS, cwd=tmp_path)

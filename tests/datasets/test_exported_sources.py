@@ -8,6 +8,8 @@ import rasterio
 
 from orbital_rebalancer.base.errors import InputError
 from orbital_rebalancer.datasets.dataset import load_dataset
+from orbital_rebalancer.datasets.decoding import read_image
+from orbital_rebalancer.datasets.source_image import select_bands
 
 pytestmark = pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
 
@@ -86,3 +88,12 @@ def test_negative_label_is_a_class_only_in_a_binary_task(load_arrays):
     assert load_arrays(IMAGES, [-1, 1] * 4).spec.class_names == ("-1", "1")
     with pytest.raises(InputError, match=r"ambiguous: labels\[2\] = -1"):
         load_arrays(IMAGES, [0, 1, -1, 0] * 2)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "nodata"), [("uint16", 0), ("int16", -9999), ("float32", np.nan)]
+)
+def test_sparse_geotiff_without_a_segment_has_no_data(tmp_path, dtype, nodata):
+    options = {"dtype": dtype, "nodata": nodata, "sparse_ok": True}
+    rasterio.open(path := tmp_path / "empty.tif", "w", "GTiff", 32, 32, 1, **options).close()
+    assert select_bands(read_image(path), None)[1].all()

@@ -290,6 +290,9 @@ def _read_tiff_series(series: "TiffPageSeries") -> Pixels:
     check_image_shape(shape, series.dtype.itemsize)
     if has_lerc_alpha(series.keyframe):
         return np.dstack([read_lerc_alpha_page(page.aspage()) for page in filter(None, series)])
+    if len(series.pages) == 1 and set(series.keyframe.databytecounts) == {0}:
+        # GDAL's SPARSE_OK stores no segment of no-data. tifffile would read a single one anyway.
+        return np.full(shape, series.keyframe.nodata, series.dtype)
     return np.moveaxis(series.asarray(maxworkers=1), spatial_axes, [0, 1]).reshape(shape)
 
 
