@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.base.segments import merge_intervals
 from orbital_rebalancer.constellation.geometry import compute_station_frames
 from orbital_rebalancer.constellation.links import MAX_ROW_S, STEP_S, WARM_UP_S
@@ -167,3 +168,16 @@ def test_uplink_rate_applies_from_stations_only(create_world):
     actual = get_rows(create_world({"ground.uplink_rate_bps": 2e7}, **SMALL), 0, 900)
     assert np.array_equal(actual, expected)
     assert actual["rate_bps"].min() == 2e7
+
+
+def test_rows_of_a_slow_downlink_hold_the_model(create_world):
+    def measure_longest_row(rate_bps):
+        overrides = {"ground.rate_bps": rate_bps, "training.model_bytes": 1e8}
+        world = create_world(overrides, planes=3, satellites_per_plane=4, altitude_km=8000)
+        rows = get_rows(world, 0, 5000)
+        return (rows["end_s"] - rows["start_s"]).max()
+
+    assert measure_longest_row(5e5) > 8e8 / 5e5
+    assert measure_longest_row(5e6) <= MAX_ROW_S
+    with select_readers(is_legacy=False, has_legacy_geometry=True):
+        assert measure_longest_row(5e5) <= MAX_ROW_S

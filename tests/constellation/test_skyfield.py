@@ -10,7 +10,8 @@ from skyfield.keplerlib import ele_to_vec, propagate
 from skyfield.positionlib import Geocentric
 from skyfield.sgp4lib import TEME
 
-from orbital_rebalancer.constellation.geometry import compute_sun_directions, convert_to_days
+from orbital_rebalancer.constellation import geometry
+from orbital_rebalancer.constellation.geometry import convert_to_days
 from orbital_rebalancer.constellation.topology import get_start_time
 from orbital_rebalancer.scenario.loader import load_scenario
 
@@ -51,14 +52,18 @@ def assert_sunlight_matches(world, satellite, is_sunlit_at, end_s, tolerance_s):
     return len(edges_s)
 
 
-def test_sun_direction(ephemeris):
+@pytest.mark.parametrize(
+    ("name", "tolerance_deg"),
+    [("compute_sun_directions", 0.02), ("compute_precise_sun_directions", 0.004)],
+)
+def test_sun_direction(ephemeris, name, tolerance_deg):
     start_time = datetime(2000, 1, 1, tzinfo=UTC)
     days = np.linspace(0, 18000, 200)
     times = convert_times(start_time, days * 86400)
     expected = (ephemeris["sun"] - ephemeris["earth"]).at(times).frame_xyz(TEME).km.T
     expected /= np.linalg.norm(expected, axis=1, keepdims=True)
-    actual = compute_sun_directions(convert_to_days(start_time) + days)
-    assert np.degrees(np.linalg.norm(actual - expected, axis=1)).max() < 0.02
+    actual = getattr(geometry, name)(convert_to_days(start_time) + days)
+    assert np.degrees(np.linalg.norm(actual - expected, axis=1)).max() < tolerance_deg
 
 
 @pytest.mark.parametrize(("plane", "slot"), [(0, 0), (7, 3), (23, 24)])
@@ -107,6 +112,23 @@ def test_sgp4_eclipses(oneweb, ephemeris):
 
         edge_count += assert_sunlight_matches(world, index, is_sunlit_at, 14000, tolerance_s=3)
     assert edge_count > 30
+
+
+@pytest.mark.parametrize("date", [(2027, 3, 20), (2024, 9, 22), (2035, 9, 12)])
+def test_eclipses_of_a_high_orbit(create_world, ephemeris, date):
+    start_time = datetime(*date, tzinfo=UTC)
+    settings = {"planes": 1, "satellites_per_plane": 1, "altitude_km": 35786, "inclination_deg": 0}
+    world = create_world({"energy.idle_w": 0}, start_time=start_time, **settings)
+
+    def is_sunlit_at(times_s):
+        times, track_km = (
+            convert_times(start_time, times_s),
+            world.orbits.compute_tracks(times_s)[0],
+        )
+        position_km = np.einsum("jit,tj->it", TEME.rotation_at(times), track_km)
+        return Geocentric(position_km / AU_KM, t=times, center=399).is_sunlit(ephemeris)
+
+    assert assert_sunlight_matches(world, 0, is_sunlit_at, 200_000, tolerance_s=1) >= 4
 
 
 def test_ground_contacts_stay_above_the_minimum_elevation(oneweb):

@@ -10,6 +10,7 @@ class _Selection(NamedTuple):
     is_legacy: bool = False
     has_started: bool = False
     ignores_orientation: bool = False
+    has_legacy_geometry: bool = False
 
 
 _DEFAULT_SELECTION = _Selection()
@@ -31,12 +32,22 @@ def is_orientation_ignored() -> bool:
     return _SELECTION.get().ignores_orientation
 
 
+def has_legacy_geometry() -> bool:
+    """Whether eclipses and the rows of computed contacts are those from before format version 6."""
+    return is_legacy_reading() or _SELECTION.get().has_legacy_geometry
+
+
 @contextmanager
 def select_readers(
-    is_legacy: bool, has_started: bool = False, ignores_orientation: bool = False
+    is_legacy: bool,
+    has_started: bool = False,
+    ignores_orientation: bool = False,
+    has_legacy_geometry: bool = False,
 ) -> Iterator[None]:
     """Set the results of the functions above in this thread, and in processes that it forks."""
-    token = _SELECTION.set(_Selection(is_legacy, has_started, ignores_orientation))
+    token = _SELECTION.set(
+        _Selection(is_legacy, has_started, ignores_orientation, has_legacy_geometry)
+    )
     try:
         yield
     finally:

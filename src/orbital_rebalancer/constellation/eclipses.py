@@ -3,17 +3,22 @@
 import numpy as np
 
 from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray, RecordArray
+from orbital_rebalancer.base.legacy_readers import has_legacy_geometry
 from orbital_rebalancer.base.parallel import map_in_workers
 from orbital_rebalancer.constellation.geometry import (
+    ASTRONOMICAL_UNIT_KM,
     DAY_S,
     EQUATORIAL_RADIUS_KM,
     compute_dot_products,
+    compute_precise_sun_directions,
     compute_sun_directions,
 )
 from orbital_rebalancer.constellation.orbits import Orbits
 from orbital_rebalancer.records.arrays import SUNLIGHT
 
 SAMPLE_STEP_S = 600.0
+PRECISE_SUN_PERIOD_S = 18_000.0
+"""Above this period, the 0.02 degrees of compute_sun_directions shift an eclipse by over 1 s."""
 _MAX_ROOT_ITERATION_COUNT = 30
 _ROOT_TOLERANCE_S = 0.02
 _SAMPLES_PER_BATCH = 100_000
@@ -30,7 +35,9 @@ def compute_sunlight(orbits: Orbits, end_s: float) -> tuple[RecordArray, BoolArr
 
     def compute_batch(first: int) -> tuple[RecordArray, BoolArray]:
         batch = orbits.select(np.arange(first, min(first + batch_size, len(orbits.names))))
-        values = _compute_clearances(batch, batch.compute_tracks(grid_s), grid_s)
+        values = _compute_clearances(
+            batch, batch.compute_tracks(grid_s), grid_s, batch.period_s[:, None]
+        )
         has_positions = np.asarray(np.isfinite(values).all(axis=1))
         values[~has_positions] = -1
         table = _find_sunlit_intervals(batch, grid_s, values)
@@ -49,10 +56,16 @@ def compute_sunlight(orbits: Orbits, end_s: float) -> tuple[RecordArray, BoolArr
 
 
 def _compute_clearances(
-    orbits: Orbits, positions_km: FloatArray, times_s: FloatArray
+    orbits: Orbits, positions_km: FloatArray, times_s: FloatArray, periods_s: FloatArray
 ) -> FloatArray:
     """Return a function that is negative in shadow and nearly sinusoidal over an orbit."""
-    sun_directions = compute_sun_directions(orbits.start_day + times_s / DAY_S)
+    sun_directions = compute_sun_directions(days := orbits.start_day + times_s / DAY_S)
+    if (is_slow := periods_s > PRECISE_SUN_PERIOD_S).any() and not has_legacy_geometry():
+        offsets_km = ASTRONOMICAL_UNIT_KM * compute_precise_sun_directions(days) - positions_km
+        precise_directions = (
+            offsets_km / np.sqrt(compute_dot_products(offsets_km, offsets_km))[..., None]
+        )
+        sun_directions = np.where(is_slow[..., None], precise_directions, sun_directions)
     squared_radii = compute_dot_products(positions_km, positions_km)
     tangents_km = np.sqrt(np.maximum(squared_radii - EQUATORIAL_RADIUS_KM**2, 0))
     clearances_km = compute_dot_products(positions_km, sun_directions) + tangents_km
@@ -60,7 +73,9 @@ def _compute_clearances(
 
 
 def _sample_clearances(orbits: Orbits, satellites: IntArray, times_s: FloatArray) -> FloatArray:
-    return _compute_clearances(orbits, orbits.compute_positions(satellites, times_s), times_s)
+    return _compute_clearances(
+        orbits, orbits.compute_positions(satellites, times_s), times_s, orbits.period_s[satellites]
+    )
 
 
 def _find_sunlit_intervals(orbits: Orbits, grid_s: FloatArray, values: FloatArray) -> RecordArray:

@@ -13,12 +13,21 @@ EQUATORIAL_RADIUS_KM = 6378.137  # WGS 84
 FLATTENING = 1 / 298.257223563  # WGS 84
 GRAVITATIONAL_PARAMETER_KM3_S2 = 398600.4418  # WGS 84
 MEAN_RADIUS_KM = 6371.0
+ASTRONOMICAL_UNIT_KM = 149597870.7
+TT_MINUS_UTC_S = 69.184
 LIGHT_SPEED_KM_S = 299792.458
 DAY_S = 86400.0
 J2000 = datetime(2000, 1, 1, 12, tzinfo=UTC)
 J2000_JULIAN_DATE = 2451545.0
 
 _ECCENTRICITY_SQUARED = FLATTENING * (2 - FLATTENING)
+_SUN_PERTURBATIONS = (  # amplitude and phase in degrees, and rate in degrees per century
+    (0.00134, 153.23, 22518.7541),
+    (0.00154, 216.57, 45037.5082),
+    (0.00200, 312.69, 32964.3577),
+    (0.00179, 260.74, 445267.1142),
+    (0.00178, 141.19, 20.20),
+)
 
 
 def convert_to_days(time: datetime) -> float:
@@ -49,6 +58,33 @@ def compute_sun_directions(days: FloatArray) -> FloatArray:
     obliquity = np.radians(23.439 - 4e-7 * days)
     sine = np.sin(longitude)
     return np.stack([np.cos(longitude), np.cos(obliquity) * sine, np.sin(obliquity) * sine], -1)
+
+
+def compute_precise_sun_directions(days: FloatArray) -> FloatArray:
+    """Return the geometric direction, within 0.004 degrees of the JPL DE421 ephemeris.
+
+    This is Newcomb's theory with the main terms of Venus, Jupiter, the Moon and nutation.
+    """
+    centuries = (days + TT_MINUS_UTC_S / DAY_S) / 36525 + 1  # since 1900
+
+    def compute_angle(phase_deg: float, rate_deg: float) -> FloatArray:
+        return np.radians(phase_deg + rate_deg * centuries)
+
+    anomaly, node = compute_angle(358.47583, 35999.0496), compute_angle(259.18, -1934.142)
+    nutation = np.radians(-0.00479 * np.sin(node))
+    longitude = nutation + np.radians(
+        279.69668
+        + 36000.76892 * centuries
+        + 0.0003025 * centuries**2
+        + (1.91946 - 0.004789 * centuries) * np.sin(anomaly)
+        + 0.02 * np.sin(2 * anomaly)
+        + 0.000293 * np.sin(3 * anomaly)
+        + sum(amplitude * np.cos(compute_angle(*term)) for amplitude, *term in _SUN_PERTURBATIONS)
+    )
+    obliquity = np.radians(23.452294 - 0.0130125 * centuries + 0.00256 * np.cos(node))
+    x, y = np.cos(longitude), np.cos(obliquity) * np.sin(longitude)
+    rotation = nutation * np.cos(obliquity)  # from the true equinox to that of TEME
+    return np.stack([x + rotation * y, y - rotation * x, np.sin(obliquity) * np.sin(longitude)], -1)
 
 
 def compute_station_frames(

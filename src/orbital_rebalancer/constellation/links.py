@@ -21,6 +21,7 @@ WARM_UP_S = 900.0
 """Links are simulated for this long before time 0, so that their ages at time 0 are spread."""
 MAX_ROW_S = 600.0
 """A link that lasts longer continues in a new row, after 50% to 100% of this time."""
+HOPS_PER_LONG_ROW = 8
 RANGE_MARGIN_KM = 0.02 * STEP_S**2 / 8 + 0.01
 """The most by which a range inside a step exceeds the ranges at both of its ends: the relative
 acceleration is under 2 g (0.02 km/s^2), and the interpolation error under 10 m."""
@@ -38,11 +39,17 @@ _INTERPOLATION_WEIGHTS = np.transpose(
 )
 
 
+def compute_max_row_s(model_bytes: float, rate_bps: float) -> float:
+    """Return the longest row of a link with a constant rate. A hop must fit in one row."""
+    hop_s = 8 * model_bytes / rate_bps
+    return MAX_ROW_S if hop_s <= MAX_ROW_S / 2 else min(HOPS_PER_LONG_ROW * hop_s, DAY_S)
+
+
 class OpenLinks:
     """The links of one kind that hold terminals, as parallel arrays."""
 
-    def __init__(self, rule: LinkRule) -> None:
-        self._rule = rule
+    def __init__(self, rule: LinkRule, max_row_s: float) -> None:
+        self._rule, self._max_row_s = rule, max_row_s
         self._firsts: IntArray = np.empty(0, np.int64)
         self._seconds: IntArray = np.empty(0, np.int64)
         self._ranges_km: FloatArray = np.empty(0)
@@ -87,7 +94,7 @@ class OpenLinks:
         ends_s = np.minimum(self._expiries_s, time_s)
         ages_s = ends_s - self.row_starts_s
         stagger = (self._firsts * 7 + self._seconds * 11) % 31 / 30
-        age_limits_s = MAX_ROW_S / 2 + stagger * (MAX_ROW_S / 2 - STEP_S)
+        age_limits_s = self._max_row_s / 2 + stagger * (self._max_row_s / 2 - STEP_S)
         ended = np.flatnonzero((ages_s >= age_limits_s) | (~is_kept & (ages_s > 0)))
         rows = np.empty(len(ended), CONTACT)
         rows["source"], rows["target"] = self._firsts[ended], self._seconds[ended]
@@ -177,11 +184,13 @@ class LinkSimulator:
         station_coordinates_deg: FloatArray,
         rules: Sequence[LinkRule],
         uplink_rate_bps: float,
+        max_rows_s: Sequence[float],
     ) -> None:
+        """max_rows_s has each rule's longest row."""
         self._orbits = orbits
         self._station_coordinates_deg = station_coordinates_deg
         self._uplink_rate_bps = uplink_rate_bps
-        self._link_sets = [OpenLinks(rule) for rule in rules]
+        self._link_sets = list(map(OpenLinks, rules, max_rows_s))
         self._time_s = -WARM_UP_S
         self._complete_before_s = 0.0
         self._frames: list[Frame] = []

@@ -12,6 +12,7 @@ from sgp4.alpha5 import from_alpha5
 
 from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import has_legacy_geometry
 from orbital_rebalancer.constellation.contact_table import (
     build_contact_rows,
     classify_nodes,
@@ -27,7 +28,7 @@ from orbital_rebalancer.constellation.elements import (
 )
 from orbital_rebalancer.constellation.formats.contact_list import ContactList
 from orbital_rebalancer.constellation.geometry import convert_to_days
-from orbital_rebalancer.constellation.links import LinkSimulator
+from orbital_rebalancer.constellation.links import MAX_ROW_S, LinkSimulator, compute_max_row_s
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.orbits import Orbits, build_walker_orbits
 from orbital_rebalancer.constellation.rings import CrossPlaneRule, InPlaneRule, find_plane_neighbors
@@ -162,7 +163,14 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
     )
     coordinates_deg = get_station_coordinates(scenario, topology)
     uplink_rate_bps = ground.uplink_rate_bps or ground.rate_bps
-    simulator = LinkSimulator(topology.orbits, coordinates_deg, rules, uplink_rate_bps)
+    links, model_bytes = scenario.links, scenario.training.model_bytes
+    link_row_s = ground_row_s = MAX_ROW_S
+    if not has_legacy_geometry():
+        ground_row_s = compute_max_row_s(model_bytes, ground.rate_bps)
+        if links.min_rate_bps == links.max_rate_bps:
+            link_row_s = compute_max_row_s(model_bytes, links.max_rate_bps)
+    max_rows_s = [link_row_s] * (len(rules) - 1) + [ground_row_s]
+    simulator = LinkSimulator(topology.orbits, coordinates_deg, rules, uplink_rate_bps, max_rows_s)
     return ContactPlan(source=simulator, end_s=end_s)
 
 

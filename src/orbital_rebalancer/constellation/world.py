@@ -2,6 +2,7 @@
 
 import math
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -87,7 +88,9 @@ def build_world(scenario: Scenario) -> World:
     tiles_per_s, storage_bytes = parameters.pop("tiles_per_s"), parameters.pop("storage_bytes")
     energy = _build_energy_model(parameters, _get_periods(scenario, topology), sunlight, end_s)
     with ThreadPoolExecutor(1) as executor:  # Both steps take about 1 s for 10,000 satellites.
-        contacts = executor.submit(build_contact_plan, scenario, topology, table_end_s)
+        contacts = executor.submit(
+            copy_context().run, build_contact_plan, scenario, topology, table_end_s
+        )
         last_s = table_end_s if topology.contact_rows is None else contacts.result().end_s
         _check_idle_load(energy, names, min(scenario.training.horizon_s, last_s), notices)
     return World(

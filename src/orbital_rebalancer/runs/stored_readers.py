@@ -24,6 +24,7 @@ def select_stored_readers(
         _is_before_format_4(version),
         has_started=version is not None,
         ignores_orientation=version in (1, 2),
+        has_legacy_geometry=version is not None and version < 6,
     )
 
 
