@@ -15,7 +15,8 @@ only if its contacts are open. The restoration planner uses it too. The first jo
 **Rejected.** Extending the round's deadline would slow every round while a distant suspect stays down, and does not help with one-way contacts.
 
 **Cost.** While such a suspect stays down, probe epochs take up to a tenth of the time, and up to every second epoch without a round. Like any epoch without a round, one has no standbys.
-Runs without suspects are unchanged.
+Runs without suspects are unchanged. Of 60 generated jobs with computed contacts and random faults, one more reached its target, and none newly missed it. Of the 52
+that reached it on both sides, 47 took the same time. One was over 1.25 times as fast, and one took 199 s instead of 155 s. The geometric mean of the ratios was 1.00.
 
 **Changed test.** The schedule validator required that only suspects depend on a suspect or use a failed link, which no probe over one-way contacts can meet. It now exempts an epoch without training, transfers
 or a model whose members are all suspects or relays.

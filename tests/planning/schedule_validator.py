@@ -275,7 +275,12 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
     assert snapshot.held_counts[schedule.eligible].any(1).all()
     assert trains.sum() >= training.min_contributor_share * schedule.eligible.sum() - 1e-9
     eligible_classes = snapshot.held_counts[schedule.eligible].any(0)
-    assert np.array_equal(snapshot.held_counts[trains].any(0), eligible_classes)
+    trained_classes = snapshot.held_counts[trains].any(0)
+    if (is_omitted := eligible_classes & ~trained_classes).any():
+        holders = snapshot.held_counts[:, is_omitted].any(1)
+        assert 10 * world.tiles_per_s[holders].max() < world.tiles_per_s[trains].max()
+        assert training.target_accuracy < trained_classes.mean()
+        assert not training.target_class_recall
     solve_s = 1.0 if scenario.planner.planning_s == "measured" else scenario.planner.planning_s
     is_auto = training.samples_per_round == "auto"
     assert totals.max() <= (

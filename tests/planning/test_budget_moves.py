@@ -4,13 +4,16 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 
 import orbital_rebalancer as orbital
 from orbital_rebalancer.planning.actions import Decision
 from orbital_rebalancer.planning.leader_path import LeaderPath
-from orbital_rebalancer.planning.planner_state import PlannerState
+from orbital_rebalancer.planning.planner_state import PlannerState, SolvedFlows
 from orbital_rebalancer.planning.routing.flow_plan import FlowPlan, Route
+from orbital_rebalancer.planning.snapshots import advance_snapshot
+from orbital_rebalancer.planning.spending import compute_schedule_energy
 from orbital_rebalancer.planning.supply import explain_supply
 from orbital_rebalancer.scenario import loader
 
@@ -45,3 +48,20 @@ def test_scaling_small_routes_keeps_the_affordable_tiles():
     state = PlannerState(decision=Decision(reason=reason))
     scaled = planner.redistributor._fit_energy_budget(plan, snapshot, state)
     assert sum(route.tile_count for route in scaled.routes) == 4
+
+
+def test_epoch_drops_the_transfers_that_the_budget_no_longer_covers():
+    planner = build_budget_planner(1000)
+    snapshot = planner.build_initial_snapshot()
+    snapshot = advance_snapshot(snapshot, planner.schedule_epoch(snapshot), planner.world)
+    rows, state = planner.world.contacts.rows, planner.restore_state(snapshot)
+    contacts = tuple(np.flatnonzero((rows["source"] == 0) & (rows["target"] == 1)).tolist())
+    plan = FlowPlan(routes=(Route(0, 0, 1, 0, 50, contacts),), end_s=1000.0)
+    state.adopted_flows = SolvedFlows(plan.to_bytes(), 0.0, 0.0, ())
+    snapshot = replace(snapshot, planner_state=state.to_bytes())
+    moving = planner.schedule_epoch(snapshot)
+    assert len(moving.transfers)
+    spent_wh = 1000 - 0.9 * compute_schedule_energy(planner.world.energy, moving)
+    schedule = planner.schedule_epoch(replace(snapshot, spent_wh=spent_wh))
+    assert len(schedule.training)
+    assert not len(schedule.transfers)

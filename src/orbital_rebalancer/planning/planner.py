@@ -45,6 +45,7 @@ from orbital_rebalancer.planning.snapshots import (
     delay_snapshot,
 )
 from orbital_rebalancer.planning.spending import EnergyBudgetError, require_budget
+from orbital_rebalancer.planning.stragglers import find_omitted_classes
 from orbital_rebalancer.planning.strategy import Strategy
 from orbital_rebalancer.planning.tuning import TUNING
 from orbital_rebalancer.prediction.calibration import JobProfile
@@ -130,7 +131,20 @@ class Planner:
         return None
 
     def schedule_epoch(self, snapshot: PlannerInput) -> Schedule:
-        """Plan the next epoch. Raise InfeasibleError if no round can ever commit."""
+        """Plan the next epoch. Raise InfeasibleError if no round can ever commit.
+
+        An epoch that exceeds training.energy_budget_wh is planned again without its flows.
+        """
+        try:
+            return self._schedule_within_budget(snapshot)
+        except EnergyBudgetError as error:
+            if error.transfer_deadline_s is None:
+                raise
+            state = replace(decode_state(snapshot), adopted_flows=None, pending_flows=None)
+            state.next_solve_s = max(state.next_solve_s, error.transfer_deadline_s)
+        return self._schedule_within_budget(replace(snapshot, planner_state=state.to_bytes()))
+
+    def _schedule_within_budget(self, snapshot: PlannerInput) -> Schedule:
         schedule = self._schedule_without_frozen(snapshot) or self._build_schedule(snapshot)
         require_budget(self._training.energy_budget_wh, self.world, snapshot, schedule)
         return schedule
@@ -407,8 +421,9 @@ class Planner:
             training = replace(training, max_samples_per_round=total)
         may_omit = training.min_participation == "auto" and snapshot.round_count > 0
         is_overdue = np.array(state.missed_progress) >= may_omit * TUNING.max_missed_progress
+        is_omitted = find_omitted_classes(training, self.world.tiles_per_s, snapshot, state, option)
         end_s = state.path.get_latest_deadline(snapshot.leader, snapshot.time_s)
-        demand = option.demand._replace(is_overdue=is_overdue, end_s=end_s)
+        demand = option.demand._replace(is_overdue=is_overdue & ~is_omitted, end_s=end_s)
         # Further trainers only shorten the job, but the search has fitted its own to the budget.
         # Under a lease, a direct budget would let them spend the relay reserve of a slow mesh.
         budget = self._get_round_budget(state)

@@ -13,6 +13,8 @@ class EnergyBudgetError(InfeasibleError):
 
     need = ""
     """The end of the message. See describe_exhaustion."""
+    transfer_deadline_s: float | None = None
+    """The deadline of that epoch, if it has transfers. It may fit without them."""
 
 
 def compute_schedule_energy(energy: EnergyModel, schedule: Schedule) -> float:
@@ -38,4 +40,5 @@ def require_budget(
         need = f"{EPOCH_NEED_PREFIX} {needed_wh:.4g} Wh"
         error = EnergyBudgetError(describe_exhaustion(budget_wh, snapshot, need))
         error.need = need
+        error.transfer_deadline_s = schedule.deadline_s if len(schedule.transfers) else None
         raise error
