@@ -1,7 +1,11 @@
 """A leader on the ground is charged for its strategy searches, and the checker verifies it."""
 
+import itertools
+from types import SimpleNamespace
+
 import pytest
 from checker.recording import get_codes
+from msgspec.structs import replace
 
 from orbital_rebalancer.planning import strategy
 from orbital_rebalancer.records.log import Plan
@@ -57,3 +61,17 @@ def test_search_that_outlasts_the_horizon_commits_no_round(aggregator, planning_
     cluster = run_epochs(2, overrides | {"training.horizon_s": 100})
     assert cluster.read_records()[-1].status == "horizon"
     assert cluster.leader.committed.round_count == 0
+
+
+def test_restarted_planner_waits_for_the_rest_of_a_measured_search(monkeypatch):
+    clock = SimpleNamespace(perf_counter=itertools.count(step=500.0).__next__)
+    monkeypatch.setattr(strategy, "time", clock)
+    settings = SETTINGS | {"planner.planning_s": "measured", "training.aggregator": "ground"}
+    first, restarted = (
+        build_custom_job(settings | {"training.horizon_s": horizon_s}).planner
+        for horizon_s in (100, 1000)
+    )
+    schedule = first.schedule_epoch(snapshot := first.build_initial_snapshot())
+    assert schedule.deadline_s < 500
+    snapshot = replace(snapshot, time_s=schedule.deadline_s, planner_state=schedule.planner_state)
+    assert restarted.schedule_epoch(snapshot).hops["start_s"].min() >= 500

@@ -180,7 +180,7 @@ class Planner:
             needs_ground = True  # only a probe can show that a suspect could take the lease
         if snapshot.leader is None and state.decision.action.is_in_orbit and not needs_ground:
             snapshot = replace(snapshot, planner_state=state.to_bytes())
-            return build_lease_schedule(snapshot, state.path, strategy.charge_search(False))
+            return build_lease_schedule(snapshot, state.path, strategy.charge_search(state, False))
         if snapshot.leader is None and snapshot.round_count == 0:
             require_ground_capacity(self.scenario, self.world, option.demand.cost)
         if ready_s > start_s:

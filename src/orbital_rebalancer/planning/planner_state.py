@@ -68,6 +68,8 @@ class PlannerState(msgspec.Struct, kw_only=True):
     review_s: float = 0.0
     review_progress: float = 0.0
     """When pending_decision applies or, without one, when the next search is due."""
+    search_wall_s: float | msgspec.UnsetType = msgspec.UNSET
+    """Of the last search. It is encoded only if planner.planning_s is "measured"."""
 
     def to_bytes(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=float)  # for NumPy scalars

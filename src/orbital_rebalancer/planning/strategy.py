@@ -68,8 +68,6 @@ def _is_search_blocking(snapshot: PlannerInput, state: PlannerState, selects_orb
 class Strategy:
     """The methods update the decision and the leader's path in the state that they are given."""
 
-    _search_wall_s = 0.0
-
     def __init__(
         self,
         scenario: Scenario,
@@ -118,9 +116,9 @@ class Strategy:
         planning_s = measured_s if planning_s == "measured" else planning_s
         return planning_s * (ORBIT_PLANNING_RATIO if is_in_orbit else 1)
 
-    def charge_search(self, is_in_orbit: bool) -> float:
+    def charge_search(self, state: PlannerState, is_in_orbit: bool) -> float:
         """Return the mission time of the last search."""
-        return self.charge_planning(is_in_orbit, self._search_wall_s)
+        return self.charge_planning(is_in_orbit, state.search_wall_s or 0.0)
 
     def review_decision(self, snapshot: PlannerInput, state: PlannerState) -> None:
         """Search if that is due. Until the result is ready, the last one applies if it can."""
@@ -133,7 +131,8 @@ class Strategy:
         ):
             started_s = time.perf_counter()
             decision, last = self.decide(snapshot, state), state.decision
-            self._search_wall_s = time.perf_counter() - started_s
+            if self._scenario.planner.planning_s == "measured":
+                state.search_wall_s = time.perf_counter() - started_s
             due_s = start_s + LENGTH_RATIOS[-1] * decision.outcome.time_s
             state.pending_decision = msgspec.structs.replace(
                 decision,
@@ -143,7 +142,7 @@ class Strategy:
                 ends_lease=last.ends_lease or self._is_lease_slow(snapshot, state),
             )
             is_deferred = not _is_search_blocking(snapshot, state, decision.action.is_in_orbit)
-            state.review_s = start_s + is_deferred * self.charge_search(is_in_orbit)
+            state.review_s = start_s + is_deferred * self.charge_search(state, is_in_orbit)
         if state.pending_decision and state.review_s <= start_s:
             state.adopt_decision(state.pending_decision, start_s)
         if state.decision.action.is_in_orbit and state.path.stock_count and not state.supply_reason:
@@ -153,7 +152,7 @@ class Strategy:
         """Return when the leader can first act on state.decision."""
         if snapshot.leader is not None or state.decision.search_s is None:
             return snapshot.time_s
-        return max(state.decision.search_s + self.charge_search(False), snapshot.time_s)
+        return max(state.decision.search_s + self.charge_search(state, False), snapshot.time_s)
 
     def decide(self, snapshot: PlannerInput, state: PlannerState) -> Decision:
         """Search, and search again over a longer timeline if the result far outlasts the first."""
