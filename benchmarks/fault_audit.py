@@ -44,6 +44,7 @@ from orbital_rebalancer.records.log import (
     decode_log_record,
 )
 from orbital_rebalancer.records.run_directory import WorldRecord
+from orbital_rebalancer.records.store import JOURNAL_NAME
 
 TOLERANCE_WH = 1e-6
 
@@ -91,6 +92,8 @@ class Audit:
         """Per satellite, the tiles that were on its disk when the driver damaged it."""
         self.unreadable_satellites: set[int] = set()
         """Those that had a read outage. They may report intact tiles lost."""
+        self.outage_ends_ns: dict[int, int] = defaultdict(int)
+        """Per satellite, the wall-clock time at which its last read outage ended."""
         self.damaged_journal_satellites: set[int] = set()
         """Those whose journal the driver damaged. Their tiles may be in unindexed segments."""
         self.restart_count = 0
@@ -216,10 +219,13 @@ class Audit:
     def _audit_journal(self, store: Path, held_ids: Any) -> None:
         """Unless a fault has damaged it, the journal indexes each owned tile among held_ids.
 
-        A read outage counts as such a fault, because it includes the journal.
+        A read outage includes the journal, so it counts until the store next writes to that.
         """
         satellite, link = int(store.name), self._links[self._head_hash]
-        if satellite not in self.damaged_journal_satellites | self.unreadable_satellites:
+        is_exempt = satellite in self.damaged_journal_satellites
+        if end_ns := self.outage_ends_ns[satellite]:
+            is_exempt |= all(path.stat().st_mtime_ns <= end_ns for path in store.glob(JOURNAL_NAME))
+        if not is_exempt:
             ids = np.setdiff1d(held_ids, self.read_store(store, includes_unindexed=False))
             ids = ids[(link.owners[ids] == satellite) & ~link.is_missing[ids]]
             is_indexed = self.destroyed[satellite].issuperset(ids.tolist())

@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -58,6 +59,7 @@ def interrupt_reads(job: Job) -> None:
     finally:
         for entry in entries:
             entry.unlink()
+        job.audit.outage_ends_ns[int(store.name)] = time.time_ns()
 
 
 def add_bad_sector(job: Job, pattern: str) -> None:

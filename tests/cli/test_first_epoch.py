@@ -16,17 +16,43 @@ def compute_demand(context):
         time.sleep(0.5)
     return Demand.from_targets(context.held_counts, context.held_counts)
 """
+SEEDED_WHITENING_BUG = """
+from orbital_rebalancer.training import server_step
+
+server_step._needs_conditioning = lambda layout, recipe, state: (
+    not server_step.get_scalar(state, "round_count")
+)
+"""
+
+
+WHITENING_OPTIONS = [
+    *QUICK_OPTIONS,
+    *(f"--set=training.{key}" for key in ("algorithm=fedavgm", "update_bits=64", "whitening=true")),
+    *("--policy=none", "--set=ground.uplink_rate_bps=1e9", "--set=planner.pilot=false"),
+]
+
+
+def run_first_round(directory, options, exit_status):
+    run_json_command("run", *options, "--output=whole", cwd=directory)
+    horizon_s = orbital.open_run(directory / "whole").rounds["mission_time_s"][0] + 0.01
+    options = [*options, f"--set=training.horizon_s={horizon_s}", "--check", "--output=run"]
+    return run_json_command("run", *options, cwd=directory, exit_status=exit_status)
 
 
 def test_check_accepts_a_run_that_ends_after_its_whitening_round(tmp_path):
-    keys = ["algorithm=fedavgm", "update_bits=64", "whitening=true"]
-    options = [*QUICK_OPTIONS, "--policy=none", *(f"--set=training.{key}" for key in keys)]
-    options += ["--set=ground.uplink_rate_bps=1e9", "--set=planner.pilot=false"]
-    run_json_command("run", *options, "--output", tmp_path / "whole")
-    horizon_s = orbital.open_run(tmp_path / "whole").rounds["mission_time_s"][0] + 0.01
-    options += [f"--set=training.horizon_s={horizon_s}", "--check"]
-    summary = run_json_command("run", *options, "--output", tmp_path / "run", exit_status=3)
+    summary = run_first_round(tmp_path, WHITENING_OPTIONS, exit_status=3)
     assert (summary["round_count"], summary["verdict"]) == (1, "passed")
+
+
+def test_check_rejects_the_whitening_of_a_pretrained_model(tmp_path):
+    run_json_command("run", *WHITENING_OPTIONS, "--output", tmp_path / "first")
+    (tmp_path / "seeded.py").write_text(SLOW_POLICY + SEEDED_WHITENING_BUG)
+    options = [*WHITENING_OPTIONS, "--policy=seeded:compute_demand"]
+    options += ["--set=training.initial_model=first/model.safetensors"]
+    options += ["--set=training.target_accuracy=0.6"]
+    assert run_first_round(tmp_path, options, exit_status=1)["round_count"] == 1
+    violations = orbital.check(tmp_path / "run").violations
+    assert [item["code"] for item in violations] == ["wrong-server-step"]
 
 
 @pytest.mark.parametrize("aggregator", ["ground", "orbit"])

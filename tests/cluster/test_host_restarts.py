@@ -1,8 +1,9 @@
 """What a host leaves behind when it is refused or started again."""
 
+import json
 import signal
 
-from cli_runner import wait_until
+from cli_runner import run_json_command, wait_until
 from cluster_support import HOST_COUNT, list_events
 from etcd_support import SECRET
 
@@ -36,6 +37,32 @@ def test_first_launch_that_is_refused_can_be_repeated_with_other_settings(start_
         launcher.wait(exit_status=2)
     launchers = [start_host(index, SETTINGS) for index in range(HOST_COUNT)]
     assert [launcher.wait().get("verdict") for launcher in launchers] == ["passed", None, None]
+
+
+def test_stale_inventory_hides_no_destroyed_tiles(start_host, start_launcher):
+    settings = {"training.horizon_s": 150, "ground.archive": "false", "planner.policy": "none"}
+    launchers = [start_host(index, SETTINGS | settings) for index in range(HOST_COUNT)]
+    for launcher, exit_status in zip(launchers, (3, 0, 0), strict=True):
+        launcher.wait(exit_status)
+    directories = [launcher.directory for launcher in launchers]
+    (segment_path,) = (directories[2] / "satellites/8").glob("*.tiles")
+    segment_path.write_bytes(bytes(segment_path.stat().st_size))
+    name = "history/host-2.inventory.json"
+    stale_content = (directories[2] / name).read_bytes() + b" " * 2**20
+    for index in (0, 2):
+        (directories[index] / name).write_bytes(stale_content)
+
+    def resume_host(index):
+        arguments = "resume", directories[index], "--set=training.horizon_s=151"
+        environment = {"ORBITAL_REBALANCER_SECRET": SECRET}
+        return start_launcher(directories[index], *arguments, environment=environment)
+
+    launchers = list(map(resume_host, (2, 1, 0)))
+    launchers[2].wait(3)
+    summary = json.loads((directories[0] / "summary.json").read_text())
+    result = run_json_command("check", directories[0], exit_status=4)
+    assert sum(summary["missing_tile_counts"].values()) == 100
+    assert result["verdict"] == "incomplete"
 
 
 def test_extension_replaces_each_inventory_and_every_host_exits_0(start_host, start_launcher):

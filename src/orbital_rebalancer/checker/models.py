@@ -56,6 +56,8 @@ class ModelCheck:
         self._versions = [initial]
         self._read_file = read_file
         self._findings = findings
+        self.has_whitening_round = False
+        """Whether version 1 took no step. StepCheck rejects that for a pretrained model."""
 
     def add_version(self, epoch: int, model: ModelVersion, recipe: Recipe) -> None:
         previous, files, rows = self._versions[-1], model.files, model.contributions
@@ -81,6 +83,7 @@ class ModelCheck:
             and recipe.initial_scale
             and f"{recipe.algorithm}/step_count" not in after
         ):
+            self.has_whitening_round = bool(after)
             return  # The whitening round takes no step.
         mean = vector / (FIXED_POINT_SCALE * max(int(rows["sample_count"].sum()), 1))
         frozen_ranges = tensors.get(FROZEN_RANGES_NAME, np.empty((0, 2), np.int64))

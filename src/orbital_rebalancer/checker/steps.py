@@ -148,9 +148,17 @@ class StepCheck:
                 )
         self._findings.counts[f"{kind}_count"] += bool(events)
 
+    def _check_whitening(self, epoch: Epoch) -> None:
+        events = self._encodings[epoch.spec.broadcast_hash] if epoch.spec else []
+        if any(event.is_pretrained for event in events):
+            message = f"epoch {epoch.number}: the pretrained model took no server step"
+            self._findings.add_violation("wrong-server-step", message)
+
     def _check_version(self, epoch: Epoch, version: Version, has_evidence: bool) -> None:
         stored = self._versions[epoch.number] = self._read_digests(version.model.files.state)
         results = self._results.get(epoch.number, set())
+        if version.model.version == 1 and self._log.models.has_whitening_round:
+            self._check_whitening(epoch)
         if checkpoint := version.checkpoint:
             sources = {state.published_hash for state in results}
             self._check_encodings(epoch, "checkpoint", checkpoint.data_hash, sources, None)
