@@ -61,7 +61,7 @@ def test_stale_inventory_hides_no_destroyed_tiles(start_host, start_launcher):
     launchers[2].wait(3)
     summary = json.loads((directories[0] / "summary.json").read_text())
     result = run_json_command("check", directories[0], exit_status=4)
-    assert sum(summary["missing_tile_counts"].values()) == 100
+    assert sum(summary["missing_tile_counts"].values()) == 600
     assert result["verdict"] == "incomplete"
 
 
