@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from known_issues.support import guard_setup, mark_known_issue
+from safetensors.numpy import load, save
 
 from orbital_rebalancer.execution.job import Job
 from orbital_rebalancer.runs.inputs import load_inputs
@@ -48,7 +49,7 @@ def test_warm_start_holds_out_no_training_image_of_its_model(tmp_path):
     assert not training_ids & get_image_ids(second.dataset.test.tiles)
 
 
-@mark_known_issue("the split of the weights that a factory loads is unknown")
+@mark_known_issue("the split of another program's file that a factory loads is unknown")
 def test_factory_warm_start_holds_out_no_training_image_of_its_model(tmp_path, monkeypatch):
     pytest.importorskip("torch")
     (tmp_path / "split_factories.py").write_text(FACTORY_SOURCE)
@@ -59,7 +60,7 @@ def test_factory_warm_start_holds_out_no_training_image_of_its_model(tmp_path, m
     with guard_setup():
         first = load_inputs(load_scenario(None, overrides | settings))
         model_file = Job.export_model(first, first.trainer.initialize(0))
-        (tmp_path / "model.safetensors").write_bytes(model_file)
+        (tmp_path / "model.safetensors").write_bytes(save(load(model_file)))  # drops the metadata
         settings = {"training.model": "split_factories:load_model"}
         second = load_inputs(load_scenario(None, overrides | settings))
         assert second.trainer.model.layout.is_pretrained

@@ -1,5 +1,8 @@
 """A warm start holds out the images that its initial model held out."""
 
+import sys
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -198,3 +201,24 @@ def test_file_without_ranges_is_refused_on_a_grown_source(load_test_inputs, tmp_
     load_test_inputs(write_source(tmp_path / "other.npz", 1, 60) | initial)
     path = export_model(load_test_inputs(source | initial), tmp_path / "upgraded.safetensors")
     load_test_inputs(grown | {"training.initial_model": path})
+
+
+def test_split_of_a_file_that_a_factory_loads_is_checked(load_test_inputs, tmp_path, monkeypatch):
+    nn, path = pytest.importorskip("torch").nn, tmp_path / "model.safetensors"
+    from safetensors.torch import load_file
+
+    def build_model():
+        module = nn.Sequential(nn.Flatten(), nn.Linear(768, 2))
+        if path.exists():
+            module.load_state_dict(load_file(path))
+        return module
+
+    monkeypatch.setitem(sys.modules, "user_models", SimpleNamespace(build=build_model))
+    settings = {"training.model": "user_models:build", "data.split_seed": 1}
+    export_model(load_test_inputs(settings), path)
+    assert load_test_inputs(settings).trainer.model.layout.is_pretrained
+    settings["data.split_seed"] = 0
+    with pytest.raises(InputError, match=r"training\.model loads.*data\.split_seed = 1"):
+        load_test_inputs(settings).trainer.initialize(0)
+    with select_readers(is_legacy=False, has_started=True):
+        load_test_inputs(settings).trainer.initialize(0)

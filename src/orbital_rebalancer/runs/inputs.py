@@ -28,6 +28,7 @@ from orbital_rebalancer.training.initial_split import (
     adopt_initial_split,
     list_initial_split_notices,
     load_run_dataset,
+    require_disjoint_factory_splits,
     require_disjoint_splits,
 )
 from orbital_rebalancer.training.rehearsal import build_validated_trainer
@@ -61,7 +62,8 @@ class Inputs:
     @cached_property
     def trainer(self) -> Trainer:
         """Raises InputError if the model fails validate_training."""
-        return build_validated_trainer(self.scenario, self.dataset, self.has_legacy_layout)
+        with require_disjoint_factory_splits(self.scenario, self.dataset):
+            return build_validated_trainer(self.scenario, self.dataset, self.has_legacy_layout)
 
     @cached_property
     def pilot(self) -> Pilot | None:

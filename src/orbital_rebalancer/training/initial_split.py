@@ -2,7 +2,8 @@
 
 import dataclasses
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resumin
 from orbital_rebalancer.datasets.dataset import Dataset, find_split_seeds, load_dataset
 from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.splits import SAMPLED_ID_COUNT, SplitRecord
+from orbital_rebalancer.scenario.imports import is_import_path
 from orbital_rebalancer.scenario.schema import DataSettings, Scenario
 from orbital_rebalancer.scenario.validation import get_input_paths
 from orbital_rebalancer.training.export import ModelMetadata, read_metadata
@@ -62,18 +64,40 @@ def require_disjoint_splits(scenario: Scenario, dataset: Dataset) -> None:
     """Raise InputError if dataset holds out a known training image of the initial model."""
     if is_legacy_reading() or (metadata := _read_initial_metadata(scenario)) is None:
         return
+    _require_disjoint_records(scenario, dataset, metadata, "training.initial_model")
+
+
+@contextmanager
+def require_disjoint_factory_splits(scenario: Scenario, dataset: Dataset) -> Iterator[None]:
+    """Apply require_disjoint_splits to this package's model files that the block loads."""
+    if is_resuming() or not is_import_path(scenario.training.model) or not find_spec("torch"):
+        yield
+        return
+    from orbital_rebalancer.training.pytorch.mapped_files import record_mapped_files
+
+    with record_mapped_files() as paths:
+        yield
+    for path in sorted(paths):
+        if metadata := _read_optional_metadata(path):
+            subject = f"the file {path}, which training.model loads,"
+            _require_disjoint_records(scenario, dataset, metadata, subject)
+
+
+def _require_disjoint_records(
+    scenario: Scenario, dataset: Dataset, metadata: ModelMetadata, subject: str
+) -> None:
     for record in metadata.splits or _infer_split_records(scenario, metadata, dataset):
         is_held_out = _match_training_ids(record, dataset.held_out_ids)
         if overlap_count := is_held_out.sum():
             raise InputError(
-                "training.initial_model was trained on images that this run holds out "
+                f"{subject} was trained on images that this run holds out "
                 f"({overlap_count} of {len(is_held_out)} sampled training images), which would "
                 "inflate the accuracies. Use the unchanged data.source of that training with "
                 f"{record.settings}, or a data.source without its images."
             )
     if metadata.splits and not is_resuming() and _has_unknown_boundaries(metadata, dataset):
         raise InputError(
-            "data.source has changed since training.initial_model was trained on it, and that file "
+            f"data.source has changed since {subject} was trained on it, and that file "
             "records no boundaries of its split, so this run may hold out its training images. "
             "Start a short run from it on the unchanged data.source, and use that run's model."
         )
@@ -155,10 +179,13 @@ def _read_split_records(scenario: Scenario) -> tuple[SplitRecord, ...]:
 
 
 def _read_initial_metadata(scenario: Scenario) -> ModelMetadata | None:
-    if (path := get_input_paths(scenario).get("training.initial_model")) is None:
-        return None
+    path = get_input_paths(scenario).get("training.initial_model")
+    return None if path is None else _read_optional_metadata(Path(path))
+
+
+def _read_optional_metadata(path: Path) -> ModelMetadata | None:
     with suppress(OSError, ValueError, SafetensorError):  # load_initial_model reports these.
-        return read_metadata(Path(path))
+        return read_metadata(path)
     return None
 
 
