@@ -303,3 +303,16 @@ def test_overlapping_commands_keep_both_tables():
         [cell] = json.loads((directory / "experiment.json").read_text())["cells"]
         assert cell["labels"]["seed"] == seed
         assert pandas.read_csv(directory / "results.csv")["seed"].tolist() == [seed]
+
+
+def test_disk_that_fills_after_the_validation_stops_the_grid(monkeypatch):
+    Path("hooks").mkdir()
+    Path("hooks/sitecustomize.py").write_text(
+        "import sys\n"
+        "def refuse_cache(event, arguments):\n"
+        "    if event == 'open' and str(arguments[0]).endswith('dataset.msgpack'):\n"
+        f"        raise OSError({errno.ENOSPC}, 'No space left on device')\n"
+        "sys.addaudithook(refuse_cache)\n"
+    )
+    with pytest.raises(orbital.InputError, match="No space left"):
+        sweep_seeds([1, 2], on_progress=lambda *_: monkeypatch.syspath_prepend("hooks"))

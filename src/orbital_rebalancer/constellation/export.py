@@ -115,6 +115,8 @@ def _export_numbered(world: World, path: Path, rows: RecordArray, format: str) -
         contacts.append(
             IntegerContact(numbers[source], numbers[target], first_s, last_s, rate, round(light_s))
         )
+    if format == "ion":  # The added seconds can change the order.
+        contacts.sort(key=lambda contact: contact.start_s)
     write_plan = write_ion if format == "ion" else write_hdtn
     write_plan(path, contacts, dict(zip(names, numbers, strict=True)))
     notices = format_notice("Skipped contacts whose duration or rate rounds to 0", skipped)

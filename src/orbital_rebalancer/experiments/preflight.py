@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.errors import InputError, ResourceError
 from orbital_rebalancer.experiments.worker import execute_task
 from orbital_rebalancer.runs.resources import measure_available_resources
 from orbital_rebalancer.scenario.schema import Scenario
@@ -42,11 +42,16 @@ def _validate_scenarios(scenarios: Sequence[Scenario], directory: Path) -> list[
 
 
 def find_infeasibility(scenario: Scenario, directory: Path, error: Exception) -> str | None:
-    """Return the reason if a run ended with error because its own seed is infeasible."""
+    """Return the reason if a run ended with error because its own seed is infeasible.
+
+    Raise ResourceError if the machine refused the run, and still lacks the resources for it.
+    """
     if not isinstance(error, InputError):
         return None
-    reason = _validate_scenarios([scenario], directory)[0].get("reason")
-    return str(error) if reason == str(error) else None
+    [report] = _validate_scenarios([scenario], directory)
+    if isinstance(error, ResourceError) and (shortfall := report.get("shortfall")):
+        raise ResourceError(shortfall) from error
+    return str(error) if report.get("reason") == str(error) else None
 
 
 def validate_cells(

@@ -17,7 +17,7 @@ from typing import Any, Literal, Self
 import msgspec
 
 from orbital_rebalancer.base.child_process import start_child
-from orbital_rebalancer.base.errors import InfeasibleError, InputError
+from orbital_rebalancer.base.errors import InfeasibleError, InputError, ResourceError
 from orbital_rebalancer.experiments.cells import DisturbedRunError
 from orbital_rebalancer.runs.environment import SINGLE_THREAD_ENVIRONMENT
 from orbital_rebalancer.runs.outputs import parse_json
@@ -34,7 +34,8 @@ POLL_INTERVAL_S = 0.05
 STOP_TIMEOUT_S = 10.0
 MAX_LOG_TAIL_LENGTH = 4000
 EXPECTED_ERRORS = {
-    error.__name__: error for error in (InputError, InfeasibleError, DisturbedRunError)
+    error.__name__: error
+    for error in (ResourceError, InputError, InfeasibleError, DisturbedRunError)
 }
 
 
