@@ -3,6 +3,9 @@
 import pytest
 
 import orbital_rebalancer as orbital
+from orbital_rebalancer.records.run_directory import RunDirectory
+from orbital_rebalancer.report.fault_effects import list_fault_effects
+from orbital_rebalancer.report.run_data import read_run
 
 CLASS_NAMES = (
     "AnnualCrop,Forest,HerbaceousVegetation,Highway,Industrial,Pasture,PermanentCrop,Residential,"
@@ -53,3 +56,9 @@ def test_outage_of_a_leader_that_returns_counts_as_recovery(tmp_path):
     summary = run_chain(tmp_path, "orbit", ["0,10", "160,9000"], "30,crash,leader,100").summary
     assert summary["recovery_s"] == pytest.approx(110, abs=10)
     assert summary["store_and_forward_s"] < 10
+
+
+def test_disk_fault_has_the_losses_that_only_the_final_verification_finds(tmp_path):
+    summary = run_chain(tmp_path, "ground", ["0,9000"], "20,wipe_disk,sat3,9000").summary
+    (effect,) = list_fault_effects(read_run(RunDirectory(tmp_path / "run")))
+    assert effect.lost_tile_count == summary["missing_tile_counts"]["sat3"] == 500

@@ -89,7 +89,7 @@ class RunData:
     receiver_count: int
     """Satellites that received tiles from another satellite."""
     later_lost_tile_counts: IntArray
-    """The losses that each satellite first reported after the last of epochs."""
+    """The losses that each satellite first reported after the last of epochs, or never."""
     restoration_wh: float
     """The energy of restoring lost tiles, before and after the target."""
     lowest_levels_wh: FloatArray
@@ -139,6 +139,8 @@ def read_run(directory: RunDirectory) -> RunData:
         link_totals = sum_link_columns([link_totals, links])
         move_reasons.append(record.plans[0].schedule.move_reason)
         epochs.append(_summarize_epoch(record, satellites, links, genesis.initial_counts))
+    final_counts = tables.find_missing_tiles().ownership.counts[0]
+    lost_counts += (tables.final.ownership.counts[0] - final_counts).sum(axis=1)  # never reported
     # The summary of an earlier format lacks some keys.
     summary = tables.build_summary() | stored_summary
     contacts, stations = read_contacts(directory), genesis.node_names[len(sent_counts) :]
@@ -153,7 +155,7 @@ def read_run(directory: RunDirectory) -> RunData:
         link_totals=link_totals,
         parcel_hops=link_series.parcel_hops,
         initial_counts=genesis.initial_counts,
-        final_counts=tables.find_missing_tiles().ownership.counts[0],
+        final_counts=final_counts,
         sent_counts=sent_counts,
         received_counts=received_counts,
         receiver_count=len({row.target for row in moves if row.tile_count}),

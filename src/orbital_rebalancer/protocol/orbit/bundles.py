@@ -176,6 +176,12 @@ class HandoverFailure(Bundle, frozen=True, kw_only=True):
     bundle: str
 
 
+class CheckpointFailure(Bundle, frozen=True, kw_only=True):
+    """To the origin of a checkpoint: under a budget, a parcel is dropped since contact failed."""
+
+    contact: int
+
+
 class TotalRequest(Bundle, frozen=True, kw_only=True):
     """From the ground to the last known leader of an ended lease: send Heartbeat.total_wh."""
 
@@ -183,5 +189,14 @@ class TotalRequest(Bundle, frozen=True, kw_only=True):
     """What the ground has charged for the reply, so that the total itself never changes."""
 
 
-AnyBundle = Notice | Grant | Heartbeat | Report | Replication | HandoverFailure | TotalRequest
+AnyBundle = (
+    Notice
+    | Grant
+    | Heartbeat
+    | Report
+    | Replication
+    | HandoverFailure
+    | CheckpointFailure
+    | TotalRequest
+)
 BUNDLE_DECODER: msgspec.msgpack.Decoder[AnyBundle] = build_decoder(AnyBundle)

@@ -67,6 +67,11 @@ class Parcel(msgspec.Struct, frozen=True):
         return self.kind == "Report" and self.count > 1
 
     @property
+    def origin(self) -> int:
+        """The node that posted the bundle, with which its name starts."""
+        return int(self.bundle.partition("-")[0])
+
+    @property
     def key(self) -> str:
         return f"{self.bundle}.{self.index}"
 

@@ -15,6 +15,7 @@ from orbital_rebalancer.protocol.orbit.bundles import (
     BUNDLE_DECODER,
     AnyBundle,
     Bundle,
+    CheckpointFailure,
     Grant,
     HandoverFailure,
     Heartbeat,
@@ -30,6 +31,7 @@ from orbital_rebalancer.protocol.orbit.calls import (
     SendArrival,
     Transmit,
 )
+from orbital_rebalancer.protocol.suspicion import LINK_AVOIDANCE_S
 from orbital_rebalancer.records.codec import build_decoder, encode
 from orbital_rebalancer.records.history import BundleReceived, ParcelSent
 from orbital_rebalancer.records.routes import RouteRequest, Routing
@@ -51,6 +53,8 @@ MAX_HANDOVER_DETOUR_COUNT = 2
 """A handover tries this many other last hops, since only a link to the successor may be down."""
 HANDOVER_DETOUR_RATIO = 4
 """Such a detour may take this multiple of the failed hop's duration for each of its hops."""
+MAX_CHECKPOINT_DETOUR_S = 30.0
+"""A checkpoint avoids the contacts of CheckpointFailures if that delays it at most this long."""
 RETRY_DELAY_S = 1.0
 RECHARGE_DELAY_S = 30.0
 """A fragment that its sender cannot afford is tried again after this time."""
@@ -78,6 +82,8 @@ class Mailbox(msgspec.Struct):
     """After a fragment, further ones are expected for as long as its bundle has taken so far."""
     failed_contacts: tuple[int, ...] = ()
     """Parcel.avoided_contacts of the last Notice. Bundles to the ground avoid their stations."""
+    avoidance_ends_s: dict[int, float] = {}
+    """By CheckpointFailure.contact, the time until which this node's checkpoints avoid it."""
 
 
 class Courier:
@@ -136,6 +142,24 @@ class Courier:
             max_retry_wh = MAX_RETRY_BUDGET_SHARE * (self._budget_wh or 0.0) / count
             energies_wh.append(energy_wh + min(RETRY_ENERGY_RATIO * energy_wh, max_retry_wh))
         return replace(routing, energies_wh=tuple(energies_wh))
+
+    def route_report(self, request: RouteRequest) -> Effects[Routing]:
+        """Like route_request, but around the contacts at which recent checkpoints were dropped."""
+        routing = yield from self.route_request(request)
+        if not (contacts := tuple(self._select_current_avoidances())):
+            return routing
+        request = replace(request, avoided_contacts=request.avoided_contacts + contacts)
+        detour = yield from self.route_request(request)
+        is_timely = detour.arrival_s <= routing.arrival_s + MAX_CHECKPOINT_DETOUR_S
+        return detour if is_timely else routing
+
+    def avoid_contact(self, contact: int) -> None:
+        end_s = self.time_s + LINK_AVOIDANCE_S
+        self.mailbox.avoidance_ends_s = self._select_current_avoidances() | {contact: end_s}
+
+    def _select_current_avoidances(self) -> dict[int, float]:
+        items = self.mailbox.avoidance_ends_s.items()
+        return {contact: end_s for contact, end_s in items if self.time_s < end_s}
 
     def predict_arrival_s(self, source: int, destination: int, time_s: float) -> Effects[float]:
         """Return when a small bundle arrives that leaves source at time_s."""
@@ -273,6 +297,7 @@ class Courier:
             if other is not parcel
         ]
         if call.is_accepted:
+            mailbox.avoidance_ends_s.pop(contact, None)
             return []
         if self.has_budget and call.may_have_arrived:
             return []  # a second copy would spend its energy, or that of its lease, again
@@ -297,6 +322,9 @@ class Courier:
         is_grant_fragment = parcel.kind == "Grant" and parcel.count > 1
         if self.has_budget and is_grant_fragment and self.node != self._ground:
             return (yield from self._report_failed_handover(parcel, self._ground))
+        if self.has_budget and parcel.is_checkpoint and call.is_sent and not has_last_hop_failed:
+            failure = CheckpointFailure(lease=parcel.lease, contact=contact)
+            return (yield from self._report_failure(parcel, failure, parcel.origin))
         if may_open:
             yield self._record_reception(parcel, [data])
         return [data] if may_open else []
@@ -319,16 +347,17 @@ class Courier:
         return Record(BundleReceived(self.node, parcel.bundle, self.time_s, head_hash.hex()))
 
     def _report_failed_handover(self, parcel: Parcel, former_leader: int) -> Effects[list[bytes]]:
-        """Send a HandoverFailure with the energy of parcel, or return it if it is for this node."""
         failure = HandoverFailure(lease=parcel.lease, bundle=parcel.bundle)
-        if former_leader == self.node:
+        return self._report_failure(parcel, failure, former_leader)
+
+    def _report_failure(self, parcel: Parcel, failure: Bundle, origin: int) -> Effects[list[bytes]]:
+        """Send failure with the energy of parcel, or return it if origin is this node."""
+        if origin == self.node:
             return [encode((_encode_fields(failure), b""))]
-        request = replace(
-            self.build_request(former_leader, failure), suspects=(parcel.destination,)
-        )
+        request = replace(self.build_request(origin, failure), suspects=(parcel.destination,))
         routing = yield from self.route_request(request)
         if not self.has_budget or routing.energy_wh <= parcel.energy_wh:
-            self.post_bundle(former_leader, failure, routing)
+            self.post_bundle(origin, failure, routing)
         return []
 
     def _reroute_parcel(
@@ -392,7 +421,7 @@ def _get_head_hash(bundle: AnyBundle) -> bytes:
         if bundle.replica is not None:
             return bundle.replica.head_hash
         return bundle.entries[-1][0] if bundle.entries else bundle.parent_hash
-    if isinstance(bundle, Heartbeat | HandoverFailure | TotalRequest):
+    if isinstance(bundle, Heartbeat | HandoverFailure | CheckpointFailure | TotalRequest):
         return b""
     return bundle.head_hash
 

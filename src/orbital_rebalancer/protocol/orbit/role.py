@@ -13,6 +13,7 @@ from orbital_rebalancer.protocol.model_server import ModelServer
 from orbital_rebalancer.protocol.orbit.allowance import Allowance
 from orbital_rebalancer.protocol.orbit.bundles import (
     AnyBundle,
+    CheckpointFailure,
     Grant,
     HandoverFailure,
     Heartbeat,
@@ -332,6 +333,8 @@ class OrbitRole:
                 routing = yield from self._courier.route_bundle(successor, bundle)
                 self._courier.post_bundle(successor, bundle, routing)
             return
+        if isinstance(bundle, CheckpointFailure):
+            return self._courier.avoid_contact(bundle.contact)
         if isinstance(bundle, TotalRequest):
             return (yield from self._answer_total_request(bundle))
         lease = replica.notice.lease if replica else 0

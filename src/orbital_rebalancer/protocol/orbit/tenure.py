@@ -196,7 +196,7 @@ class LeaderOutbox:
         )
         tenure = self._tenure
         request, tenure.required_wh = self._build_request(report), 0.0
-        routing = yield from self._courier.route_request(request)
+        routing = yield from self._courier.route_report(request)
         if not routing.routes:
             return False
         arrivals_s = [routing.arrival_s, *(item[1] for item in tenure.downlink.in_flight)]
@@ -263,16 +263,16 @@ class LeaderOutbox:
             tensor_bits = courier.count_bits(len(report.tensors), len(report.tensors))
             if 8 * sum(len(entry) for _, entry in replica.tail) < MAX_REPEATED_SHARE * tensor_bits:
                 report = replace(report, parent_hash=replica.notice.head_hash, entries=replica.tail)
-        routing = yield from courier.route_request(request := self._build_request(report))
+        routing = yield from courier.route_report(request := self._build_request(report))
         if downlink.in_flight and report.tensors:
-            unloaded: Routing = yield AskService(replace(request, free_s={}))
+            unloaded = yield from courier.route_report(replace(request, free_s={}))
             if routing.arrival_s > (1 + CHECKPOINT_SHARE) * unloaded.arrival_s:
                 return
         if report.tensors:
             interval_s = courier.time_s * max(CHECKPOINT_SHARE, 1 / replica.state.round_count)
             later_s = courier.time_s + CHECKPOINTS_PER_PASS * interval_s
             if later_s < routing.arrival_s < math.inf:
-                later: Routing = yield AskService(replace(request, ready_s=later_s))
+                later = yield from courier.route_report(replace(request, ready_s=later_s))
                 if later.arrival_s < routing.arrival_s + interval_s:
                     return
         if routing.routes and self.allowance.can_afford(
