@@ -1,10 +1,10 @@
 """Open limits of the leader in orbit, and of the deletion of a tile's second copy."""
 
+import pytest
 from known_issues.support import guard_setup, mark_known_issue
 from orbit_support import (
     build_fault,
     build_mesh_job,
-    get_violation_codes,
     run_job,
     write_contacts,
 )
@@ -12,7 +12,7 @@ from protocol.orbit.test_failed_leaders import (
     list_holders,
     list_parcels,
     list_station_rows,
-    list_successions,
+    run_repeated_handover,
     write_rows,
 )
 from protocol.orbit.test_restoration_between_leases import run_extended_job
@@ -48,23 +48,28 @@ def test_new_lease_needs_no_uplink_if_the_keeper_is_disconnected(tmp_path):
     assert not any(item.tensor_byte_count for item in list_parcels(cluster, "Grant"))
 
 
-def run_repeated_handover(directory, budget_wh):
-    """The planner chooses sat1 twice. Its link to sat0 is down, and the detour is slower."""
-    rows = ["sat0,sat1,0,9000,1e7", "sat0,sat2,0,9000,5e6", "sat1,sat2,0,9000,5e6"]
-    rows += ["sat2,sat3,0,9000,1e7", "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
-    settings = write_rows(directory, rows) | {"training.horizon_s": 600}
-    settings |= {"training.energy_budget_wh": budget_wh} if budget_wh else {}
-    faults = [build_fault("link_drop", (0, 1), 0, 9000)]
-    cluster = run_job(build_mesh_job(directory, **settings), faults, successors={2: 1, 3: 1})
-    assert get_violation_codes(cluster) == set()
-    return [leader for leader, cause in list_successions(cluster) if cause == "handover"]
+def list_direct_rows(rate_bps):
+    rows = [f"sat0,sat1,0,9000,{rate_bps}", "sat2,sat3,0,9000,1e7"]
+    return rows + [f"sat{index},sat2,0,9000,{rate_bps / 2}" for index in (0, 1)]
+
+
+def list_relayed_rows(failed_link):
+    rows = ["sat0,sat2,0,9000,1e7", "sat1,sat2,0,9000,1e7"]
+    return rows + [f"sat{index},sat3,0,9000,5e6" for index in failed_link]
 
 
 @mark_known_issue("under an energy budget, a second handover takes the link that has just failed")
-def test_second_handover_under_a_budget_avoids_the_failed_link(tmp_path):
+@pytest.mark.parametrize(
+    ("rows", "failed_link"),
+    [(list_direct_rows(rate_bps), (0, 1)) for rate_bps in (1e7, 1e9)]
+    + [(list_relayed_rows(link), link) for link in ((0, 2), (1, 2))],
+    ids=["several_parcels", "one_parcel", "first_hop", "hop_of_the_relay"],
+)
+def test_second_handover_under_a_budget_avoids_the_failed_link(tmp_path, rows, failed_link):
     with guard_setup():
-        assert run_repeated_handover(tmp_path, None)[0] == 1
-        leaders = run_repeated_handover(tmp_path, 100)
+        if 1 in failed_link:  # Without a budget, a failed last hop gets a detour at once.
+            assert run_repeated_handover(tmp_path, rows, failed_link, None)[0] == 1
+        leaders = run_repeated_handover(tmp_path, rows, failed_link)
         assert leaders
     assert 1 in leaders[:2]
 

@@ -3,11 +3,12 @@
 from dataclasses import replace
 
 import pytest
-from orbit_support import build_cluster, build_mesh_job, list_records
+from orbit_support import build_cluster, build_mesh_job, list_records, run_job
 
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.codec import encode
-from orbital_rebalancer.records.log import Commit, Continuation, Plan
+from orbital_rebalancer.records.history import FaultInjected
+from orbital_rebalancer.records.log import Commit, Continuation, Lease, Plan
 from orbital_rebalancer.scenario.faults import Fault
 
 OUTAGE_S = 30
@@ -58,3 +59,21 @@ def test_outage_that_the_horizon_cuts_short_is_charged_in_full_by_an_extension(t
     plans = [plan.schedule for plan in list_records(cluster, Plan)]
     planned_s = sum(schedule.deadline_s - schedule.start_s for schedule in plans)
     assert commits[-1].time_s - planned_s == pytest.approx(100)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_lease_does_not_end_during_an_outage_of_the_ground(tmp_path, is_restarted):
+    """The ground would otherwise lead epochs while all of its stations are out."""
+    job = build_mesh_job(tmp_path, **{"training.horizon_s": 250, "planner.policy": "none"})
+    crash = Fault(25, "crash", (0,), False, 9000)
+    revocation_s = list_records(run_job(job, [crash]), Lease)[1].time_s
+    outage = Fault(revocation_s - 1, "crash", (), True, 100)
+    cluster = build_cluster(job, [crash, outage])
+    while sum(isinstance(event, FaultInjected) for event in cluster.events) < 2:
+        assert cluster.run_step()
+    if is_restarted:
+        cluster.restart_job()
+    while cluster.run_step():
+        pass
+    assert list_records(cluster, Lease)[1].time_s == outage.end_s
+    assert cluster.leader.committed.version_s > outage.end_s

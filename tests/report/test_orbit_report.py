@@ -47,7 +47,9 @@ def test_only_the_rounds_of_other_forks_are_abandoned(orbit_run):
             epoch.commit, epoch=number, previous_hash=plan_hash
         )
     del entries[b"commit 10"]
-    reader = SimpleNamespace(provisional=entries, orbit_head_hash=b"head", get_leader_name=str)
+    reader = SimpleNamespace(
+        provisional=entries, has_later_round=False, orbit_head_hash=b"head", get_leader_name=str
+    )
     rows = list_uncommitted_epochs(reader, read_world(directory))
     assert [row.epoch for row in rows if row.is_abandoned] == [7, 8]
     assert [row.has_round for row in rows] == [True, True, True, False]

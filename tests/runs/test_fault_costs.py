@@ -1,5 +1,7 @@
 """The summary attributes missed updates and lost time to the faults that cause them."""
 
+from itertools import combinations
+
 import pytest
 
 import orbital_rebalancer as orbital
@@ -25,6 +27,25 @@ tiles_per_s = 3
 target_accuracy = 0.99
 horizon_s = 200
 """
+AUTO_SCENARIO = """
+constellation.contacts = "contacts.csv"
+faults.schedule = "faults.csv"
+ground.archive = false
+data = { tiles_per_satellite = 300, tile_size = 8, skew = "iid" }
+training = { model = "mlp", tiles_per_s = 5, target_accuracy = 0.55, horizon_s = 5000 }
+planner.pilot = false
+cluster.failure_timeout_s = 30
+"""
+
+
+def run_files(directory, files):
+    for name, lines in files.items():
+        (directory / name).write_text("\n".join(lines) + "\n")
+    result = orbital.run(
+        orbital.load_scenario(directory / "scenario.toml"), output=directory / "run"
+    )
+    assert orbital.check(directory / "run").violations == []
+    return result
 
 
 def run_chain(directory, aggregator, ground_intervals, fault_row):
@@ -32,18 +53,13 @@ def run_chain(directory, aggregator, ground_intervals, fault_row):
     contacts = [f"sat{index},sat{index + 1},0,9000,2e9" for index in range(3)]
     contacts += [f"gs0,sat0,{interval},1e9" for interval in ground_intervals]
     counts = [f"sat{index}" + f",{count}" * 10 for index, count in enumerate([50, 0, 50, 50])]
-    for name, lines in {
+    files = {
         "contacts.csv": ["source,target,start_s,end_s,rate_bps", *contacts],
         "counts.csv": [f"satellite,{CLASS_NAMES}", *counts],
         "faults.csv": ["time_s,kind,target,duration_s", fault_row],
         "scenario.toml": [SCENARIO, f'aggregator = "{aggregator}"'],
-    }.items():
-        (directory / name).write_text("\n".join(lines) + "\n")
-    result = orbital.run(
-        orbital.load_scenario(directory / "scenario.toml"), output=directory / "run"
-    )
-    assert orbital.check(directory / "run").violations == []
-    return result
+    }
+    return run_files(directory, files)
 
 
 def test_missed_updates_are_those_of_the_satellites_behind_a_failed_relay(tmp_path):
@@ -62,3 +78,17 @@ def test_disk_fault_has_the_losses_that_only_the_final_verification_finds(tmp_pa
     summary = run_chain(tmp_path, "ground", ["0,9000"], "20,wipe_disk,sat3,9000").summary
     (effect,) = list_fault_effects(read_run(RunDirectory(tmp_path / "run")))
     assert effect.lost_tile_count == summary["missing_tile_counts"]["sat3"] == 500
+
+
+def test_rounds_of_a_revoked_lease_are_abandoned_if_the_ground_then_leads(tmp_path):
+    rows = [f"sat{first},sat{second},0,9000,2e9,2e9" for first, second in combinations(range(6), 2)]
+    header = "source,target,start_s,end_s,rate_bps,reverse_rate_bps"
+    files = {
+        "contacts.csv": [header, *rows, "gs0,sat3,0,9000,2e8,1e9"],
+        "faults.csv": ["time_s,kind,target,duration_s", "50,partition,sat0,9000"],
+        "scenario.toml": [AUTO_SCENARIO],
+    }
+    result = run_files(tmp_path, files)
+    leaders = list(result.rounds["leader"])
+    assert (leaders[0], leaders[-1]) == ("sat0", "ground")
+    assert result.summary["abandoned_round_count"] > result.summary["surplus_round_count"] == 0

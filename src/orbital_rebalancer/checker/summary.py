@@ -19,7 +19,7 @@ from orbital_rebalancer.records.history import UnscheduledFault
 from orbital_rebalancer.records.log import Commit, Succession
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.records.schedule import Schedule
-from orbital_rebalancer.records.transfers import ROW_BITS
+from orbital_rebalancer.records.transfers import ROW_BITS, RouteLengths
 from orbital_rebalancer.scenario.schema import Scenario
 
 _ZERO_DEFAULT_KEYS = (
@@ -33,7 +33,7 @@ _ZERO_DEFAULT_KEYS = (
 
 
 def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, int]:
-    """Return the tiles handed from satellite to satellite, their hops, and the restored tiles."""
+    """Return the tiles handed between satellites, their first routes' hops, and restored tiles."""
     tile_count = tile_hop_count = restored_count = 0
     for commit in (state.record for state in states if isinstance(state.record, Commit)):
         epochs = commit.get_handoff_ids() >> ROW_BITS
@@ -47,6 +47,19 @@ def _count_moves(log: LogReplay, states: list[ChainState]) -> tuple[int, int, in
             tile_hop_count += int(sizes @ hop_counts)
             restored_count += int((rows["stop"] - rows["first"])[~is_move].sum())
     return tile_count, tile_hop_count, restored_count
+
+
+def _count_tile_hops(log: LogReplay, states: list[ChainState]) -> float:
+    """Return the hops of the moved tiles, with the route of each fragment."""
+    lengths, total = RouteLengths(), 0.0
+    for commit in (state.record for state in states if isinstance(state.record, Commit)):
+        lengths.add_schedule(log.plans[commit.epoch, 0].plan.schedule, commit.epoch)
+        sizes = (commit.handoffs["stop"] - commit.handoffs["first"]).tolist()
+        for transfer_id, size in zip(commit.get_handoff_ids().tolist(), sizes, strict=True):
+            epoch, row = divmod(transfer_id, 1 << ROW_BITS)
+            if log.plans[epoch, 0].plan.schedule.transfers["source"][row] < log.satellite_count:
+                total += size * lengths.compute_mean_hop_count(transfer_id)
+    return total
 
 
 def _bound_fault_counts(
@@ -93,8 +106,11 @@ def _bound_fault_counts(
     }
 
 
-def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
-    """Surplus rounds form the longest chain after the last entry committed under a lease."""
+def _count_uncommitted_rounds(log: LogReplay, summary: Mapping[str, object]) -> dict[str, float]:
+    """Surplus rounds form the longest chain after the last entry committed under a lease.
+
+    They are abandoned if the ground has led a round since. Up to format 5, summary may ignore that.
+    """
     chain = log.head.list_ancestors()
     leased = [state for state in chain if state.lease and state.record]
     committed, lengths = set(chain), dict.fromkeys(leased[-1:], 0)
@@ -107,6 +123,10 @@ def _count_uncommitted_rounds(log: LogReplay) -> dict[str, float]:
         if state not in committed and state.parent is not None:
             key = "surplus_round_count" if state in surplus else "abandoned_round_count"
             counts[key] += state.round_count - state.parent.round_count
+    has_later_round = bool(leased) and log.head.round_count > leased[-1].round_count
+    may_ignore = _precedes_format_6(summary)
+    if has_later_round and not (may_ignore and summary.get("surplus_round_count")):
+        return {"abandoned_round_count": sum(counts.values()), "surplus_round_count": 0.0}
     return counts
 
 
@@ -182,6 +202,10 @@ def has_earlier_format(summary: Mapping[str, object]) -> bool:
     return summary.get("format_version") in (1, 2, 3)
 
 
+def _precedes_format_6(summary: Mapping[str, object]) -> bool:
+    return summary.get("format_version") in (1, 2, 3, 4, 5)
+
+
 def _derive_test_scores(summary: Mapping[str, object]) -> dict[str, float]:
     """The checker evaluates no model, but both scores must follow from test_recalls."""
     try:
@@ -238,6 +262,14 @@ def check_summary(
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
+    may_use_first_routes = _precedes_format_6(summary)
+    stated_bits = summary.get("moved_bits")
+    if not (
+        may_use_first_routes
+        and isinstance(stated_bits, int | float)
+        and math.isclose(stated_bits, expected["moved_bits"])
+    ):
+        expected["moved_bits"] = _count_tile_hops(log, moved_states) * 8 * scenario.data.tile_bytes
     margins_wh = levels_wh.min(axis=0) - world.reserve_wh
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
@@ -262,7 +294,7 @@ def check_summary(
     if log.first_lease:
         leaders = [state.leader for state in states if isinstance(state.record, Succession)]
         expected["leader_change_count"] = sum(old != new for old, new in pairwise(leaders))
-        expected |= _count_uncommitted_rounds(log)
+        expected |= _count_uncommitted_rounds(log, summary)
     for epoch in log.epochs:
         is_restoration = epoch.plans[0].schedule.is_restoration
         if log.target_version:
@@ -275,7 +307,7 @@ def check_summary(
                 expected[key] = expected.get(key, 0.0) + value
     has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
     bounds = _bound_fault_counts(log, history, states, has_faults)
-    if summary.get("format_version") in (1, 2, 3, 4, 5):  # These may omit the cut-off satellites.
+    if _precedes_format_6(summary):  # These may omit the cut-off satellites.
         key = "missed_update_count"
         minimum, maximum = _bound_fault_counts(log, history, states, has_faults, True)[key]
         if isinstance(actual := summary.get(key), int) and minimum <= actual <= maximum:

@@ -219,6 +219,8 @@ class FaultTimeline(msgspec.Struct, frozen=True):
     """When the next boundary is due."""
     recoveries_s: dict[int, float] = {}
     """By satellite, the latest end of the faults of its process or disk that have begun."""
+    ground_recovery_s: float = 0.0
+    """The same for the coordinator's crashes and pauses."""
 
 
 class ClusterState(NamedTuple):

@@ -4,6 +4,7 @@ A transfer is a stream of fragments. Each row of Schedule.transfers reserves one
 of such a stream. A row with a positive tile_count opens a transfer, and the others continue one.
 """
 
+import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Self
 
@@ -36,6 +37,27 @@ def get_spans(schedule: "Schedule", epoch: int) -> RecordArray:
     spans["stop"] = schedule.transfers["tile_count"].astype(np.int64) * FRAGMENT_COUNT
     spans["first_arrival_s"], spans["last_arrival_s"] = schedule.start_s - 1, schedule.start_s
     return spans
+
+
+class RouteLengths:
+    """The hop count of each span of each transfer, over the first plans of a chain's epochs."""
+
+    def __init__(self) -> None:
+        self._spans: dict[int, list[tuple[int, int, int]]] = {}
+
+    def add_schedule(self, schedule: "Schedule", epoch: int) -> None:
+        spans = get_spans(schedule, epoch)[["transfer_id", "first", "stop"]].tolist()
+        hop_counts = np.bincount(schedule.select_tile_hops()["transfer"], minlength=len(spans))
+        for (transfer_id, first, stop), hop_count in zip(spans, hop_counts.tolist(), strict=True):
+            self._spans.setdefault(transfer_id, []).append((first, stop, hop_count))
+
+    def compute_mean_hop_count(self, transfer_id: int) -> float:
+        """Average over the fragments so far, each on its last route. Without any, return 0."""
+        fragment_count, hop_total, end = 0, 0, sys.maxsize
+        for first, stop, hop_count in reversed(self._spans.get(transfer_id, [])):
+            count, end = max(min(stop, end) - first, 0), min(first, end)
+            fragment_count, hop_total = fragment_count + count, hop_total + count * hop_count
+        return hop_total / max(fragment_count, 1)
 
 
 def count_transferred(transfers: RecordArray, shape: tuple[int, ...]) -> IntArray:

@@ -30,7 +30,7 @@ def list_uncommitted_epochs(reader: LogReader, world: WorldRecord) -> list[Uncom
     planned_epochs = {r.epoch for r in reader.provisional.values() if isinstance(r, Plan)}
     live_digests = _find_longest_chain(reader.provisional, reader.orbit_head_hash)
     for digest, record in reader.provisional.items():
-        is_abandoned = digest not in live_digests
+        is_abandoned = reader.has_later_round or digest not in live_digests
         if isinstance(record, Plan):
             schedule = record.schedule
             rows[record.epoch] = UncommittedEpoch(

@@ -104,6 +104,8 @@ class LogReader:
         self.provisional: dict[bytes, Plan | Commit | Succession] = {}
         self.orbit_head_hash = b""
         """The digest of the last committed entry that a satellite could extend."""
+        self.has_later_round = False
+        """Whether the ground has led a round after that entry."""
 
     def get_leader_name(self, leader: int | None) -> str:
         return "ground" if leader is None else self.genesis.node_names[leader]
@@ -176,5 +178,7 @@ class LogReader:
                 for record, digest in chain:
                     leader = record.holder if isinstance(record, Lease) else get_author(record)
                     if leader is not None:
-                        self.orbit_head_hash = digest
+                        self.orbit_head_hash, self.has_later_round = digest, False
+                    elif isinstance(record, Commit) and record.get_round() is not None:
+                        self.has_later_round = True
                     yield record, time_s

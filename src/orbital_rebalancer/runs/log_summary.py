@@ -14,6 +14,7 @@ from orbital_rebalancer.records.log import Finish, Plan
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.records.schedule import Schedule
 from orbital_rebalancer.records.time_use import TimeUse, split_epoch_time
+from orbital_rebalancer.records.transfers import ROW_BITS, RouteLengths
 from orbital_rebalancer.runs.batteries import compute_min_levels
 from orbital_rebalancer.runs.epoch_costs import (
     compute_move_energy,
@@ -78,6 +79,7 @@ class LogSummary:
         """Of the restorations in the epochs that restoration_energy_wh does not cover."""
         self.rounds: list[RoundRow] = []
         self._transfers: dict[int, TransferRow] = {}
+        self._route_lengths, self._tile_hop_count = RouteLengths(), 0.0
         self.totals: dict[str, float] = dict.fromkeys(TOTAL_NAMES, 0)
         self.min_levels_wh = reader.genesis.levels_wh
         self._reported_by_epoch: dict[int, BoolArray] = {}
@@ -108,6 +110,7 @@ class LogSummary:
             self.last_contact = int(plan.schedule.hops["contact"].max(initial=self.last_contact))
         self.final, schedule = epoch.committed, plans[0].schedule
         update_transfers(self._transfers, self._reader, epoch)
+        self._add_tile_hops(epoch)
         if totals["round_count"]:
             moved_tile_count = self.final.moved_tile_count - previous.moved_tile_count
             totals["moved_after_first_round_tile_count"] += moved_tile_count
@@ -151,6 +154,15 @@ class LogSummary:
         self._last_silent = commit.silent
         for name, increment in increments.items():
             totals[name] += increment
+
+    def _add_tile_hops(self, epoch: LoggedEpoch) -> None:
+        self._route_lengths.add_schedule(epoch.plans[0].schedule, epoch.commit.epoch)
+        for plan, counts in epoch.deliveries:
+            is_move = plan.schedule.transfers["source"] < len(epoch.commit.silent)
+            for row in np.flatnonzero(counts * is_move).tolist():
+                transfer_id = (plan.epoch << ROW_BITS) + row
+                hop_count = self._route_lengths.compute_mean_hop_count(transfer_id)
+                self._tile_hop_count += int(counts[row]) * hop_count
 
     def _add_version(self, version: LoggedVersion) -> None:
         model, epoch, totals = version.model, self._last_round, self.totals
@@ -324,7 +336,7 @@ class LogSummary:
             "satellite_count": satellite_count,
             "tile_count": int(reader.genesis.initial_counts.sum()),
             "moved_tile_count": self.final.moved_tile_count,
-            "moved_bits": sum(row.bits for row in self.transfers if row.source not in stations),
+            "moved_bits": self._tile_hop_count * 8.0 * scenario.data.tile_bytes,
             "restored_tile_count": sum(
                 row.tile_count for row in self.transfers if row.source in stations
             ),

@@ -330,3 +330,19 @@ def test_standby_takes_over_after_a_contact_gap_only_if_the_leader_has_failed(
     cluster = run_job(build_standby_gap_job(tmp_path), faults, standbys=(1,))
     assert ((1, "takeover") in list_successions(cluster)) == has_leader_crashed
     assert get_violation_codes(cluster) == set()
+
+
+def run_repeated_handover(directory, rows, failed_link, budget_wh=100):
+    """Return the leaders after each handover, if the planner chooses sat1 twice."""
+    rows = [*rows, "gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
+    settings = {"training.horizon_s": 600, "training.energy_budget_wh": budget_wh}
+    job = build_mesh_job(directory, **write_rows(directory, rows), **settings)
+    faults = [build_fault("link_drop", failed_link, 0, 9000)]
+    cluster = run_job(job, faults, successors={2: 1, 3: 1})
+    assert get_violation_codes(cluster) == set()
+    return [leader for leader, cause in list_successions(cluster) if cause == "handover"]
+
+
+def test_second_handover_does_not_wait_for_a_late_detour(tmp_path):
+    rows = [f"sat0,sat{index},0,9000,1e7" for index in (1, 2, 3)] + ["sat1,sat2,3000,9000,1e7"]
+    assert run_repeated_handover(tmp_path, rows, (0, 1))[:2] == [0, 0]

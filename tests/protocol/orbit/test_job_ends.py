@@ -7,9 +7,10 @@ from orbit_support import (
     run_job,
     write_contacts,
 )
+from protocol.orbit.test_job_end import extend_job
 
 from orbital_rebalancer.protocol.orbit.lease_manager import LeaseManager
-from orbital_rebalancer.records.history import DiskDamaged
+from orbital_rebalancer.records.history import DiskDamaged, LoadDebited
 
 
 def lose_tiles_in_surplus_epoch(tmp_path, has_archive):
@@ -53,3 +54,22 @@ def test_relays_of_the_last_checkpoint_are_known_after_the_budget_is_spent(tmp_p
     assert "training.energy_budget_wh" in cluster.leader._log.finish.reason
     assert cluster.leader.committed.model_version > 0
     assert manager._list_keepers()
+
+
+def test_hops_in_progress_at_the_target_are_debited_before_the_job_ends(tmp_path):
+    def list_counted_loads():
+        events = (event for event in cluster.events if isinstance(event, LoadDebited))
+        return [load for event in events for load in event.loads if load[0] < target_s]
+
+    rows = [f"gs{index},sat{index},0,9000,1.5e6" for index in range(4)]
+    settings = {
+        "training.target_accuracy": 0.4,
+        "training.horizon_s": 900,
+        "planner.policy": "none",
+    }
+    cluster = run_job(job := build_mesh_job(tmp_path, **write_contacts(tmp_path, rows), **settings))
+    target_s = cluster.leader.committed.version_s
+    loads = list_counted_loads()
+    extend_job(cluster, job)
+    assert list_counted_loads() == loads
+    assert max(end_s for _, end_s, _ in loads) > target_s + 1

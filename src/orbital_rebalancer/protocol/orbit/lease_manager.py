@@ -90,6 +90,8 @@ class LeaseManager:
 
     def __init__(self, config: LeaderConfig, log: GroundLog) -> None:
         self._config, self._log, self._training = config, log, config.scenario.training
+        self.min_end_s = 0.0
+        """Set by the time service. Only the horizon or a table's end closes the lease earlier."""
         self._ground, parts = len(log.committed.silent), log.journal.ground_parts
         self._state: LeaseState = (
             _STATE_DECODER.decode(parts["lease"]) if "lease" in parts else LeaseState()
@@ -129,11 +131,17 @@ class LeaseManager:
             )
         return stop
 
+    def _get_due_s(self) -> float:
+        """Return when to send a probe, or to end the lease."""
+        state = self._state
+        is_ending = state.is_stopping or state.is_returned or state.is_probed
+        return max(state.due_s, self.min_end_s) if is_ending else state.due_s
+
     def build_status(self) -> Status:
         state, committed = self._state, self._log.committed
         time_s, due_s = max(state.mailbox.clock_s, committed.time_s), math.inf
         if self.is_leased:
-            due_s = min(state.due_s, self._training.horizon_s, self._config.downlink_end_s)
+            due_s = min(self._get_due_s(), self._training.horizon_s, self._config.downlink_end_s)
             if state.number != committed.lease or self._must_stop() or self._find_extension():
                 due_s = time_s
         elif not state.is_stopping and (former_leaders := self._list_former_leaders()):
@@ -342,7 +350,7 @@ class LeaseManager:
             if not state.is_returned:
                 state.unanswered = sorted({*state.unanswered, state.leader})
                 state.due_s = time_s + self._training.contact_wait_s
-        elif self.is_leased and time_s >= state.due_s and not self._find_extension():
+        elif self.is_leased and time_s >= self._get_due_s() and not self._find_extension():
             if state.is_stopping or state.is_returned or state.is_probed:
                 return (yield from self._end_lease())
             yield from self._send_probe()

@@ -80,7 +80,7 @@ class TimeService:
             for satellite in sorted(state.down_satellites - self._failures.keys()):
                 yield from self._note_failure(satellite)
             self._statuses[self._ground] = self.manager.build_status()
-            due_s, kind, node, index = self._find_next_event(state.timeline.next_fault_s)
+            due_s, kind, node, index = self._find_next_event(state.timeline)
             if not self.manager.is_leased and due_s > self._log.committed.time_s:
                 return
             assert due_s < math.inf, "a lease ends at the horizon"
@@ -101,11 +101,10 @@ class TimeService:
                 wake = calls.Wake(self._journal.epoch + 1, entries, self._log.first_funded_lease)
                 yield from self._call_node(node, wake)
 
-    def _find_next_event(self, next_fault_s: float) -> tuple[float, int, int, int]:
+    def _find_next_event(self, timeline: effects.FaultTimeline) -> tuple[float, int, int, int]:
         """Return (time, kind, node, index of the parcel)."""
-        events = [(next_fault_s, FAULT, 0, 0)]
+        events = [(timeline.next_fault_s, FAULT, 0, 0)]
         events += [(poll_s, POLL, node, 0) for node, (_, poll_s) in self._failures.items()]
-        events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
         cached, self._transmissions, ready_s = self._transmissions, {}, self._time_s
         for node, status in self._statuses.items():
             queues = set()
@@ -119,7 +118,18 @@ class TimeService:
                     self._transmissions[node, parcel] = hop
                     events.append((hop.due_s, HOP, node, index))
         self._journal.occupancy.discard_before(ready_s)
+        self.manager.min_end_s = max(timeline.ground_recovery_s, self._find_counted_hops_end_s())
+        self._statuses[self._ground] = self.manager.build_status()
+        events += [(status.due_s, WAKE, node, 0) for node, status in self._statuses.items()]
         return min(events)
+
+    def _find_counted_hops_end_s(self) -> float:
+        """Return when the hops that began before the job's result end, and so are debited."""
+        if not self._log.stopping.has_result:
+            return 0.0
+        hops = (hop for hop in self._transmissions.values() if hop.segments)
+        result_s = self._log.committed.version_s
+        return max((hop.due_s for hop in hops if hop.segments[0][0] < result_s), default=0.0)
 
     def _find_transmission(self, parcel: Parcel) -> Transmission:
         return self._journal.occupancy.find_transmission(

@@ -1,0 +1,15 @@
+# The ground trained to the target during its own outage
+
+**Found by** the independent test of the core. A `coordinator` crash of 2,000 s began just before a revocation. The ground then led,
+and reached the target at 154 s instead of 2,150 s.
+
+**Cause.** Under a lease, such a fault only blocks the stations, and counts as charged. If the lease ended meanwhile, the rest of the outage had no effect.
+
+**Fix.** The time service defers the end of a lease until the outage is over (`protocol/orbit/time_service.py`).
+
+**Rejected.** Charging the rest to the ground's first epoch cannot tell it from an outage that the log has already charged or deferred.
+
+**Cost.** An outage just after the target prolongs the surplus training. By reading, a lease that the horizon closes during an outage
+still lets an extension's ground lead at once.
+
+**Test.** `test_lease_does_not_end_during_an_outage_of_the_ground` in `tests/protocol/test_coordinator_faults.py`.
