@@ -22,7 +22,8 @@ It was not adopted. At 600 satellites, or with `conv_net`, that version took 18%
 ## Fix
 The cost came from the first two rounds, which had no measured range: the whitening round sets none. Factors reach 50 times the initial range of 1, so the sketch's noise
 was ten times their mean. Scaling down had errors of up to 58% in those rounds. Factors now start at a range of 32, take their range from the first peaks, and have the
-same headroom as other tensors. `Recipe.sketches_factors` selects that, so the plans of stored runs keep their format.
+same headroom as other tensors. `Recipe.sketches_factors` selects that, so the plans of stored runs keep their format. At first every recipe had that field.
+Its bytes are charged, so that shifted the handovers of all algorithms and failed a test.
 
 ## Cost
 Every result with `kfac` or a broadcast below 6 bits changes. These are estimated seconds from `benchmarks/algorithms` on EuroSAT, over eight seeds:

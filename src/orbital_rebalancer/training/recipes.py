@@ -24,6 +24,7 @@ from orbital_rebalancer.training.deep_recipes import (
     should_freeze_statistics,
 )
 from orbital_rebalancer.training.layout import ParameterLayout
+from orbital_rebalancer.training.model_codec import MIN_GRID_BITS
 from orbital_rebalancer.training.sampler import compute_expected_samples
 
 DEFAULT_BITS = 8
@@ -72,12 +73,18 @@ def build_recipe(
         values = WHITENING_SETTINGS | values
     elif training.whitening is not None:
         values |= dict.fromkeys(WHITENING_SETTINGS, 0.0)
-    values.setdefault("sketches_factors", values["update_bits"] != EXACT_BITS)
     values["has_tally"] = any(map(values.get, TALLY_FIELDS))
     try:
-        return msgspec.convert(values | {"algorithm": algorithm}, Recipe)
+        recipe = msgspec.convert(values | {"algorithm": algorithm}, Recipe)
     except msgspec.ValidationError as error:
         raise InputError(f"training.algorithm = {algorithm!r}: defaults: {error}.") from error
+    # A recipe's bytes are charged, so only one that may send factors has the field.
+    has_statistics = algorithm == "kfac" or algorithm not in ALGORITHMS
+    if "sketches_factors" not in values and (
+        has_statistics or recipe.broadcast_bits < MIN_GRID_BITS
+    ):
+        return msgspec.structs.replace(recipe, sketches_factors=recipe.update_bits != EXACT_BITS)
+    return recipe
 
 
 def list_recipes(
