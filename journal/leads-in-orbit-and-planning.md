@@ -42,3 +42,11 @@ With 130 Wh an orbit, 135 seeds of the simulator's two low-energy jobs passed, 5
 contact between two satellites opens at 600 s, and no plan can reach them from 100 s to 1,020 s. Any transfer on it starts at least 500 s
 after its solve, so only moving nothing meets the limit. `test_transfer_waits_for_a_late_contact_if_no_newer_plan_can_arrive`
 requires the move in the same world. The plan itself arrives before the contact opens.
+
+## One round in 100,000 s with a downlink of 1 Mbit/s
+The job of that lead was not recorded. Six real runs of the built-in scenario with that downlink, each aggregator and two uplink rates reached
+their target, in 108 to 1,311 s.
+
+## The server's step ignores a satellite's own `tiles_per_s`
+The manual charges the step at `training.flops`, which is one value for the fleet, and the planner, the debit and `check` agree with it.
+Only [a notice about its default](bug-unused-key-rules-wrong.md) was wrong.

@@ -15,3 +15,8 @@ gauge equalled that of the undisturbed job. With moves, jobs ended up to 16 micr
 
 By reading, such a file can occupy the space that a restoration needs on a real, full device, as can the released tiles of a segment that is still in use.
 The tile then stays missing until there is space. This was not reproduced. Removing the file could destroy the only copy of that tile.
+
+## A report pins its tiles before it verifies the disk
+A rollback between the two leaves a receipt whose pin is only in memory, until the next debit saves it again. A rollback just after the
+report does the same, and the sender keeps its copy until a later report. In 23 jobs in one process, without an archive and half of them with
+a partition, the disk was emptied or rolled back at exactly that point. `check` found no violation. The other order would only make the verification older.

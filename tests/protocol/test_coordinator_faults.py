@@ -3,7 +3,9 @@
 from dataclasses import replace
 
 import pytest
-from orbit_support import build_cluster, build_mesh_job, list_records, run_job
+from orbit_support import build_cluster, build_mesh_job, get_violation_codes, list_records, run_job
+from protocol.orbit.test_failed_leaders import run_planned_job
+from protocol.orbit.test_job_end import extend_job
 
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.codec import encode
@@ -77,3 +79,18 @@ def test_lease_does_not_end_during_an_outage_of_the_ground(tmp_path, is_restarte
         pass
     assert list_records(cluster, Lease)[1].time_s == outage.end_s
     assert cluster.leader.committed.version_s > outage.end_s
+
+
+@pytest.mark.parametrize(("aggregator", "fault_s"), [("ground", 5), ("orbit", 0.5)])
+def test_extension_completes_no_round_before_the_outage_ends(tmp_path, aggregator, fault_s):
+    def build_job(horizon_s):
+        settings = {"training.aggregator": aggregator, "training.horizon_s": horizon_s}
+        return replace(build_mesh_job(tmp_path, **settings), faults=[outage])
+
+    outage = Fault(fault_s, "crash", (), True, 200)
+    cluster = run_planned_job(build_job(50), [outage])
+    extend_job(cluster, job := build_job(150), job.planner)
+    assert cluster.leader.committed.round_count == 0
+    extend_job(cluster, job := build_job(260), job.planner)
+    assert cluster.leader.committed.round_count > 0
+    assert get_violation_codes(cluster) == set()

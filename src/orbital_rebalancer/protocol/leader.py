@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError
+from orbital_rebalancer.planning.leadership import build_idle_schedule
 from orbital_rebalancer.protocol.attempt import (
     DIVERGENCE_REASON,
     ConflictError,
@@ -32,6 +33,7 @@ from orbital_rebalancer.protocol.leader_config import LeaderConfig
 from orbital_rebalancer.protocol.lookahead import (
     Lookahead,
     SpeculativePlan,
+    build_plan,
     prepare_epoch,
 )
 from orbital_rebalancer.protocol.messages import (
@@ -129,7 +131,8 @@ class Leader:
     def _serve_leases(self, service: TimeService) -> Effects[Stop | None]:
         """Grant the lease that the last plan asks for, and wait until the ground leads again."""
         log, read_clock_s = self._log, self._config.read_clock_s
-        successor = None if service.manager.is_leased else log.committed.successor
+        can_grant = not (service.manager.is_leased or log.deferred_outage_s)
+        successor = log.committed.successor if can_grant else None
         if log.open_plans or (successor is None and not log.committed.lease):
             return None
         if successor is not None and not self._stopping.find_stop(read_clock_s):
@@ -171,6 +174,15 @@ class Leader:
             return prepared
         return prepare_epoch(config.planner, committed, config.read_clock_s)
 
+    def _build_outage_plan(self) -> Plan:
+        """Return a plan without actions, whose commit charges the outage that a horizon has cut."""
+        schedule = msgspec.structs.replace(
+            build_idle_schedule(self.committed.build_snapshot(), 0.0),
+            successor=self.committed.successor,
+            is_restoration=self._stopping.is_restoring,
+        )
+        return build_plan(self.committed, schedule, 0.0)
+
     def _run_epoch(self) -> Effects[None]:
         config, committed, parts = self._config, self.committed, None
         if not self._log.open_plans:
@@ -181,16 +193,17 @@ class Leader:
                 yield from self._append_finish(stop)
                 return
             yield JoinBackground()
-            prepared = self._prepare_epoch()
-            if stop := self._stopping.find_deadline_stop(prepared.plan.schedule.deadline_s):
+            if self._log.deferred_outage_s:
+                plan = self._build_outage_plan()
+            else:
+                prepared = self._prepare_epoch()
+                plan, parts = prepared.plan, prepared.parts
+            if stop := self._stopping.find_deadline_stop(plan.schedule.deadline_s):
                 yield from self._append_finish(stop)
                 return
-            spec = self.server.describe_round(prepared.plan.schedule, config.scenario)
-            plan = msgspec.structs.replace(
-                prepared.plan, previous_hash=self._log.head_hash, round=spec
-            )
+            spec = self.server.describe_round(plan.schedule, config.scenario)
+            plan = msgspec.structs.replace(plan, previous_hash=self._log.head_hash, round=spec)
             yield from self._log.append_record(plan)
-            parts = prepared.parts
         outcome, settings = EpochOutcome(committed, config.energy), config.scenario.training
         has_min_participation = False
         while len(outcome.plans) < len(self._log.open_plans):
