@@ -241,3 +241,11 @@ def test_a_bad_imported_policy_is_rejected(tmp_path, monkeypatch, source, messag
     monkeypatch.syspath_prepend(tmp_path)
     with pytest.raises(InputError, match=message):
         run_policy(f"{module_name}:policy")
+
+
+@pytest.mark.parametrize("deficit_count", [0.25, 0.6, 1.4])
+def test_small_fraction_moves_its_share_of_the_total_surplus(deficit_count):
+    changes = compute_balanced_counts(SHARDS) - SHARDS
+    share = deficit_count / changes.max()
+    expected = share * changes.clip(min=0).sum()
+    assert count_moved(f"fraction:{share}") == pytest.approx(expected, abs=0.5)

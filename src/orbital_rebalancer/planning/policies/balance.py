@@ -1,4 +1,4 @@
-"""The placement of the policies free, full and full-first."""
+"""The placement of the policies free, full, full-first and fraction:F."""
 
 import numpy as np
 
@@ -15,3 +15,15 @@ def compute_balanced_counts(counts: IntArray) -> IntArray:
         balanced_counts[:, class_index] = np.diff(bounds, prepend=0)
         unassigned_counts -= balanced_counts[:, class_index]
     return balanced_counts
+
+
+def compute_fraction_counts(counts: IntArray, share: float) -> IntArray:
+    """Move share of each surplus and of their sum, to within a tile. Column sums are preserved."""
+    changes = (compute_balanced_counts(counts) - counts).T
+
+    def scale_counts(amounts: IntArray) -> IntArray:
+        # The cumulative surplus equals the cumulative deficit at the end of each class.
+        bounds = np.rint(share * amounts.clip(min=0).cumsum()).astype(np.int64)
+        return np.asarray(np.diff(bounds, prepend=0)).reshape(amounts.shape).T
+
+    return counts + scale_counts(changes) - scale_counts(-changes)

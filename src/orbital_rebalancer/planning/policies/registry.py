@@ -7,7 +7,10 @@ import numpy as np
 
 from orbital_rebalancer.base.arrays import IntArray
 from orbital_rebalancer.planning.demand import Demand, Policy
-from orbital_rebalancer.planning.policies.balance import compute_balanced_counts
+from orbital_rebalancer.planning.policies.balance import (
+    compute_balanced_counts,
+    compute_fraction_counts,
+)
 from orbital_rebalancer.planning.policies.imported import import_policy
 from orbital_rebalancer.planning.policies.nearest import compute_nearest_demand
 from orbital_rebalancer.planning.policies.table import read_target_counts
@@ -29,8 +32,7 @@ def build_policy(
         case ["nearest-balanced"]:
             return compute_nearest_demand
         case ["fraction", share]:
-            changes = compute_balanced_counts(label_counts) - label_counts
-            targets = np.rint(label_counts + float(share) * changes).astype(np.int64)
+            targets = compute_fraction_counts(label_counts, float(share))
         case ["floor", floor_count]:
             targets = np.array(min(int(floor_count), int(label_counts.sum())))
         case ["table", path]:
