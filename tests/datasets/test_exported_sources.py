@@ -7,6 +7,7 @@ import pytest
 import rasterio
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
 from orbital_rebalancer.datasets.dataset import load_dataset
 from orbital_rebalancer.datasets.decoding import read_image
 from orbital_rebalancer.datasets.source_image import select_bands
@@ -97,3 +98,52 @@ def test_sparse_geotiff_without_a_segment_has_no_data(tmp_path, dtype, nodata):
     options = {"dtype": dtype, "nodata": nodata, "sparse_ok": True}
     rasterio.open(path := tmp_path / "empty.tif", "w", "GTiff", 32, 32, 1, **options).close()
     assert select_bands(read_image(path), None)[1].all()
+
+
+@pytest.mark.parametrize(
+    ("dtype", "nodata"),
+    [("int8", 100), ("int16", 32767), ("int32", 2**31 - 1), ("float32", -3.4028234663852886e38)],
+)
+def test_omitted_segments_of_a_sparse_geotiff_have_no_data(tmp_path, dtype, nodata):
+    options = {"dtype": dtype, "nodata": nodata, "sparse_ok": True, "blockysize": 16}
+    with rasterio.open(path := tmp_path / "a.tif", "w", "GTiff", 32, 32, 1, **options) as file:
+        file.write(np.ones((1, 16, 32), dtype), window=((0, 16), (0, 32)))
+    assert read_image(path).is_missing.sum((1, 2)).tolist() == [0] * 16 + [32] * 16
+    with select_readers(is_legacy=False, predates_format_6=True):
+        assert not read_image(path).is_missing.any()
+
+
+@pytest.mark.parametrize(
+    ("driver", "suffix"), [("JP2OpenJPEG", "jp2"), ("BMP", "bmp"), ("PNG", "png"), ("GTiff", "tif")]
+)
+def test_sidecar_nodata_of_a_palette_image_is_an_index(tmp_path, driver, suffix):
+    indices = (IMAGES[0, ..., 0] % 3).astype(np.uint8)
+    colors = np.array([(1, 1, 9), (50, 60, 70), (200, 1, 0)])
+    options = {"reversible": True, "quality": 100} if suffix == "jp2" else {}
+    path = tmp_path / f"a.{suffix}"
+    with rasterio.open(path, "w", driver, 20, 20, 1, dtype="uint8", **options) as file:
+        file.write_colormap(1, {index: (*color, 255) for index, color in enumerate(colors)})
+        file.write(indices, 1)
+    (tmp_path / f"{path.name}.aux.xml").write_text(
+        '<PAMDataset><PAMRasterBand band="1"><NoDataValue>1</NoDataValue></PAMRasterBand>'
+        "</PAMDataset>"
+    )
+    pixels, is_missing = select_bands(read_image(path), None)
+    assert np.array_equal(pixels, colors[indices])
+    with rasterio.open(path) as file:
+        assert (is_missing == np.atleast_3d(file.read_masks(1) == 0)).all()
+    with select_readers(is_legacy=False, predates_format_6=True):
+        assert np.array_equal(read_image(path).is_missing, pixels == 1)
+
+
+def test_big_endian_24_bit_tiff_is_refused_unless_a_run_has_used_it(build_scenario, tmp_path):
+    for index, (label, image) in enumerate(zip(LABELS, IMAGES, strict=True)):
+        (directory := tmp_path / "source" / label).mkdir(parents=True, exist_ok=True)
+        options = {"dtype": "uint32", "nbits": 24, "endianness": "big"}
+        with rasterio.open(directory / f"{index}.tif", "w", "GTiff", 20, 20, 4, **options) as file:
+            file.write(image.transpose(2, 0, 1))
+    scenario = build_scenario(source=tmp_path / "source")
+    with select_readers(is_legacy=False, predates_format_6=True):
+        load_dataset(scenario)  # A new run must not use this cache entry.
+    with pytest.raises(InputError, match=r"\d\.tif.*ambiguous.*24-bit"):
+        load_dataset(scenario)

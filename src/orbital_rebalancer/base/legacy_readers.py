@@ -11,6 +11,7 @@ class _Selection(NamedTuple):
     has_started: bool = False
     ignores_orientation: bool = False
     has_legacy_geometry: bool = False
+    predates_format_6: bool = False
 
 
 _DEFAULT_SELECTION = _Selection()
@@ -37,16 +38,24 @@ def has_legacy_geometry() -> bool:
     return is_legacy_reading() or _SELECTION.get().has_legacy_geometry
 
 
+def predates_format_6() -> bool:
+    """Whether images, OMM keywords and ION commands are read as before format version 6."""
+    return is_legacy_reading() or _SELECTION.get().predates_format_6
+
+
 @contextmanager
 def select_readers(
     is_legacy: bool,
     has_started: bool = False,
     ignores_orientation: bool = False,
     has_legacy_geometry: bool = False,
+    predates_format_6: bool = False,
 ) -> Iterator[None]:
     """Set the results of the functions above in this thread, and in processes that it forks."""
     token = _SELECTION.set(
-        _Selection(is_legacy, has_started, ignores_orientation, has_legacy_geometry)
+        _Selection(
+            is_legacy, has_started, ignores_orientation, has_legacy_geometry, predates_format_6
+        )
     )
     try:
         yield

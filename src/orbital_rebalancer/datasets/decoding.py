@@ -6,6 +6,7 @@ import re
 import struct
 import warnings
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,7 +14,11 @@ import numpy as np
 from PIL import ExifTags, Image, UnidentifiedImageError
 
 from orbital_rebalancer.base.arrays import BoolArray
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_orientation_ignored
+from orbital_rebalancer.base.legacy_readers import (
+    is_legacy_reading,
+    is_orientation_ignored,
+    predates_format_6,
+)
 from orbital_rebalancer.datasets.jpeg import (
     JPEG_SIGNATURE,
     decode_deep_jpeg,
@@ -71,11 +76,13 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     metadata = "" if is_legacy_reading() else sidecar.decode(errors="replace")
     if items := _list_sidecar_scaling(metadata):
         image = image._replace(scaling=items)
-    is_missing = is_missing | _match_nodata_values(image.pixels, metadata)
+    indices, image = image.palette_indices, image._replace(palette_indices=None)
+    samples = image.pixels if indices is None or predates_format_6() else indices
+    is_missing = is_missing | _match_nodata_values(samples, metadata)
     if nodata_texts := set(_SIDECAR_NODATA.findall(sidecar)):
         if len(nodata_texts) > 1:
             raise ValueError("its .aux.xml file has several no-data values; expected one")
-        is_missing = is_missing | _match_nodata(image.pixels, nodata_texts.pop().decode())
+        is_missing = is_missing | _match_nodata(samples, nodata_texts.pop().decode())
     if mask_content := read_file(".msk"):
         is_missing = is_missing | (decode_image(mask_content).pixels == 0)
     orientation = 1 if is_orientation_ignored() else image.orientation
@@ -149,9 +156,10 @@ def _read_samples(image: Image.Image, content: bytes) -> SourceImage:
     if image.mode.startswith(("I", "F")):
         return SourceImage(np.atleast_3d(np.asarray(image)))
     mode = "L" if image.mode in ("1", "L", "LA") else "RGB"
-    if not image.has_transparency_data:
-        return SourceImage(np.atleast_3d(np.asarray(image.convert(mode))), bit_depth=8)
-    return SourceImage(np.asarray(image.convert(mode + "A")), has_alpha=True, bit_depth=8)
+    has_alpha = image.has_transparency_data
+    pixels = np.atleast_3d(np.asarray(image.convert(mode + "A" if has_alpha else mode)))
+    indices = np.atleast_3d(np.asarray(image)) if image.mode == "P" else None
+    return SourceImage(pixels, has_alpha, bit_depth=8, palette_indices=indices)
 
 
 def _decode_16_bit_png(content: bytes) -> SourceImage:
@@ -178,7 +186,11 @@ def _decode_jpeg_2000(content: bytes) -> SourceImage:
     check_image_shape((bottom - top, right - left, band_count), content[start + 42] % 128 // 8 + 1)
     has_alpha = band_count in (2, 4) and b"cdef" in content[:start]
     pixels = np.atleast_3d(imagecodecs.jpeg2k_decode(content, planar=False))
-    return SourceImage(pixels, has_alpha, bit_depth=content[start + 42] % 128 + 1)
+    indices = None
+    if band_count == 1 and b"pclr" in content[:start]:  # The codestream alone has no palette.
+        indices = np.atleast_3d(imagecodecs.jpeg2k_decode(content[start:]))
+    bit_depth = content[start + 42] % 128 + 1
+    return SourceImage(pixels, has_alpha, bit_depth=bit_depth, palette_indices=indices)
 
 
 def _decode_npy(content: bytes) -> SourceImage:
@@ -219,6 +231,10 @@ def _decode_tiff(content: bytes) -> SourceImage:
         if not is_legacy_reading():
             for series in images:
                 _disable_jpeg_color_conversion(series.keyframe)
+        if not predates_format_6():
+            _require_known_byte_order(page)
+            for series in images:
+                _set_sparse_fill_value(series.keyframe)
         pixels = np.dstack([_read_tiff_series(series) for series in images])
         check_image_shape(pixels.shape, pixels.itemsize)
         is_missing = _match_nodata(pixels, page.tags.valueof("GDAL_NODATA"))
@@ -232,7 +248,9 @@ def _decode_tiff(content: bytes) -> SourceImage:
         if is_inverted and pixels.dtype.kind in "bu" and not is_legacy_reading():
             # Each page's first sample is its gray value.
             pixels[..., :: page.samplesperpixel] ^= pixels.dtype.type(2**bit_depth - 1)
+        indices = None
         if photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
+            indices = pixels[..., :1]
             colors = page.colormap.T >> (8 if page.colormap.max() > 255 else 0)
             expanded = colors.astype(np.uint8).take(pixels[..., 0], axis=0)
             pixels = np.dstack((expanded, pixels[..., 1:])) if page.extrasamples else expanded
@@ -241,7 +259,31 @@ def _decode_tiff(content: bytes) -> SourceImage:
             pixels, bit_depth = pixels * np.uint8(255), 8
         scaling = _list_tiff_scaling(metadata)
         orientation = page.tags.valueof("Orientation", 1)
-        return SourceImage(pixels, bool(has_alpha), is_missing, scaling, orientation, bit_depth)
+        return SourceImage(
+            pixels, bool(has_alpha), is_missing, scaling, orientation, bit_depth, indices
+        )
+
+
+def _require_known_byte_order(page: "TiffPage") -> None:
+    from tifffile import SAMPLEFORMAT
+
+    is_integer = page.sampleformat != SAMPLEFORMAT.IEEEFP
+    if is_integer and page.bitspersample == 24 and page.parent.byteorder == ">":
+        raise ValueError(
+            "ambiguous byte order: GDAL reverses the 24-bit integers of a big-endian TIFF file. "
+            "Save it with 32 bits a sample"
+        )
+
+
+def _set_sparse_fill_value(page: "TiffPage") -> None:
+    """tifffile fills omitted segments with 0 for some valid no-data values, as 32767 in int16."""
+    if page.dtype is not None and (text := page.tags.valueof("GDAL_NODATA")):
+        with suppress(ValueError, OverflowError), np.errstate(over="ignore"):  # outside dtype
+            page.nodata = page.dtype.type(_parse_nodata(text)).item()
+
+
+def _parse_nodata(text: str) -> float:
+    return float(text.replace(",", "."))
 
 
 def _require_complete_pages(all_series: "list[TiffPageSeries]", file_bytes: int) -> None:
@@ -310,4 +352,4 @@ def _match_nodata(pixels: Pixels, nodata_text: str | None) -> BoolArray:
     if not nodata_text:
         return np.zeros(pixels.shape, bool)
     with np.errstate(over="ignore"):
-        return np.asarray(pixels == float(nodata_text.replace(",", ".")))
+        return np.asarray(pixels == _parse_nodata(nodata_text))

@@ -39,6 +39,8 @@ class SourceImage(NamedTuple):
     """The value of the EXIF or TIFF tag Orientation. With 1, pixels is upright."""
     bit_depth: int | None = None
     """The bits of an integer sample, if the file states them."""
+    palette_indices: Pixels | None = None
+    """The stored samples, if pixels holds their colors. A no-data value refers to these."""
 
 
 def apply_orientation(image: SourceImage) -> SourceImage:

@@ -20,11 +20,13 @@ def select_stored_readers(
     joined_format_version stands for that of run.json in a directory that is still empty.
     """
     version = joined_format_version or _read_first_format_version(directory)
+    predates_format_6 = version is not None and version < 6
     return select_readers(
         _is_before_format_4(version),
         has_started=version is not None,
         ignores_orientation=version in (1, 2),
-        has_legacy_geometry=version is not None and version < 6,
+        has_legacy_geometry=predates_format_6,
+        predates_format_6=predates_format_6,
     )
 
 
