@@ -1,5 +1,6 @@
 """Each table or scenario value is read as its author meant it, or refused with the cause."""
 
+import json
 import re
 import zipfile
 from pathlib import Path
@@ -11,6 +12,8 @@ from cli_runner import QUICK_OPTIONS, run_command
 from openpyxl.worksheet.formula import ArrayFormula
 
 from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.base.legacy_readers import select_readers
+from orbital_rebalancer.constellation.contact_table import read_contact_list
 from orbital_rebalancer.constellation.elements import read_element_sets
 from orbital_rebalancer.constellation.export import export_contacts
 from orbital_rebalancer.constellation.formats.contact_list import read_contacts_csv
@@ -263,3 +266,71 @@ def test_start_time_may_be_a_pandas_timestamp():
     assert scenario == load_scenario(None, {key: "2027-03-20T12:00:00Z"})
     with pytest.raises(InputError, match="start_time = NaT"):
         load_scenario(None, {key: pandas.NaT})
+
+
+@pytest.mark.parametrize(
+    ("header", "cell"), [("Rate (Mbps)", "5"), ("Rate (Gbps)", "2"), ("end_min", "6.1")]
+)
+def test_contradicting_column_in_another_unit_is_refused(header, cell):
+    path = write_text(f"{HEADER},{header}\ngs0,A,0,9,1e9,\ngs0,B,0,400,1e9,{cell}\n")
+    with pytest.raises(InputError, match=rf"table.csv, row 3: .*{re.escape(header)}.*'{cell}'"):
+        read_contacts_csv(path)
+    with select_readers(is_legacy=False, has_started=True):
+        assert read_contacts_csv(path).rates_bps.tolist() == [1e9, 1e9]
+
+
+@pytest.mark.parametrize(
+    ("header", "cell"),
+    [
+        ("Rate (Mbps)", '"1,000"'),
+        ("end_min", "6.7"),
+        ("end_min", "6"),
+        ("End (UTC)", "2027-03-20T00:06:40"),
+        ("Rate (uplink)", "5"),
+    ],
+)
+def test_rounded_or_incomparable_second_column_is_skipped_with_a_notice(header, cell):
+    contacts = read_contacts_csv(write_text(f"{HEADER},{header}\ngs0,A,0,400,1e9,{cell}\n"))
+    assert (*contacts.ends_s, *contacts.rates_bps) == (400, 1e9)
+    assert header in "".join(contacts.notices)
+
+
+def write_omm(record, file_format):
+    elements = "".join(f"<{key}>{value}</{key}>" for key, value in record.items())
+    lines = "".join(f"{key} = {value}\n" for key, value in record.items())
+    texts = {
+        "json": json.dumps([record]),
+        "xml": f"<omm><segment>{elements}</segment></omm>",
+        "kvn": f"CCSDS_OMM_VERS = 2.0\n#BSTAR = 1\n{lines}",
+    }
+    return write_text(texts[file_format], f"orbits.{file_format}")
+
+
+@pytest.mark.parametrize("file_format", ["json", "xml", "kvn"])
+def test_omm_keywords_are_case_insensitive(file_format):
+    path = write_omm(OMM | {"Bstar": "0.002"}, file_format)
+    assert read_element_sets(path)[0].bstar == 0.002
+    with select_readers(is_legacy=False, predates_format_6=True):
+        assert read_element_sets(path)[0].bstar == 0
+    assert read_element_sets(write_omm(OMM, file_format))[0].bstar == 0
+    with pytest.raises(InputError, match="TIME_SYSTEM"):
+        read_element_sets(write_omm(OMM | {"time_system": "TAI"}, file_format))
+    with pytest.raises(InputError, match=r"orbits.* 1: .*'B_STAR'.*Name it BSTAR"):
+        read_element_sets(write_omm(OMM | {"B_STAR": "0.002"}, file_format))
+
+
+def test_standard_omm_keyword_takes_precedence():
+    record = {"epoch": 5} | OMM | {"BSTAR": "0.002", "b": 6900, "inclination": 0.925}
+    (elements,) = read_element_sets(write_omm(record, "json"))
+    assert (elements.bstar, elements.inclination) == (0.002, 53)
+
+
+def test_ion_command_is_selected_by_its_first_letter():
+    text = "add contact +5 +9 1 2 9\nadd range +0 +9 1 2 3\nquit\na contact +20 +30 1 2 9"
+    contacts = read_contact_list(write_text(text.partition("quit")[0], "plan.txt"), None)
+    assert (*contacts.starts_s, *contacts.light_times_s) == (5, 3)
+    assert read_ion(path := write_text(text, "plan.ionrc"), None).starts_s.tolist() == [5]
+    with select_readers(is_legacy=False, predates_format_6=True):
+        assert read_ion(path, None).starts_s.tolist() == [20]
+    with pytest.raises(InputError, match="line 2: changing or deleting"):
+        read_ion(write_text("a contact +5 +9 1 2 9\ndelete contact +5 1 2", "plan.ionrc"), None)

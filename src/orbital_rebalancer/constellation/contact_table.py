@@ -45,7 +45,7 @@ def detect_contact_format(path: Path) -> str:
     if path.suffix.lower() in (*FORMATS_BY_SUFFIX, ".csv", *WORKBOOK_SUFFIXES):
         return get_contact_format(path)
     text = read_text(path)
-    if re.search(r"(?m)^[ \t]*a[ \t]+contact[ \t]+[+\d]", text):
+    if re.search(r"(?m)^[ \t]*a[a-z]*[ \t]+contact[ \t]+[+\d]", text):
         return "ion"
     return "hdtn" if text.lstrip().startswith("{") else "csv"
 

@@ -4,6 +4,7 @@ import math
 import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from decimal import Decimal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,6 +42,11 @@ def parse_numbers(cells: list[str], decimal_mark: str) -> NDArray[np.float64]:
         with suppress(ValueError):  # The slower path handles the other forms.
             return np.array(cells, np.float64)
     return np.array([parse_number(cell, decimal_mark) for cell in cells], np.float64)
+
+
+def compute_resolution(value: float) -> float:
+    """Return the unit of a finite value's last non-zero decimal, or 1 for an integer."""
+    return 1.0 if value.is_integer() else 10.0 ** int(Decimal(str(value)).as_tuple().exponent)
 
 
 def find_decimal_mark(cells: Iterable[str], is_valid: Callable[[float], bool]) -> str | None:

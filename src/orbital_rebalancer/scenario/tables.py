@@ -16,9 +16,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, is_resuming
 from orbital_rebalancer.scenario.keys import suggest_name
-from orbital_rebalancer.scenario.number_formats import find_decimal_mark, parse_numbers
+from orbital_rebalancer.scenario.number_formats import (
+    compute_resolution,
+    find_decimal_mark,
+    parse_numbers,
+)
 from orbital_rebalancer.scenario.table_headers import (
     MISSING_VALUES,
     compute_unit_factor,
@@ -35,6 +39,8 @@ MAX_INTEGER = 2**53
 ID_COLUMNS = ("satellite", "source", "target", "class", "kind", "EPOCH", "OBJECT_NAME")
 """Their cells are text even if they look like numbers, as the node id 1.1 does."""
 UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite needs a row there."
+_ROUNDING_TOLERANCE = 0.005
+"""The relative error of three significant digits, as in a spreadsheet's 1.23E+09."""
 _BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
 _NUMBER_PATTERN = re.compile(r"\W*+\d[\d\s.,'eE+-]*")
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
@@ -128,11 +134,11 @@ class CsvTable:
 
     def list_unknown_columns(self) -> list[str]:
         """Return the names that are neither required nor optional columns, nor notes or totals."""
+        known = {name for column in self._known_columns for name in self._list_matches(column)}
         return [
             name
             for name in self._columns
-            if not (is_note_column(name) or is_total_label(name))
-            and not any(names_column(name, column) for column in self._known_columns)
+            if not (is_note_column(name) or is_total_label(name) or name in known)
         ]
 
     def has_column(self, column: str) -> bool:
@@ -198,11 +204,15 @@ class CsvTable:
             self.require_valid(is_first, column, "an earlier row has the same value.")
         return indices
 
+    def _list_matches(self, column: str) -> list[str]:
+        """Return the headers that respell column, or else those with an alias or another unit."""
+        matches = [name for name in self._columns if normalize_name(name) == normalize_name(column)]
+        return matches or [name for name in self._columns if names_column(name, column)]
+
     def _find_column(self, column: str) -> str:
         if column in self._matched_columns:
             return self._matched_columns[column]
-        matches = [name for name in self._columns if normalize_name(name) == normalize_name(column)]
-        matches = matches or [name for name in self._columns if names_column(name, column)]
+        matches = self._list_matches(column)
         if len(matches) != 1:
             cause = "appears twice" if matches else "is missing"
             raise InputError(f"{self.path}: column {column!r} {cause}.")
@@ -266,13 +276,41 @@ class CsvTable:
             is_valid |= np.array([cell.lower() in MISSING_VALUES for cell in cells], bool)
         self.require_valid(is_valid, column, "expected a finite number.")
         self.require_valid(~(values < minimum), column, f"expected a number >= {minimum:g}.")
+        for name in self._columns if not (self._matched_columns or is_resuming()) else ():
+            if name != self._find_column(column) and names_column(name, column):
+                self._require_equal_values(column, values, name)
         return values
+
+    def _require_equal_values(self, column: str, values: NDArray[np.float64], name: str) -> None:
+        """Reject a row in which the second header of column, name, differs beyond rounding."""
+        try:
+            factor = float(self._compute_unit_factor(name, column))
+        except ValueError:  # Not comparable, as 'Start (UTC)'. list_unknown_columns has it.
+            return
+        cells = self._columns[name]
+        readings = np.column_stack([parse_numbers(cells, mark) for mark in ".,"])
+        is_close = np.isclose(readings * factor, values[:, None], rtol=_ROUNDING_TOLERANCE).any(1)
+        for row_index in np.flatnonzero(np.isfinite(values) & ~is_close).tolist():
+            value, others = values[row_index], list(filter(math.isfinite, readings[row_index]))
+            if others and all(
+                abs(other * factor - value)
+                >= max(compute_resolution(other) * factor, compute_resolution(value))
+                for other in others
+            ):
+                self.reject_row(
+                    row_index,
+                    f"{column} = {self.get_text(column)[row_index]!r}: ambiguous: the column "
+                    f"{name!r} states another value, {cells[row_index]!r}. Remove one of the two.",
+                )
+
+    def _compute_unit_factor(self, name: str, column: str) -> Decimal:
+        is_title_case = any(re.search(r"[\W_]S(ec)?\W?$", other) for other in self._columns)
+        return compute_unit_factor(name, column, is_title_case)
 
     def _convert_unit(self, column: str, values: NDArray[np.float64]) -> NDArray[np.float64]:
         name = self._find_column(column)
-        is_title_case = any(re.search(r"[\W_]S(ec)?\W?$", other) for other in self._columns)
         try:
-            factor = compute_unit_factor(name, column, is_title_case)
+            factor = self._compute_unit_factor(name, column)
         except ValueError as error:
             raise InputError(f"{self.path}: column {name!r}: {error}.") from error
         if factor == 1:

@@ -12,7 +12,7 @@ import msgspec
 from sgp4.earth_gravity import wgs72
 
 from orbital_rebalancer.base.errors import InputError
-from orbital_rebalancer.base.legacy_readers import is_legacy_reading
+from orbital_rebalancer.base.legacy_readers import is_legacy_reading, predates_format_6
 from orbital_rebalancer.constellation.formats.element_set import ElementSet
 from orbital_rebalancer.constellation.formats.json_file import read_json
 from orbital_rebalancer.constellation.geometry import DAY_S
@@ -70,7 +70,7 @@ def read_omm_csv(path: Path, notices: list[str]) -> list[ElementSet]:
     known = set(map(normalize_name, _KEYWORDS))
     unknown = [name for name in table.list_unknown_columns() if normalize_name(name) not in known]
     for name in unknown:
-        if re.fullmatch(r"b(star)?(1er)?", normalize_name(name)) and not is_legacy_reading():
+        if _is_drag_name(name) and not is_legacy_reading():
             raise InputError(f"{path}: the column {name!r} may be the drag term. Name it BSTAR.")
     unused = set(map(normalize_name, _UNUSED_KEYWORDS))
     unknown = [name for name in unknown if normalize_name(name) not in unused]
@@ -109,7 +109,7 @@ def read_omm_xml(path: Path) -> list[ElementSet]:
         location, record = f"{path}, segment {number}", {}
         for element in segment.iter():
             keyword = element.tag.rpartition("}")[2]
-            _check_unit(keyword, element.get("units", ""), location)
+            _check_unit(_normalize_keyword(keyword), element.get("units", ""), location)
             record[keyword] = (element.text or "").strip()
         element_sets.append(_convert_record(record, location))
     return element_sets
@@ -121,6 +121,7 @@ def read_omm_kvn(path: Path) -> list[ElementSet]:
     record: dict[str, str] = {}
     for number, line in enumerate(read_text(path).split("\n"), 1):
         keyword, _, value = map(str.strip, line.partition("="))
+        keyword = _normalize_keyword(keyword)
         if keyword == "CCSDS_OMM_VERS":
             record = records[number] = {}
         elif keyword in _KEYWORDS:
@@ -132,10 +133,30 @@ def read_omm_kvn(path: Path) -> list[ElementSet]:
                 value, _, unit = value.removesuffix("]").partition("[")
                 _check_unit(keyword, unit, f"{path}, line {number}")
             record[keyword] = value.strip()
+        elif _is_drag_name(keyword) and keyword[0].isalpha():  # not a line that is commented out
+            record[keyword] = value.strip()
     return [
         _convert_record(record, f"{path}, message at line {number}")
         for number, record in records.items()
     ]
+
+
+def _is_drag_name(name: str) -> bool:
+    return re.fullmatch(r"b(star)?(1er)?", normalize_name(name)) is not None
+
+
+def _normalize_keyword(keyword: str) -> str:
+    return keyword if predates_format_6() else keyword.upper()
+
+
+def _normalize_record(record: dict[str, Any], location: str) -> dict[str, Any]:
+    """Return the non-empty values by keyword. A key in upper case takes precedence."""
+    fields = {key: value for key, value in record.items() if value not in ("", None)}
+    normalized = {_normalize_keyword(key): value for key, value in fields.items()} | fields
+    if "BSTAR" not in normalized and not predates_format_6():
+        for key in filter(_is_drag_name, fields):
+            raise InputError(f"{location}: the key {key!r} may be the drag term. Name it BSTAR.")
+    return normalized
 
 
 def _check_unit(keyword: str, unit: str, location: str) -> None:
@@ -159,7 +180,7 @@ def _parse_epoch(epoch: str) -> datetime:
 
 
 def _convert_record(record: dict[str, Any], location: str) -> ElementSet:
-    fields = {key: value for key, value in record.items() if value not in ("", None)}
+    fields = _normalize_record(record, location)
     epoch = fields.get("EPOCH", "")
     if not isinstance(epoch, str) or (epoch and not re.match(r"\d{4}-.*:", epoch)):
         # Lax conversion would read a spreadsheet's serial date as a Unix time.
