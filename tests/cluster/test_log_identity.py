@@ -19,6 +19,7 @@ from cluster_support import (
     list_events,
     read_records,
     stop_launchers,
+    write_faults,
 )
 from compatibility.test_recorded_contacts import LEGACY_LAYOUT_PATCH, build_tracking_module
 from etcd_support import SECRET
@@ -860,3 +861,15 @@ def test_launch_in_empty_directories_leaves_the_log_of_a_stopped_job(
         shutil.rmtree(launcher.directory)
         path.rename(launcher.directory)
     wait_for_exits([resume_host(launcher.directory) for launcher in launchers], 0, 0, 0)
+
+
+def test_fault_during_the_absence_of_host_zero_is_counted(start_host, tmp_path):
+    settings = FAILOVER | {"training.horizon_s": 600, "training.target_accuracy": 0.999}
+    settings |= write_faults(tmp_path / "faults.csv", ["200,pause,sat7,1"])
+    directory = finish_without_host(start_host, 0, settings, (0, 0)).directory
+    start_host(0, settings).wait(exit_status=3)
+    assert not any(b"FaultInjected" in path.read_bytes() for path in directory.glob("*/host-0-*"))
+    summary = json.loads((path := directory / "summary.json").read_text())
+    assert (summary["fault_count"], orbital.check(directory).violations) == (1, [])
+    path.write_text(json.dumps(summary | {"fault_count": 0, "format_version": 6}))
+    assert [item["code"] for item in orbital.check(directory).violations] == ["summary-mismatch"]

@@ -93,7 +93,7 @@ def _bound_fault_counts(
         amendment_count += len(plans) - 1
         suspects, silent = commit.get_suspects(), commit.silent
         has_lost[commit.lost["satellite"]] = True
-    fault_count = len(history.fault_ids[0]) if has_faults else 0
+    fault_count = len(set().union(*history.fault_ids.values())) if has_faults else 0
     is_complete = all(file.is_stopped for file in history.hosts.get(0, ()))
     return {
         "missed_update_count": (min_missed_count, max_missed_count),
@@ -308,6 +308,8 @@ def check_summary(
     has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
     bounds = _bound_fault_counts(log, history, states, has_faults)
     if _precedes_format_6(summary):  # These may omit the cut-off satellites.
+        # They also count only the faults that host 0 recorded.
+        bounds["fault_count"] = has_faults * len(history.fault_ids[0]), bounds["fault_count"][1]
         key = "missed_update_count"
         minimum, maximum = _bound_fault_counts(log, history, states, has_faults, True)[key]
         if isinstance(actual := summary.get(key), int) and minimum <= actual <= maximum:

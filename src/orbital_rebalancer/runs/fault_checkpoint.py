@@ -70,7 +70,7 @@ def require_old_disks(job: Job, directory: RunDirectory, topology: ClusterTopolo
     end_s = max(
         (item.schedule.deadline_s for item in records if isinstance(item, Plan)), default=-1
     )
-    begun_ids = {event.fault_id for event in read_injected_faults(directory, "*")}
+    begun_ids = {event.fault_id for event in read_injected_faults(directory)}
     faults = [
         fault
         for key, fault in rows.items()

@@ -72,7 +72,7 @@ def find_last_terms(directory: RunDirectory) -> dict[Path, int]:
     return terms
 
 
-def read_injected_faults(directory: RunDirectory, host_pattern: str = "0") -> list[FaultInjected]:
+def read_injected_faults(directory: RunDirectory, host_pattern: str = "*") -> list[FaultInjected]:
     """Return each scheduled fault once, in time order."""
     events = _find_events(directory, f"host-{host_pattern}-*.jsonl", FaultInjected)
     faults = {fault.fault_id: fault for fault in events}

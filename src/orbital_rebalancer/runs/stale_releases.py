@@ -96,7 +96,7 @@ def _list_copied_tiles(log: StoppedLog, payloads: Iterable[bytes]) -> dict[int, 
     owners = set(np.flatnonzero(find_new_owners(ownership, retained)).tolist())
     # An unfinished job meets its scheduled faults exactly as it would without the stop.
     damaged_owners: set[int] = set()
-    for fault in () if replay.has_finished else read_injected_faults(log.directory, "*"):
+    for fault in () if replay.has_finished else read_injected_faults(log.directory):
         if fault.kind in DISK_FAULT_KINDS and fault.kind != "full_disk":
             damaged_owners |= {
                 node for node in fault.targets if replay.report_times_s[node] <= fault.time_s
