@@ -873,3 +873,18 @@ def test_fault_during_the_absence_of_host_zero_is_counted(start_host, tmp_path):
     assert (summary["fault_count"], orbital.check(directory).violations) == (1, [])
     path.write_text(json.dumps(summary | {"fault_count": 0, "format_version": 6}))
     assert [item["code"] for item in orbital.check(directory).violations] == ["summary-mismatch"]
+
+
+def test_repeated_finish_hands_over_again(start_host, resume_host, etcd_access, tmp_path):
+    launchers = start_hosts(start_host, SETTINGS, is_gated=True)
+    launchers[0].wait_for_middle_epoch()
+    stop_launchers(launchers, signal.SIGINT)
+    directories, (endpoints, credentials) = [each.directory for each in launchers], etcd_access
+    wait_for_exits([resume_host(path, "--finish") for path in directories[1:]], 0, 0)
+    for name in list_log_names(*etcd_access):
+        if name.startswith(f"{tmp_path.name}/"):  # as if etcd had been at its quota
+            with contextlib.closing(EtcdLog(endpoints, name, credentials)) as log:
+                log.delete_log()
+    wait_for_exits([resume_host(path, "--finish") for path in directories[1:]], 0, 0)
+    resume_host(directories[0], "--finish").wait(exit_status=3)
+    assert orbital.check(directories[0]).verdict == "passed"

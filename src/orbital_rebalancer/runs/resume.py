@@ -21,6 +21,7 @@ from orbital_rebalancer.runs.run import (
     ProgressCallback,
     delete_finished_log,
     launch_host,
+    repeat_handovers,
 )
 from orbital_rebalancer.runs.status import require_run_directory
 from orbital_rebalancer.runs.stored_readers import select_stored_readers
@@ -60,6 +61,8 @@ def resume_run(
             if not summary.get("host_index"):
                 restore_deleted_models(directory)
                 delete_finished_log(scenario, directory, lambda: read_secret(secret_file))
+            else:
+                repeat_handovers(scenario, directory, lambda: read_secret(secret_file))
             return summary
     scenario = apply_overrides(scenario, values)
     try:

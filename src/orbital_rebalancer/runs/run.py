@@ -100,6 +100,7 @@ __all__ = [
     "delete_finished_log",
     "launch_host",
     "open_deployment",
+    "repeat_handovers",
     "run_scenario",
 ]
 
@@ -499,6 +500,23 @@ def delete_finished_log(
             with _lock_directory(directory):
                 if directory.summary.exists() and log.is_fully_copied():
                     separate_from_original(log).delete_from_etcd()
+
+
+def repeat_handovers(
+    scenario: Scenario, directory: RunDirectory, get_secret: Callable[[], str | None]
+) -> None:
+    """On a host other than 0, repeat the uploads of --finish, which etcd may have refused."""
+    if not (open_log_id := read_json(directory.summary).get("open_log_id")):
+        return
+    with (
+        contextlib.suppress(InputError, InfeasibleError),  # A finished run needs no etcd.
+        open_deployment(scenario, read_identity(directory).options, get_secret()) as deployment,
+    ):
+        log = StoppedLog(scenario, deployment, directory, range(0))
+        if log.read_state(SNAPSHOT_TIMEOUT_S).is_open and log.read_first_leader_id() == open_log_id:
+            with _lock_directory(directory):
+                log.hand_over_tensors()
+                hand_over_history(scenario, deployment, directory)
 
 
 def _publish_host_summary(

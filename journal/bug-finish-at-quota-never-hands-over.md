@@ -1,0 +1,11 @@
+# After `resume --finish` at etcd's quota, its repetition handed nothing over
+
+**Found by** the independent test of the operator's tools. After `free-etcd` and a second `--finish` on every host, the verdict stayed `incomplete`.
+
+**Cause.** The other hosts had asked for a manual copy and written their summaries, so their second command returned at once.
+
+**Fix** (`runs/run.py`). It uploads the history and the models again while the same log is open.
+
+**Cost.** That command waits up to 3 s for an etcd that has been stopped.
+
+**Test.** `test_repeated_finish_hands_over_again` in `tests/cluster/test_log_identity.py`.
