@@ -6,6 +6,9 @@
 
 **Fix** (`runs/run.py`). It uploads the history and the models again while the same log is open.
 
+**Unexplained.** The original case then passed 6 of 7 times. The other, under heavy load, stayed `incomplete`, and its files were not kept.
+A timeout of the first request would have been silent, so it now prints its cause.
+
 **Cost.** That command waits up to 3 s for an etcd that has been stopped.
 
 **Test.** `test_repeated_finish_hands_over_again` in `tests/cluster/test_log_identity.py`.

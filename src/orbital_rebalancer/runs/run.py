@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 import secrets
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -508,15 +509,18 @@ def repeat_handovers(
     """On a host other than 0, repeat the uploads of --finish, which etcd may have refused."""
     if not (open_log_id := read_json(directory.summary).get("open_log_id")):
         return
-    with (
-        contextlib.suppress(InputError, InfeasibleError),  # A finished run needs no etcd.
-        open_deployment(scenario, read_identity(directory).options, get_secret()) as deployment,
-    ):
-        log = StoppedLog(scenario, deployment, directory, range(0))
-        if log.read_state(SNAPSHOT_TIMEOUT_S).is_open and log.read_first_leader_id() == open_log_id:
-            with _lock_directory(directory):
-                log.hand_over_tensors()
-                hand_over_history(scenario, deployment, directory)
+    try:
+        with open_deployment(
+            scenario, read_identity(directory).options, get_secret()
+        ) as deployment:
+            log = StoppedLog(scenario, deployment, directory, range(0))
+            is_open = log.read_state(SNAPSHOT_TIMEOUT_S).is_open
+            if is_open and log.read_first_leader_id() == open_log_id:
+                with _lock_directory(directory):
+                    log.hand_over_tensors()
+                    hand_over_history(scenario, deployment, directory)
+    except (InputError, InfeasibleError) as error:  # A finished run needs no etcd.
+        print(f"The files for host 0 were not uploaded again: {error}", file=sys.stderr)
 
 
 def _publish_host_summary(
