@@ -42,3 +42,6 @@ Every result with `kfac` or a broadcast below 6 bits changes. These are estimate
 ## Test
 `test_mean_of_kronecker_factors_beyond_their_range_is_unbiased` in `tests/training/test_update_codecs.py`. It averages over the sketch's seeds. The earlier expected failure
 required one decoding to be exact, which an unbiased sketch is not.
+
+The case `direct` of `test_former_leader_resumes_after_a_failed_handover_of_several_parcels` then failed, without any factors. With equal rates, the second parcel reaches the relay at the
+instant at which the first one fails, and either leader is valid. Two of its links are now 0.1% faster, which gives the same hops without that tie.

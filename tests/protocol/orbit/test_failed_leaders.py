@@ -255,7 +255,8 @@ def test_relay_that_has_received_all_parcels_of_a_failed_handover_leads(tmp_path
 @pytest.mark.parametrize("budget_wh", [None, 100])
 @pytest.mark.parametrize(
     "rows",
-    [["sat0,sat1,0,9000,1e7", "sat1,sat2,0,9000,1e7"], ["sat1,sat2,0,9000,1e8"]],
+    # At exactly 1e7, rounding decides whether the relay has both parcels when the first one fails.
+    [["sat0,sat1,0,9000,1.001e7", "sat1,sat2,0,9000,1.001e7"], ["sat1,sat2,0,9000,1e8"]],
     ids=["direct", "relayed"],
 )
 def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
