@@ -1,13 +1,22 @@
-# Open: a leader waits until the horizon for a notice that the ground cannot pay for
+# A leader waited until the horizon for a notice that the ground could not pay for
 
 **Found by** a developer, who tested [the forecast of a lease's uplinks](bug-plan-omits-lease-uplinks.md).
 
-**Symptom.** With an uplink of 10 kbit/s and a budget of 0.22 Wh, which `plan` approves, the satellites spend 0.13 Wh. The leader then waits, and the
-job exits 3 at its horizon, with a reason that does not name the budget.
+**Symptom.** With an uplink of 10 kbit/s and a budget of 0.22 Wh, the satellites spent 0.13 Wh. The leader then waited, and the
+job exited 3 at its horizon, with a reason that did not name the budget.
 
-**Cause.** Once about four fifths of the budget are charged, `BudgetLedger.raise_limit` gives the lease all but 1% of it. If one notice costs more than that 1%, `_send_notice` cannot
-debit it, and the leader never learns its limit. A notice is also charged for framing that it may not use, which the forecast omits.
+**Cause.** Once about four fifths of the budget were charged, `BudgetLedger.raise_limit` gave the lease all but 1% of it. If one notice cost more than that 1%,
+`_send_notice` could not debit it, and the leader never learned its limit.
 
-**Not attempted.** The ground could pay for the notice before it raises the limit. It must also keep enough for one more, which tells the leader that no higher limit will come.
+**Fix.** The ground debits the notice first, and then raises the limit. If the rest does not cover twice that debit, the notice or Grant states the highest limit,
+so the leader awaits no other. `LeaseAccount.required_wh` is a new optional field.
 
-**Test.** `tests/known_issues/test_notice_budget.py`, an expected failure.
+**Comparison.** Of 28 jobs with uplinks of 3 kbit/s to 1 Mbit/s and budgets of 0.05 to 2 Wh, 13 waited until the horizon. Now all end with a reason that names the budget.
+Those 13 train up to two more rounds, and the other 15 have the same rounds and energy.
+
+**Cost.** One more route search for each Grant under a budget.
+
+**Limits, from reading the code.** The leader can still wait if the last affordable notice is lost, or if the next one's route costs over twice as much.
+A notice is also charged for framing that it may not use, which the forecast omits.
+
+**Test.** `tests/protocol/orbit/test_notice_budget.py`.

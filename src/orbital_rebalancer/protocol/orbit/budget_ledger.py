@@ -15,12 +15,16 @@ ALLOWANCE_SHARE = 0.5
 """A lease gets this share of the remaining budget at a time."""
 MIN_ALLOWANCE_RATIO = 0.25
 """Relative to the spent energy, so that the end of the budget needs few round trips."""
+NEXT_NOTICE_ENERGY_RATIO = 2
+"""The next notice may cost this multiple of the last: it is longer, and may take another route."""
 
 
 class LeaseAccount(msgspec.Struct):
     committed_wh: float
     limit_wh: float
     grant_wh: float
+    required_wh: float | None = None
+    """The highest Heartbeat.required_wh that no notice has answered yet."""
 
 
 class BudgetLedger:
@@ -66,22 +70,36 @@ class BudgetLedger:
             return math.inf
         return self._accounts[lease].limit_wh if lease in self._accounts else 0.0
 
-    def compute_withheld_wh(self, lease: int) -> float:
-        """Return by how much the highest possible limit of lease is below the budget."""
+    def compute_withheld_wh(self, lease: int, notice_wh: float = 0.0) -> float:
+        """Return by how much the highest possible limit of lease is below the budget.
+
+        notice_wh is the debit of the notice that will state it, and part of NOTICE_BUDGET_SHARE.
+        """
         if self._budget_wh == math.inf or lease not in self._accounts:
             return 0.0
         account = self._accounts[lease]
         others_wh = self.reserved_wh - (account.limit_wh - account.committed_wh)
-        notices_wh = NOTICE_BUDGET_SHARE * (self._budget_wh - others_wh)
+        notices_wh = max(NOTICE_BUDGET_SHARE * (self._budget_wh - others_wh) - notice_wh, 0.0)
         return max(self._budget_wh - account.limit_wh - self.available_wh + notices_wh, 0.0)
 
-    def compute_max_limit_wh(self, lease: int) -> float:
-        return self._budget_wh - self.compute_withheld_wh(lease)
+    def compute_max_limit_wh(self, lease: int, notice_wh: float = 0.0) -> float:
+        return self._budget_wh - self.compute_withheld_wh(lease, notice_wh)
 
-    def raise_limit(self, lease: int, required_wh: float) -> None:
+    def request_limit(self, lease: int, required_wh: float) -> None:
+        """Save required_wh until a notice is debited, whose energy the limit must not include."""
+        if account := self._accounts.get(lease):
+            account.required_wh = max(account.required_wh or 0.0, required_wh)
+
+    def update_limit(self, lease: int, notice_wh: float) -> None:
+        """Apply the last request_limit, after the debit of notice_wh for the answer."""
+        if (account := self._accounts.get(lease)) and account.required_wh is not None:
+            self.raise_limit(lease, account.required_wh, notice_wh)
+            account.required_wh = None
+
+    def raise_limit(self, lease: int, required_wh: float, notice_wh: float = 0.0) -> None:
         """Allow lease required_wh and a share of the rest, as far as the budget does."""
         if account := self._accounts.get(lease):
-            limit_wh = self.compute_max_limit_wh(lease)
+            limit_wh = self.compute_max_limit_wh(lease, notice_wh)
             if required_wh < limit_wh:
                 share_wh = ALLOWANCE_SHARE * (limit_wh - required_wh)
                 allowance_wh = max(share_wh, MIN_ALLOWANCE_RATIO * required_wh)
@@ -101,6 +119,10 @@ class BudgetLedger:
         """Charge only the Grant of a lease that cannot have begun."""
         if account := self._accounts.get(lease):
             self.settle_lease(lease, account.committed_wh + account.grant_wh)
+
+    def can_afford_next_notice(self, notice_wh: float) -> bool:
+        """Whether the budget covers one more notice, given notice_wh for the present routes."""
+        return self.available_wh >= NEXT_NOTICE_ENERGY_RATIO * notice_wh
 
     def debit_bundle(self, energy_wh: float) -> bool:
         """Charge a bundle of the ground. Return False if the budget does not cover it."""

@@ -234,7 +234,7 @@ class LeaseManager:
                     bundle.leader if due_s >= state.due_s or state.probes else state.leader
                 )
                 state.due_s, state.probes, state.is_probed = max(state.due_s, due_s), {}, False
-                self._ledger.raise_limit(bundle.lease, bundle.required_wh)
+                self._ledger.request_limit(bundle.lease, bundle.required_wh)
             else:
                 needs_notice = bool(state.waiting)
                 self._reports[name] = bundle
@@ -436,11 +436,20 @@ class LeaseManager:
         )
 
     def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:
-        """Return the planned arrival, or infinity."""
+        """Return the planned arrival, or infinity.
+
+        The last notice that the budget covers states the highest limit, so leader awaits no other.
+        """
         notice = replace(self._build_notice(), needs_reply=needs_reply)
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
         if not (routing.routes and self._ledger.debit_bundle(routing.energy_wh)):
             return math.inf
+        ledger, lease, notice_wh = self._ledger, notice.lease, routing.energy_wh
+        ledger.update_limit(lease, notice_wh)
+        if lease not in notice.unsettled_leases and not ledger.can_afford_next_notice(notice_wh):
+            ledger.raise_limit(lease, math.inf, notice_wh)
+        withheld_wh = ledger.compute_withheld_wh(lease, notice_wh)
+        notice = replace(notice, limit_wh=ledger.get_limit_wh(lease), withheld_wh=withheld_wh)
         self._state.probe_s = notice.time_s if needs_reply else self._state.probe_s
         self._courier.post_bundle(leader, notice, routing)
         return routing.arrival_s
@@ -525,6 +534,10 @@ class LeaseManager:
                 courier.time_s,
             )
             return
+        if courier.has_budget:
+            notice_routing = yield from courier.route_bundle(state.leader, grant.notice, committed)
+            if not ledger.can_afford_next_notice(notice_routing.energy_wh):
+                ledger.raise_limit(lease, math.inf)
         notice = replace(
             grant.notice,
             expiry_s=compute_expiry_s(self._config.energy, routing.arrival_s),
