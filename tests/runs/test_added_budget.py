@@ -1,7 +1,9 @@
 """A budget that `resume` adds counts everything that earlier leases have spent."""
 
+import signal
+
 from cli_runner import run_command, run_json_command
-from cluster_support import SCENARIO, build_options
+from cluster_support import SCENARIO, Launcher, build_options, list_events, wait_until
 
 from orbital_rebalancer.checker.run_files import open_log
 from orbital_rebalancer.records.log import Continuation, decode_log_record
@@ -27,4 +29,28 @@ def test_continuation_states_the_debits_of_the_history(tmp_path):
         records = [decode_log_record(payload) for _, _, payload in entries]
     (continuation,) = (record for record in records if isinstance(record, Continuation))
     assert continuation.debited_wh >= spent_wh - 1e-6
+    run_command("check", directory)
+
+
+def test_extension_after_finish_counts_the_debits_of_an_open_epoch_once(tmp_path):
+    directory = tmp_path / "run"
+    settings = {"training.aggregator": "ground", "planner.policy": "gated_policy:GatedPolicy"}
+    arguments = "run", SCENARIO, *build_options(SETTINGS | settings), "--output", directory
+    launcher = Launcher(directory, *arguments, environment={"BLOCKED_COMMIT_EPOCH": "2"})
+
+    def count_debits(epoch):
+        events = list_events({"directory": directory}, "Debited")
+        return len({event.satellite for event in events if event.epoch == epoch})
+
+    try:
+        wait_until(lambda: launcher.read_progress()["epoch"] >= 1)
+        wait_until(lambda: count_debits(2) >= count_debits(1) > 0)
+        launcher.stop(signal.SIGINT)
+    finally:
+        launcher.close()
+    spent_wh = run_json_command("resume", directory, "--finish", exit_status=3)["energy_wh"]
+    limits = {"training.horizon_s": 2000, "training.energy_budget_wh": 4.6 * spent_wh}
+    summary = run_json_command("resume", directory, *build_options(limits), exit_status=3)
+    assert "is exhausted" in summary["reason"]
+    assert summary["energy_wh"] > 3.6 * spent_wh
     run_command("check", directory)

@@ -303,7 +303,10 @@ class Continuation(msgspec.Struct, frozen=True, kw_only=True, tag="continuation"
     format_version: int = FORMAT_VERSION
     previous_hash: bytes
     debited_wh: float = 0.0
-    """Under a budget, all debits in the history. Leases without a limit have not counted theirs."""
+    """Under a budget, the debits in the history. Leases without a limit have not counted theirs.
+
+    It omits those of an open epoch of the ground, which its commit charges.
+    """
     polls_satellites: bool = True
     """False if the job is reopened only to copy model files, so that no epoch follows."""
 

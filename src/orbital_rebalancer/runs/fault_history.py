@@ -126,11 +126,16 @@ def build_load_rows(debits: Debits) -> RecordArray:
     return np.fromiter(rows, LOAD)
 
 
-def read_loads(directory: RunDirectory, *types: type[Debited | LoadDebited]) -> RecordArray:
+def read_loads(
+    directory: RunDirectory, *types: type[Debited | LoadDebited], excluded_epoch: int | None = None
+) -> RecordArray:
     """Return the LOAD rows of the debits of these types, including the replicated ones."""
     replicated = read_replicated_debits(directory) if LoadDebited in types else []
     events = chain(_find_events(directory, "host-*.jsonl", *types), replicated)
-    return build_load_rows(_merge_debits(events))
+    included = (
+        event for event in events if isinstance(event, LoadDebited) or event.epoch != excluded_epoch
+    )
+    return build_load_rows(_merge_debits(included))
 
 
 def read_unplanned_loads(directory: RunDirectory) -> list[tuple[float, float, float]]:

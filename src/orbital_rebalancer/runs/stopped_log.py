@@ -32,10 +32,12 @@ from orbital_rebalancer.records.history import (
     LoadDebited,
 )
 from orbital_rebalancer.records.log import (
+    Commit,
     Continuation,
     Finish,
     FinishStatus,
     LogRecord,
+    Plan,
     StoppingLimits,
     decode_log_record,
 )
@@ -81,6 +83,18 @@ REOPENING_TIMEOUT_FACTOR = 20
 def _read_last_records(log: CommitLog, record_count: int) -> list[LogRecord]:
     entries = log.read_entries(max(log.get_length() - record_count, 0))
     return [decode_log_record(entry.payload) for entry in entries]
+
+
+def _find_open_ground_epoch(log: CommitLog) -> int | None:
+    """Return the epoch that the ground has planned for itself but not committed, if any."""
+    epoch = None
+    for entry in log.read_entries():
+        record = decode_log_record(entry.payload)
+        if isinstance(record, Plan) and record.schedule.leader is None:
+            epoch = record.epoch
+        elif isinstance(record, Commit) and record.epoch == epoch:
+            epoch = None
+    return epoch
 
 
 @dataclass(frozen=True)
@@ -514,15 +528,15 @@ class StoppedLog:
 
         def append_continuation(log: CommitLog) -> None:
             if log.get_length():
+                debited_wh = 0.0
+                if self.scenario.training.energy_budget_wh:
+                    epoch = _find_open_ground_epoch(log)
+                    loads = read_loads(self.directory, Debited, LoadDebited, excluded_epoch=epoch)
+                    debited_wh = max(sum_energy_wh(loads), published_wh)
                 record = Continuation(
                     previous_hash=b"", debited_wh=debited_wh, polls_satellites=polls_satellites
                 )
                 self._append_entry(log, record)
-
-        debited_wh = 0.0
-        if self.scenario.training.energy_budget_wh and self.deployment.host_index == 0:
-            debited_wh = sum_energy_wh(read_loads(self.directory, Debited, LoadDebited))
-            debited_wh = max(debited_wh, published_wh)
 
         had_finished = len(self.deployment.hosts) > 1 and self.read_state().has_finished
         paths = self.directory.history.glob("host-*.inventory.json") if had_finished else ()
