@@ -9,7 +9,10 @@ and reached the target at 154 s instead of 2,150 s.
 
 **Rejected.** Charging the rest to the ground's first epoch cannot tell it from an outage that the log has already charged or deferred.
 
-**Cost.** An outage just after the target prolongs the surplus training. By reading, a lease that the horizon closes during an outage
-still lets an extension's ground lead at once.
+**Cost.** An outage just after the target prolongs the surplus training.
 
-**Test.** `test_lease_does_not_end_during_an_outage_of_the_ground` in `tests/protocol/test_coordinator_faults.py`.
+**At the horizon.** That fix left one case, found by reading. The horizon closed a returned or stopping lease, and the ground of an extension led
+at 60 s, in an outage until 90 s. Such a lease now stays open, like one that still trains. `resume` cannot lower the budget of such a run until the lease has ended.
+
+**Tests.** `test_lease_does_not_end_during_an_outage_of_the_ground` and
+`test_horizon_does_not_close_a_stopping_lease_during_an_outage` in `tests/protocol/test_coordinator_faults.py`.

@@ -10,7 +10,7 @@ from protocol.orbit.test_job_end import extend_job
 from orbital_rebalancer.records.chain import decode_entry
 from orbital_rebalancer.records.codec import encode
 from orbital_rebalancer.records.history import FaultInjected
-from orbital_rebalancer.records.log import Commit, Continuation, Lease, Plan
+from orbital_rebalancer.records.log import Commit, Continuation, Finish, Lease, Plan
 from orbital_rebalancer.scenario.faults import Fault
 
 OUTAGE_S = 30
@@ -93,4 +93,23 @@ def test_extension_completes_no_round_before_the_outage_ends(tmp_path, aggregato
     assert cluster.leader.committed.round_count == 0
     extend_job(cluster, job := build_job(260), job.planner)
     assert cluster.leader.committed.round_count > 0
+    assert get_violation_codes(cluster) == set()
+
+
+def test_horizon_does_not_close_a_stopping_lease_during_an_outage(tmp_path):
+    def build_job(horizon_s):
+        settings = {"training.horizon_s": horizon_s, "training.target_accuracy": 0.4}
+        settings |= {"planner.policy": "none", "training.max_contact_wait_s": 20}
+        return build_mesh_job(tmp_path, **settings)
+
+    job = build_job(60)
+    target_s = run_job(job).leader.committed.version_s
+    outage = Fault(target_s + 1e-6, "crash", (), True, 90 - target_s)
+    cluster = run_job(job, [outage])
+    assert list_records(cluster, Finish)[-1].status == "reached"
+    assert get_violation_codes(cluster) == set()
+    extend_job(cluster, replace(build_job(200), faults=[outage]))
+    schedules = (plan.schedule for plan in list_records(cluster, Plan))
+    starts_s = [item.start_s for item in schedules if item.leader is None]
+    assert min(start_s for start_s in starts_s if start_s > target_s) >= outage.end_s
     assert get_violation_codes(cluster) == set()

@@ -31,6 +31,7 @@ def extend_job(cluster, job, planner=None):
         cluster.leader_config,
         scenario=job.scenario,
         planner=planner or ScriptedPlanner(job.planner),
+        build_restoration_planner=job.build_restoration_planner,
     )
     cluster.restart_job()
     while cluster.run_step():

@@ -113,12 +113,15 @@ class LeaseManager:
     def is_leased(self) -> bool:
         return self._log.committed.lease_holder is not None
 
-    def is_suspended(self, time_s: float) -> bool:
-        """Whether the job ends with the lease open, so that a later horizon loses no round."""
+    def is_suspended(self, time_s: float, ground_recovery_s: float) -> bool:
+        """Whether the job ends with the lease open.
+
+        A later horizon then loses no round, and the ground does not lead before ground_recovery_s.
+        """
         is_ending = self._log.stopping.has_result or self._state.is_returned
         horizon_s = self._training.horizon_s
         has_passed = horizon_s <= min(time_s, self._config.downlink_end_s)
-        return self.is_leased and has_passed and not is_ending
+        return self.is_leased and has_passed and (not is_ending or ground_recovery_s > horizon_s)
 
     def find_stop(self) -> Stop | None:
         """Return why the job ends, if the chain ends with a revocation that implies that."""

@@ -85,7 +85,8 @@ class TimeService:
                 return
             assert due_s < math.inf, "a lease ends at the horizon"
             self._time_s = max(self._time_s, self._journal.time_s, due_s)
-            if (kind, node) == (WAKE, self._ground) and self.manager.is_suspended(self._time_s):
+            is_suspended = self.manager.is_suspended(self._time_s, state.timeline.ground_recovery_s)
+            if (kind, node) == (WAKE, self._ground) and is_suspended:
                 return
             if kind == FAULT:
                 yield from self._inspect_nodes([])
