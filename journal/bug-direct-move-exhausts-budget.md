@@ -29,3 +29,6 @@ The last one corrects the cause, and is the one to continue. Why its jobs take l
 In a later set of 74, only `none` reached the target in 5, and only `planned` in 26. `plan` refused every budget under which `planned` missed it.
 
 **Test.** `tests/known_issues/test_direct_move_budget.py`, an expected failure. `test_epoch_drops_the_transfers_that_the_budget_no_longer_covers` in `tests/planning/test_budget_moves.py` tests the partial fix.
+
+**The test's target** fell from 0.4 to 0.39 when the Kronecker factors became unbiased. The curve of `none` is flat there: it had reached 0.405, and
+now stays between 0.393 and 0.401. At 0.39, `none` again reaches the target and `planned` does not.

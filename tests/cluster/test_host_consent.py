@@ -101,6 +101,7 @@ def test_finish_waits_for_the_model_that_host_zero_lacks(start_host, resume_host
 
 def test_refused_finish_leaves_every_host_able_to_start(start_host, resume_hosts):
     launchers = [start_host(index, SETTINGS) for index in (0, 1)]
+    wait_until(lambda: all(list(item.directory.glob("history/*.jsonl")) for item in launchers))
     wait_until(lambda: all(len(launcher.list_children()) > 3 for launcher in launchers))
     stop_launchers(launchers, signal.SIGINT)
     directories = [launcher.directory for launcher in launchers]

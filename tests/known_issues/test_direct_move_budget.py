@@ -17,7 +17,7 @@ planner.pilot = false
 model = "mlp"
 tiles_per_s = 500
 max_samples_per_round = 2048
-target_accuracy = 0.4
+target_accuracy = 0.39
 horizon_s = 100
 energy_budget_wh = 0.21
 """
