@@ -1,4 +1,4 @@
-# Under a leader in orbit, an extension restored no tile
+# Open: under a leader in orbit, an extension restores no tile
 
 **Found by** an independent test of several hosts, as a lead. A host was replaced under a lease, and the job ended at its horizon.
 After `resume` with three times the horizon, the same 913 tiles were missing, although the ground had an archive.
@@ -6,13 +6,13 @@ After `resume` with three times the horizon, the same 913 tiles were missing, al
 **Cause.** Only the ground's plans restore tiles. When a lease ended, the ground granted the next at once, unless a class had lost nearly all tiles.
 A job that never reached its target therefore never restored any.
 
-**Fix.** Once a lease has ended, the ground leads the rounds until it has restored what it can (`LeaderPlanner.must_defer_lease`).
-That needs links of at least a quarter of the mesh's rate to the owner and to most tiles, and a job without an energy budget.
-The original case restores all 913 tiles, and passes `check`.
+**Failed attempt (94bbfd4, reverted).** Once a lease had ended, the ground led the rounds until it had restored what it could, given links of a quarter of
+the mesh's rate and no energy budget. That restored all 913 tiles. But the independent test of the planner's fixes found jobs that did not need their lost tiles, and
+that the ground then led up to the target: 102 s instead of 55 s, and 255 s with `ground.round_overhead_s = 10`. That job takes 55 s again.
+The old bug is the lesser one: the archive keeps the tiles, and they are restored after the target, or once a class has lost nearly all.
 
-**Rejected.** Ending a lease at every loss restarts the optimizer. Leading through slow ground links would cost more time than the
-tiles save, and under a budget the restoration would spend what the training needs. In those cases the tiles still wait for the target.
+**Rejected without a trial.** Ending a lease at every loss restarts the optimizer. Deferring a lease only for a short restoration could still miss the end of a
+pass, or last indefinitely beside a drained owner. The search would have to price the ground's rounds against the value of the tiles.
 
-**Cost.** That job has 73 rounds instead of 82 by its horizon, with a best accuracy of 0.883 instead of 0.881.
-
-**Test.** `tests/protocol/orbit/test_restoration_between_leases.py`. The open case is in `tests/known_issues/test_orbit_limits.py`.
+**Tests.** `test_extension_restores_tiles` in `tests/known_issues/test_orbit_limits.py` is an expected failure.
+`tests/protocol/orbit/test_restoration_between_leases.py` fails with the reverted attempt.

@@ -96,8 +96,9 @@ def test_tile_survives_damage_just_before_the_senders_deletion(tmp_path):
     assert subtract_ranges(move.tiles, missing) == move.tiles
 
 
-@mark_known_issue("behind slow ground links, a job in orbit restores tiles only after its target")
-def test_extension_restores_tiles_through_slow_ground_links(tmp_path):
+@mark_known_issue("a job in orbit restores tiles only after its target")
+@pytest.mark.parametrize("rate_bps", [1e9, 2e7])
+def test_extension_restores_tiles(tmp_path, rate_bps):
     with guard_setup():
-        cluster = run_extended_job(tmp_path, rate_bps=2e7)
+        cluster = run_extended_job(tmp_path, rate_bps)
     assert not cluster.leader.committed.ownership.is_missing.any()

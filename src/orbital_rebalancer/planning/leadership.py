@@ -5,8 +5,6 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import connected_components
 
 from orbital_rebalancer.base.arrays import FloatArray
 from orbital_rebalancer.constellation.world import World
@@ -21,7 +19,7 @@ from orbital_rebalancer.planning.leader_path import (
 )
 from orbital_rebalancer.planning.scheduling.budget import EnergyBudget, compute_work
 from orbital_rebalancer.planning.scheduling.candidates import RoundDemand
-from orbital_rebalancer.planning.scheduling.links import SLOW_LINK_RATIO, get_links
+from orbital_rebalancer.planning.scheduling.links import get_links
 from orbital_rebalancer.planning.scheduling.standbys import (
     compute_role_energy,
     compute_step_duration,
@@ -178,26 +176,6 @@ class LeaderPlanner:
             ready_s = start_s + ORBIT_PLANNING_RATIO * planning_s
             path = msgspec.structs.replace(path, search_s=start_s, ready_s=ready_s)
         return msgspec.structs.replace(path, expiry_s=max(expiry_s, path.ready_s + path.slot_s))
-
-    def must_defer_lease(self, snapshot: PlannerInput) -> bool:
-        """Return whether the ground keeps leading, since no tile is restored under a lease.
-
-        It does while its rounds cost little time: links about as fast as the mesh connect it to
-        an owner of missing tiles and to most held tiles. An energy budget is left to the training.
-        """
-        has_budget = self._scenario.training.energy_budget_wh is not None
-        if snapshot.leader is not None or has_budget or not snapshot.missing_counts.any():
-            return False
-        ground, time_s = self._world.satellite_count, snapshot.time_s
-        links = get_links(self._world, time_s, time_s + MIN_SLOT_S, snapshot.failed_links)
-        ends = np.minimum([links.source, links.target], ground)
-        is_usable = SLOW_LINK_RATIO * links.rate_bps >= self._mesh_bps
-        is_usable &= ~np.append(snapshot.silent, False)[ends].any(0)
-        graph = csr_array((links.rate_bps[is_usable], tuple(ends[:, is_usable])), (ground + 1,) * 2)
-        labels = connected_components(graph, connection="strong")[1]
-        is_connected = labels[:ground] == labels[ground]
-        has_most_tiles = 2 * snapshot.held_counts[is_connected].sum() > snapshot.held_counts.sum()
-        return bool(has_most_tiles and snapshot.missing_counts[is_connected].any())
 
     def choose_successor(
         self, snapshot: PlannerInput, path: LeaderPath, deadline_s: float, round_s: float

@@ -174,7 +174,6 @@ class Planner:
             snapshot = replace(snapshot, planner_state=state.to_bytes())
             return build_idle_schedule(snapshot, end_s - start_s)
         needs_ground = state.decision.ends_lease or needs_restoration(self.scenario, snapshot)
-        needs_ground |= strategy.leaders.must_defer_lease(snapshot)
         needs_ground |= (awaits_release := self._awaits_release(snapshot, state))
         if snapshot.leader is None and not state.path.leaders and snapshot.silent.any():
             needs_ground = True  # only a probe can show that a suspect could take the lease

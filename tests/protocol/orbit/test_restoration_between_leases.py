@@ -1,9 +1,17 @@
-"""The ground restores lost tiles from its archive before it grants the next lease."""
+"""Lost tiles of a class that the fleet still holds do not make the ground lead."""
 
 import pytest
-from orbit_support import build_fault, build_mesh_job, get_violation_codes, write_contacts
+from orbit_support import (
+    build_fault,
+    build_mesh_job,
+    get_violation_codes,
+    list_records,
+    write_contacts,
+)
 from protocol.orbit.test_failed_leaders import list_holders, list_station_rows, run_planned_job
 from protocol.orbit.test_job_end import extend_job
+
+from orbital_rebalancer.records.log import Commit
 
 
 def run_extended_job(directory, rate_bps=1e9, faults=()):
@@ -19,14 +27,11 @@ def run_extended_job(directory, rate_bps=1e9, faults=()):
     return cluster
 
 
-def test_extension_restores_the_tiles_and_then_grants_a_lease(tmp_path):
-    cluster = run_extended_job(tmp_path)
-    assert not cluster.leader.committed.ownership.is_missing.any()
-    assert len(list_holders(cluster)) == 2
-
-
 @pytest.mark.parametrize(
-    "options", [{"rate_bps": 2e7}, {"faults": [build_fault("crash", (1,), 105, 9000)]}]
+    "options", [{}, {"rate_bps": 2e7}, {"faults": [build_fault("crash", (1,), 105, 9000)]}]
 )
-def test_slow_ground_link_or_dead_owner_does_not_prevent_the_next_lease(tmp_path, options):
-    assert len(list_holders(run_extended_job(tmp_path, **options))) == 2
+def test_lost_tiles_do_not_delay_the_next_lease(tmp_path, options):
+    cluster = run_extended_job(tmp_path, **options)
+    assert len(list_holders(cluster)) == 2
+    rounds = [commit for commit in list_records(cluster, Commit) if commit.get_round()]
+    assert all(commit.leader is not None for commit in rounds)
