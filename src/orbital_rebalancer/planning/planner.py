@@ -31,6 +31,7 @@ from orbital_rebalancer.planning.scheduling.epoch import (
     draft_round,
 )
 from orbital_rebalancer.planning.scheduling.probe_epoch import draft_probe_epoch, is_probe_due
+from orbital_rebalancer.planning.scheduling.standbys import choose_standbys
 from orbital_rebalancer.planning.scheduling.waiting import (
     BACKOFF_SHARE,
     MIN_WAIT_S,
@@ -270,10 +271,16 @@ class Planner:
         if probes is None:
             return None
         state.probe_bounds_s = time_s, probes.forest.deadline_s
+        # A dismissed standby would need the server's whole state again in the next round.
+        if standbys := tuple(node for node in draft.standbys if node in snapshot.standbys):
+            deadline_s = probes.forest.deadline_s
+            reachable = choose_standbys(self.world, snapshot, deadline_s, ~snapshot.silent)
+            standbys = tuple(node for node in standbys if node in reachable)
         return replace(
             probes.build_schedule(snapshot, PackedTransfers(FlowPlan())),
             planner_state=state.to_bytes(),
             leader=snapshot.leader,
+            standbys=standbys,
             strategy_search_s=state.decision.search_s,
         )
 

@@ -1,6 +1,6 @@
 """Suspects rejoin even if no probe fits in the epochs without them."""
 
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import pytest
 from orbit_support import build_fault, build_mesh_job, list_records
@@ -73,3 +73,21 @@ def test_distant_suspect_is_probed_in_a_small_share_of_the_time(
         if 3 in plan.schedule.hops["target"] and not (plan.attempt or len(plan.schedule.training))
     ]
     assert 0 < sum(probes_s) < 40
+
+
+def test_probe_epoch_keeps_the_standbys(tmp_path):
+    rows = [f"{pair},1e9,0,0" for pair in ("sat0,sat12", "sat12,sat13", "sat13,sat1")]
+    rows += ["gs0,sat5,1e9,1e9,0", *list_mesh_rows(range(12))]
+    path = tmp_path / "fleet_sunlight.csv"
+    path.write_text("satellite,start_s,end_s\n" + "".join(f"sat{n},0,9000\n" for n in range(14)))
+    settings = {"constellation.sunlight": str(path), "data.tiles_per_satellite": 200}
+    faults = [build_fault("crash", (12,), 20, 9000)]
+    cluster = run_table_job(tmp_path, rows, "orbit", faults, **settings)
+    schedules = [plan.schedule for plan in list_records(cluster, Plan)]
+    standby_pairs = [
+        (previous.standbys, schedule.standbys)
+        for previous, schedule in pairwise(schedules)
+        if previous.standbys and 12 in schedule.hops["target"] and not len(schedule.training)
+    ]
+    assert standby_pairs
+    assert all(actual == expected for expected, actual in standby_pairs)
