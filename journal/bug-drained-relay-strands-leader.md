@@ -1,12 +1,23 @@
-# Open: a drained relay strands the leader
+# A drained relay stranded the leader
 
 **Found by** the independent test of the core.
 
-**Symptom.** In a chain of six, sat1 starts at its reserve and has almost no spare income. sat0 gets the lease, and trains alone on two classes. The job takes 4,091 s under `auto`,
-and misses a horizon of 3,000 s under `orbit`. Without the link between these two satellites, it takes 255 s.
+**Symptom.** In a chain of six, sat1 started at its reserve and had almost no spare income. sat0 got the lease, and trained alone on two classes. The job took 4,091 s under `auto`,
+and missed a horizon of 3,000 s under `orbit`. Without the link between these two satellites, it took 255 s.
 
-**Cause.** `build_timeline` joins components through every satellite that is no suspect, whatever its battery. `review_isolation` acts only if there is a suspect.
+**Cause.** The path search joined components through every satellite that was no suspect, whatever its battery.
 
-**Not attempted.** The path search could leave out satellites that cannot afford a model hop within its span. That may change the paths of other jobs with low batteries, so it needs a paired comparison first.
+**Fix.** A satellite with under a quarter of the median energy for an orbit relays at the rate that it can afford (`PathModel.max_relay_bps`).
+The rule for slow links then limits a leader behind it, if the other group also has twice the arithmetic. The job takes 248 s.
 
-**Test.** `test_satellite_behind_a_drained_relay_gets_no_lease` in `tests/known_issues/test_leader_path.py`, an expected failure.
+**Failed attempt.** Without the condition on arithmetic, three of 60 jobs took 20% to 75% longer: a fast satellite with all classes finishes sooner alone.
+
+**Comparison.** Of 110 contact tables with a drained relay, 91 were unchanged, 11 finished sooner, and seven reached a target that they had missed. One still missed it, at a higher accuracy.
+Of 52 computed fleets with little energy, 50 were unchanged, one was 1% faster, and one 6% slower. With eight more seeds, that one was from 6% faster to 5% slower.
+The forecasts of `orbit.toml`, `water_only` and `pairwise` are unchanged.
+
+**Cost.** The larger group can spend more: up to 2.4 times the energy, for 20% less time.
+
+**Still open.** As with slow links, the other group needs twice the satellites, and always the fastest downlink. A stranded leader keeps its lease, since `review_isolation` acts only if there is a suspect.
+
+**Tests.** The last two in `tests/planning/test_leader_selection.py`. The open case is the last in `tests/known_issues/test_leader_path.py`.

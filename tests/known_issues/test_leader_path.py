@@ -5,7 +5,7 @@ from itertools import combinations
 import pytest
 from known_issues.support import guard_setup, mark_known_issue
 from orbit_support import build_fault, build_mesh_job, list_records, list_version_times_s
-from planning.test_leader_selection import SLOW_LINK_CASES, select_first_leader
+from planning.test_leader_selection import SLOW_LINK_CASES, select_chain_leader, select_first_leader
 from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 from orbital_rebalancer.records.log import Commit
@@ -39,18 +39,6 @@ def test_slow_or_distant_satellite_with_the_only_downlink_gets_no_lease(outbound
     assert select_first_leader(outbound_bps, light_s, gateway=0) == 1
 
 
-@mark_known_issue("the path search joins cohorts through a relay, whatever its battery")
-def test_satellite_behind_a_drained_relay_gets_no_lease(tmp_path):
-    path = tmp_path / "overrides.csv"
-    path.write_text("satellite,initial_wh,idle_w,allowance_wh_per_orbit\nsat1,48.01,0,0.1")
-    settings = {"constellation.overrides": str(path), "data.skew": "shards"}
-
-    def select_lease_holder(first_index):
-        rows = [f"sat{index},sat{index + 1},0,9000,1e9" for index in range(first_index, 3)]
-        rows += [f"gs0,sat{index},0,9000,1e9" for index in (0, 3)]
-        planner = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **settings).planner
-        return planner.schedule_epoch(planner.build_initial_snapshot()).successor
-
-    with guard_setup():
-        assert select_lease_holder(1) in (2, 3)
-    assert select_lease_holder(0) in (2, 3)
+@mark_known_issue("a drained relay limits a leader only if the larger group has the best downlink")
+def test_satellite_with_a_drained_relay_and_the_best_downlink_gets_no_lease(tmp_path):
+    assert select_chain_leader(tmp_path, last_downlink_bps=5e8) in (2, 3)

@@ -130,6 +130,8 @@ class PathModel:
     """Those of one round."""
     last_departures_s: FloatArray | float = np.inf
     """From then on, a satellite has no route to the ground, so its progress does not count."""
+    max_relay_bps: FloatArray | float = np.inf
+    """The rate that each drained satellite can afford to relay. Others have infinity."""
 
     @cached_property
     def own_stocks(self) -> FloatArray:
@@ -234,21 +236,31 @@ def _compute_rate_limits(timeline: Timeline, model: PathModel) -> FloatArray:
     # model.progress_rates already includes the time on links of the median rate.
     is_straggler = log_rates < means - np.log(STRAGGLER_RATE_RATIO)
     limits_bps = np.where(is_straggler, fastest_bps, _compute_bottleneck_rates(timeline, model))
+    if np.isfinite(model.max_relay_bps).any():
+        limits_bps = limits_bps.clip(max=_compute_bottleneck_rates(timeline, model, True))
     limits = limits_bps / (model.job_bits + 1e-18)
     return np.where(timeline.bounds_s[:-1, None] < model.last_departures_s, limits, 0.0)
 
 
-def _compute_bottleneck_rates(timeline: Timeline, model: PathModel) -> FloatArray | float:
+def _compute_bottleneck_rates(
+    timeline: Timeline, model: PathModel, limits_relays: bool = False
+) -> FloatArray | float:
     """Return the rates[slot, satellite] between a minor group and the rest of its component.
 
     Fast links connect a group in both directions. A group is minor if another one in its component
     has twice the satellites, the most classes, and a downlink in some slot, and in no slot has a
     slower downlink than the rest of its component. Others get infinity.
+
+    limits_relays applies model.max_relay_bps. The other group then also needs twice the
+    arithmetic, since the smaller one could otherwise finish sooner without the relay.
     """
     (targets, sources), labels = timeline.edges, timeline.labels.ravel()
     slot_count, size = len(timeline.labels), len(labels)
     latency_ratios = 2 * timeline.light_s * timeline.rates_bps / model.round_bits
     rates_bps = timeline.rates_bps / (1 + latency_ratios)
+    if limits_relays:
+        max_relay_bps = np.tile(model.max_relay_bps, slot_count)
+        rates_bps = rates_bps.clip(max=np.minimum(max_relay_bps[sources], max_relay_bps[targets]))
     fastest_bps = _compute_maxima(labels[targets], rates_bps, size)[labels[targets]]
     if (is_fast := BOTTLENECK_RATE_RATIO * rates_bps > fastest_bps).all():
         return np.inf
@@ -269,7 +281,11 @@ def _compute_bottleneck_rates(timeline: Timeline, model: PathModel) -> FloatArra
     member_counts = np.bincount(groups)[groups]
     max_counts = _compute_maxima(labels, member_counts * is_candidate, size)[labels]
     limits_bps = np.minimum(inbound_bps, outbound_bps)[groups]
-    return np.where(2 * member_counts <= max_counts, limits_bps, np.inf).reshape(slot_count, -1)
+    is_minor = 2 * member_counts <= max_counts
+    if limits_relays:
+        speeds = np.bincount(groups, np.tile(model.speeds, slot_count))[groups]
+        is_minor &= 2 * speeds <= _compute_maxima(labels, speeds * is_candidate, size)[labels]
+    return np.where(is_minor, limits_bps, np.inf).reshape(slot_count, -1)
 
 
 def _compute_maxima(indices: IntArray, values: FloatArray | IntArray, count: int) -> FloatArray:

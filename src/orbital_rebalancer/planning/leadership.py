@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from orbital_rebalancer.base.arrays import FloatArray
+from orbital_rebalancer.constellation.income import HOUR_S
 from orbital_rebalancer.constellation.world import World
 from orbital_rebalancer.planning.actions import estimate_link_time
 from orbital_rebalancer.planning.bundle_routing import find_last_departures_s
@@ -62,6 +63,9 @@ MIN_RESTORED_TILE_COUNT = 150
 
 MIN_TENURE_RATIO = 5
 """A drained leader hands over to a neighbor with the energy for this many handovers."""
+
+DRAINED_ENERGY_RATIO = 4.0
+"""A relay is drained if the median satellite has this multiple of its energy for an orbit."""
 
 MIN_SUPPLY_S = 15.0
 SUPPLY_ROUND_COUNT = 8
@@ -285,7 +289,20 @@ class LeaderPlanner:
             job_bits=round_counts.min() * round_bits,
             round_bits=round_bits,
             last_departures_s=self._last_departures_s,
+            max_relay_bps=self._compute_max_relay_rates(snapshot, end_s, span_s),
         )
+
+    def _compute_max_relay_rates(
+        self, snapshot: PlannerInput, end_s: float, span_s: float
+    ) -> FloatArray:
+        """Return PathModel.max_relay_bps. An eclipse alone does not count as drained."""
+        budget = self._budget
+        relay_wh = budget.compute_spare_energy(snapshot, end_s)
+        relay_wh = (relay_wh + budget.get_relay_reserves(end_s)[1]).clip(0)
+        orbit_wh = relay_wh + budget.mean_income_w * self._world.energy.period_s / HOUR_S
+        bits = 8 * self._scenario.training.model_bytes * relay_wh / (budget.mesh_leaf_wh + 1e-18)
+        is_drained = DRAINED_ENERGY_RATIO * orbit_wh < np.median(orbit_wh)
+        return np.where(is_drained, bits / span_s, np.inf)
 
     @cached_property
     def _last_departures_s(self) -> FloatArray:
