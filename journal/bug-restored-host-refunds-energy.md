@@ -16,3 +16,8 @@ A leader in orbit has only estimates, which lack the parcels' debits.
 **Cost.** Those satellites assume that they have no spare energy, and work only on new income. A restart reads the log once more, unless the aggregator is `ground`.
 
 **Test.** `test_only_a_restored_host_discards_its_gauges` in `tests/cluster/test_debit_replication.py`.
+
+## A backup that is copied over the directory
+
+The independent test of the hosts' fixes still got `energy-refunded` after `cp -a backup/. DIR`. The later start's history file survived the copy, so no debit was lacking.
+A gauge is now also deleted if it precedes all loads of a plan that the host's own history records. The same test covers that.

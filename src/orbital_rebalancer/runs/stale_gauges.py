@@ -32,7 +32,7 @@ def discard_stale_gauges(
     payloads: Iterable[bytes],
     replicated_debits: Iterable[LoadDebited],
 ) -> None:
-    """Delete each gauge that precedes a debit which the history of directory lacks.
+    """Delete each gauge that precedes a debit of its satellite.
 
     Its satellite then assumes that it has no spare energy, as on a replaced host.
     """
@@ -44,7 +44,15 @@ def discard_stale_gauges(
         for satellite, key, time_s in debits
         if satellite in gauges and gauges[satellite].time_s < time_s
     }
-    if later_keys and (keys := later_keys - read_debits(directory, Debited, LoadDebited).keys()):
+    recorded = read_debits(directory, Debited, LoadDebited) if later_keys else {}
+    # A gauge can include a LoadDebited that ends after it, or another fork's plan of that epoch.
+    included_keys = {
+        (satellite, key)
+        for satellite, key in later_keys & recorded.keys()
+        if isinstance(key, str)
+        or min(recorded[satellite, key], default=(0.0,))[0] <= gauges[satellite].time_s
+    }
+    if keys := later_keys - included_keys:
         for satellite, _ in keys:
             gauges.pop(satellite, None)
         initialize_gauges(directory.root, gauges)
