@@ -6,3 +6,4 @@
 | Ctrl-C during the imports | SIGINT after 0.05, 0.15 and 0.3 s | The first two print Python's `KeyboardInterrupt` traceback, before any command has begun. The third prints the usual line. [Fixed since](bug-interrupt-during-imports.md). |
 | "No round committed in the last N s" understates N | Reading only | The known case is [already fixed](bug-idle-time-ignores-open-lease.md). |
 | A probe of the coordinators' ports | Reading only | The heartbeat process does not know which coordinator leads. It would exclude a working host for a standby's filtered port. [Fixed since](bug-filtered-coordinator-port-stalls-rounds.md). |
+| Library versions differ between hosts | Reading only | The hash of the code includes the versions of `numpy`, `ortools`, `scipy` and `sgp4`. Those of the user's libraries, such as PyTorch, are [excluded by design](run-identity.md), which the manual now says. |

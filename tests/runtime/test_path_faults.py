@@ -13,7 +13,9 @@ from orbital_rebalancer.runtime import heartbeats, host_links
 from orbital_rebalancer.runtime.control import LAUNCHER_DECODER, HostStatus
 from orbital_rebalancer.runtime.port_probe import PortProbe
 from orbital_rebalancer.runtime.process_health import ProcessState
+from orbital_rebalancer.runtime.takeover import TakeoverRule
 from orbital_rebalancer.scenario.schema import Scenario
+from orbital_rebalancer.storage.commit_log import Leadership
 
 
 def poll_until(probe, is_filtered):
@@ -96,3 +98,14 @@ def test_subscription_without_statuses_is_closed(monkeypatch, heartbeat_tick_cou
         return [link.connection.abort.called for link in hosts.links]
 
     assert asyncio.run(monitor_hosts()) == [False, is_aborted]
+
+
+@pytest.mark.parametrize(("filtered_hosts", "expected"), [({0, 2}, True), ({0, 1, 2}, False)])
+def test_standby_with_a_filtered_port_does_not_replace_the_leader(filtered_hosts, expected):
+    statuses = {}
+    for index in range(3):
+        fields = 1, {"0-a": False}, 0, False, 0.0, [], None, [] if index else [1, 2]
+        statuses[index] = HostStatus(*fields, filtered_hosts=sorted(filtered_hosts - {index}))
+    rule = TakeoverRule(3, 1, "1-b", 1.0)
+    polls = (rule.should_acquire_term(Leadership(1, "0-a"), statuses) for _ in range(100))
+    assert any(polls) == expected

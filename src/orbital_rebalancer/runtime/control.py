@@ -100,6 +100,8 @@ class HostStatus(msgspec.Struct, frozen=True, tag=True):
     """As in HostStarted."""
     is_empty_replacement: bool = False
     """As in Host, but False once the launcher has begun an attempt."""
+    filtered_hosts: list[int] = []
+    """The hosts whose coordinators' ports do not accept this host's connections."""
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True):

@@ -58,6 +58,11 @@ def _has_filtered_port(host: Host, probes: dict[int, PortProbe]) -> bool:
     )
 
 
+def _are_coordinators_filtered(host: Host, probes: dict[int, PortProbe]) -> bool:
+    endpoints = [endpoint for endpoint in probes if endpoint >= host.topology.satellite_count]
+    return bool(endpoints) and all(probes[endpoint].is_filtered for endpoint in endpoints)
+
+
 def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
     """Send heartbeats unless the process launcher_id is stopped, or has been blocked for long.
 
@@ -100,6 +105,7 @@ def send_heartbeats_forever(host: Host, launcher_id: int) -> None:
                     probe.reset_connection()  # an absent host says nothing about its filter
                 else:
                     probe.poll_connection(elapsed_s)
+            host.counters.filtered_hosts[peer] = _are_coordinators_filtered(host, probes[peer])
             if not _has_filtered_port(host, probes[peer]):
                 segment_bytes = connection.get_segment_bytes() or MAX_PADDING_BYTES
                 padding = bytes(min(segment_bytes, MAX_PADDING_BYTES))

@@ -271,6 +271,7 @@ class Launcher:
             stale_releases=self._host.job.stale_releases,
             start_id=get_start_id(self._host.history_path),
             is_empty_replacement=self._host.is_empty_replacement and not self._term,
+            filtered_hosts=self._host.counters.list_filtered_hosts(),
         )
         self._notify_subscribers(status)
 

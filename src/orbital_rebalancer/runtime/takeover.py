@@ -70,5 +70,10 @@ class TakeoverRule:
         if any(reports) or self._is_own_host_slow(statuses):
             return LeaderState.HEALTHY
         health = HostHealth(self._host_count, self._own_index, self._timeout_s)
-        health.update_problems(statuses, 0.0)
+        usable_statuses = {
+            index: status
+            for index, status in statuses.items()
+            if self._own_index not in status.filtered_hosts
+        }
+        health.update_problems(usable_statuses, 0.0)
         return LeaderState.IMPAIRED if health.has_quorum() else LeaderState.HEALTHY
