@@ -14,6 +14,8 @@ from etcd_support import SECRET
 from orbital_rebalancer.records.history import LoadDebited
 from orbital_rebalancer.records.run_directory import RunDirectory
 from orbital_rebalancer.runs.fault_history import build_load_rows, read_debits, read_loads
+from orbital_rebalancer.runs.log_reader import LogReader
+from orbital_rebalancer.runs.log_summary import summarize_log
 from orbital_rebalancer.runtime.gauge_file import read_gauges
 from orbital_rebalancer.storage.commit_log import FencedError
 from orbital_rebalancer.storage.etcd_log import EtcdLog
@@ -80,6 +82,23 @@ def test_only_a_restored_host_discards_its_gauges(start_host, tmp_path):
         shutil.copytree(directory, tmp_path / f"backup-{epoch}")
     expected = read_gauges(directory, SATELLITE_COUNT)
     assert restart_alone() == expected != {}
+    # The history files of the later starts survive a copy over the directory.
+    shutil.copytree(tmp_path / "backup-2", directory, dirs_exist_ok=True)
+    assert restart_alone() == {}
     shutil.rmtree(directory)
     (tmp_path / "backup-2").rename(directory)
     assert restart_alone() == {}
+
+
+def test_reserve_margin_is_not_zero_after_host_zero_is_replaced(start_host, tmp_path):
+    launchers = start_hosts(start_host, ORBIT_JOB, is_gated=True)
+    launchers[0].advance_to_epoch(GATE_EPOCH)
+    stop_launchers(launchers, signal.SIGINT)
+    directory = RunDirectory(launchers[0].directory)
+    lost_directory = directory.root.rename(tmp_path / "lost")
+    summary, *_ = wait_for_exits(start_hosts(start_host, ORBIT_JOB), 4, 0, 0)
+    assert summary["logged_reserve_margin_wh"] < 1 < summary["min_reserve_margin_wh"]
+    for path in lost_directory.glob("history/host-0-*.jsonl"):
+        shutil.copy(path, directory.history)
+    expected_wh = summarize_log(LogReader(directory)).build_summary()["min_reserve_margin_wh"]
+    assert expected_wh - 1 < summary["min_reserve_margin_wh"] <= expected_wh + 0.01

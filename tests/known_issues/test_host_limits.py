@@ -3,9 +3,7 @@
 import contextlib
 import json
 import shutil
-import signal
 
-from cluster.test_debit_replication import ORBIT_JOB
 from cluster.test_log_identity import (
     ENVIRONMENT,
     SHORT_JOB,
@@ -13,7 +11,6 @@ from cluster.test_log_identity import (
     start_hosts,
     wait_for_exits,
 )
-from cluster_support import GATE_EPOCH, stop_launchers
 from etcd_support import SECRET
 from known_issues.support import guard_setup, mark_known_issue
 
@@ -41,14 +38,3 @@ def test_finished_backup_is_refused_after_an_extension_under_format_3(
         with contextlib.closing(EtcdLog(endpoints, tmp_path.name, credentials)) as log:
             downgrade_archive_marker(log, 3)
     extend_host(paths[0], "--set=cluster.stall_timeout_s=2").wait(exit_status=1)
-
-
-@mark_known_issue("the log has the level that a replaced satellite assumes, and not its true one")
-def test_reserve_margin_is_not_zero_after_host_zero_is_replaced(start_host):
-    with guard_setup():
-        launchers = start_hosts(start_host, ORBIT_JOB, is_gated=True)
-        launchers[0].advance_to_epoch(GATE_EPOCH)
-        stop_launchers(launchers, signal.SIGINT)
-        shutil.rmtree(launchers[0].directory)
-        summary, *_ = wait_for_exits(start_hosts(start_host, ORBIT_JOB), 4, 0, 0)
-    assert summary["min_reserve_margin_wh"] > 1

@@ -20,7 +20,7 @@ from orbital_rebalancer.checker.inventory import Inventory, read_inventories, st
 from orbital_rebalancer.checker.observed import check_observed_entries
 from orbital_rebalancer.checker.ownership import Ownership
 from orbital_rebalancer.checker.replay import Replay
-from orbital_rebalancer.checker.replicated_debits import list_lost_loads
+from orbital_rebalancer.checker.replicated_debits import list_lost_loads, read_replicated_debits
 from orbital_rebalancer.checker.rollback import (
     LogPosition,
     collect_file_evidence,
@@ -164,7 +164,8 @@ def _check_directory(directory: RunDirectory, observed_path: Path | None) -> Che
     if summary is not None:
         lost_loads = list_lost_loads(directory, history.list_events(LoadDebited))
         debits = debits._replace(bundle_loads=np.vstack([debits.bundle_loads, *lost_loads]))
-        check_summary(summary, log, history, scenario, world, debits, findings)
+        compute_bounds = partial(replay.compute_margin_bounds, read_replicated_debits(directory))
+        check_summary(summary, log, history, scenario, world, debits, compute_bounds, findings)
         check_stated_losses(summary, log, ownership, recoveries, satellites, findings)
         if summary.get("model_sha256") != run_files.hash_model(directory):
             findings.add_violation("summary-mismatch", "model.safetensors has another model_sha256")

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import chain
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -15,8 +15,9 @@ from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.findings import Findings
 from orbital_rebalancer.checker.history import History
 from orbital_rebalancer.checker.ownership import Handoff
+from orbital_rebalancer.checker.replicated_debits import build_unrecorded_loads
 from orbital_rebalancer.checker.traffic import Traffic
-from orbital_rebalancer.records.arrays import HopKind
+from orbital_rebalancer.records.arrays import LOAD, HopKind
 from orbital_rebalancer.records.history import Debited, LoadDebited
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
@@ -239,6 +240,30 @@ class EnergyCheck:
         findings.counts["load_count"] += len(debits)
         margin_wh = levels_wh[times_s <= mission_time_s].min() - self._world.reserve_wh[satellite]
         return DebitSummary(sum_energy_wh(debits), bundle_loads, float(margin_wh))
+
+    def compute_margin_bounds(
+        self, satellites: IntArray, replicated: list[LoadDebited], mission_time_s: float
+    ) -> FloatArray:
+        """Return the margins of satellites if each executed all plans without a recorded debit."""
+        world, history, minima_wh = self._world, self._history, []
+        parts = [np.empty(0, LOAD)]
+        for plan, index, _ in self._log.plans.values():
+            recorded = np.flatnonzero(self.admissions[index] != _NOT_DEBITED).tolist()
+            parts.append(build_unrecorded_loads(world, plan.schedule, recorded))
+        rows = np.concatenate(parts)
+        planned = np.column_stack((rows["start_s"], rows["end_s"], rows["power_w"]))
+        bundle_debits = history.list_events(LoadDebited) + replicated
+        for satellite in satellites.tolist():
+            indices = history.debits["index"][history.debits["satellite"] == satellite].tolist()
+            events = [cast("Debited | LoadDebited", history.read_event(index)) for index in indices]
+            events += (event for event in bundle_debits if event.satellite == satellite)
+            unrecorded = planned[rows["satellite"] == satellite]
+            loads = np.vstack((self._collect_loads(events), unrecorded, self._sunlit[satellite]))
+            times_s, levels_wh = self._compute_levels(
+                satellite, loads, np.array([0.0, mission_time_s])
+            )
+            minima_wh.append(levels_wh[times_s <= mission_time_s].min())
+        return np.asarray(minima_wh - world.reserve_wh[satellites])
 
     def _collect_loads(self, events: Iterable[Debited | LoadDebited]) -> FloatArray:
         loads: dict[object, list[tuple[float, float, float]]] = {}

@@ -5,7 +5,7 @@ from functools import partial
 
 import numpy as np
 
-from orbital_rebalancer.base.arrays import RecordArray
+from orbital_rebalancer.base.arrays import FloatArray, IntArray, RecordArray
 from orbital_rebalancer.base.parallel import start_map
 from orbital_rebalancer.checker.bundles import BundleCheck
 from orbital_rebalancer.checker.causality import CausalityCheck
@@ -41,7 +41,7 @@ from orbital_rebalancer.checker.tile_set import count_tiles
 from orbital_rebalancer.checker.traffic import Traffic
 from orbital_rebalancer.checker.transfers import TransferCheck
 from orbital_rebalancer.checker.workers import split_satellites
-from orbital_rebalancer.records.history import Recovered
+from orbital_rebalancer.records.history import LoadDebited, Recovered
 from orbital_rebalancer.records.log import Admission
 from orbital_rebalancer.records.run_directory import WorldRecord
 from orbital_rebalancer.scenario.schema import Scenario
@@ -128,6 +128,14 @@ class Replay:
             message = f"the satellites debited {debited_wh} Wh, over energy_budget_wh = {budget_wh}"
             findings.add_violation("budget-exceeded", message)
         return total
+
+    def compute_margin_bounds(
+        self, replicated: list[LoadDebited], satellites: IntArray
+    ) -> FloatArray:
+        """Return lower bounds of the margins of satellites, or -inf without replicated debits."""
+        if not (replicated and len(satellites)):
+            return np.full(len(satellites), -np.inf)
+        return self._energy.compute_margin_bounds(satellites, replicated, self._mission_time_s)
 
     def _check_routes(self, contacts: RecordArray) -> None:
         routes = RouteCheck(self._log, self._history, self._traffic, self._findings)

@@ -1,14 +1,14 @@
 """Compares summary.json with the commit log."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import pairwise
 from statistics import fmean
 
 import msgspec
 import numpy as np
 
-from orbital_rebalancer.base.arrays import BoolArray, FloatArray
+from orbital_rebalancer.base.arrays import BoolArray, FloatArray, IntArray
 from orbital_rebalancer.checker.chain import ChainState
 from orbital_rebalancer.checker.commit_log import LogReplay
 from orbital_rebalancer.checker.energy import ENERGY_TOLERANCE_WH, DebitSummary, sum_energy_wh
@@ -222,6 +222,7 @@ def check_summary(
     scenario: Scenario,
     world: WorldRecord,
     debits: DebitSummary,
+    compute_margin_bounds: Callable[[IntArray], FloatArray],
     findings: Findings,
 ) -> None:
     """Recompute the headline numbers."""
@@ -274,8 +275,9 @@ def check_summary(
     expected["min_reserve_margin_wh"] = float(margins_wh.min())
     if "logged_reserve_margin_wh" in summary:  # earlier summaries have only the logged margin
         expected["logged_reserve_margin_wh"] = expected["min_reserve_margin_wh"]
-        if log.first_lease:  # the logged margin caps that of a satellite with a missing debit
-            caps_wh = margins_wh[_find_missing_debits(log, history, commits)]
+        if log.first_lease:  # a satellite with a missing debit has only estimates of its margin
+            satellites = np.flatnonzero(_find_missing_debits(log, history, commits))
+            caps_wh = np.maximum(margins_wh[satellites], compute_margin_bounds(satellites))
             expected["min_reserve_margin_wh"] = float(caps_wh.min(initial=debits.min_margin_wh))
     if models := [v.model for v in log.versions if v.state.round_count <= len(rounds)]:
         candidates = models if finish.status in ("plateau", "diverged") else models[-1:]
