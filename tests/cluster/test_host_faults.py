@@ -177,3 +177,18 @@ def test_full_etcd_quota_is_named_and_can_be_freed(start_run, start_launcher, tm
         assert "old/run" not in run_command("free-etcd", endpoints, "--delete", "old/run").stdout
         summary = start_launcher(launcher.directory, "resume", launcher.directory).wait()
     assert get_outcome(summary) == get_outcome(reference)
+
+
+def test_log_that_is_archived_at_the_quota_leaves_its_marker(tmp_path):
+    def archive_full_log():
+        with contextlib.closing(EtcdLog(cluster.endpoints, "run")) as log:
+            log.acquire_term(0, "leader")
+            with pytest.raises(LogUnwritableError):
+                for index in range(100):
+                    log.append(1, index, bytes(2**20))
+            log.archive_log()
+            return log.is_archived(), log.is_job_archived("leader"), log.get_length()
+
+    require_etcd()
+    with run_local_etcd(tmp_path / "etcd", quota_bytes=2**24) as cluster:
+        assert archive_full_log() == (True, True, 0)

@@ -187,9 +187,15 @@ class EtcdLog:
         """Delete a finished log that has been copied. A marker tells hosts that return later."""
         marker = _build_archive_marker(self) or self._read_value(self._archived_key)
         operations = [_build_put(self._archived_key, marker), *self._build_length_puts(marker)]
-        with suppress(LogUnwritableError):  # above the quota, etcd accepts only the deletion
-            self._client.call("Txn", rpc.TxnRequest(success=operations))
-        self.delete_log()
+        request = rpc.TxnRequest(success=operations)
+        try:
+            self._client.call("Txn", request)
+        except LogUnwritableError:  # Above the quota, etcd accepts only the deletion.
+            self.delete_log()
+            with suppress(LogUnwritableError):  # Other logs may still fill the quota.
+                self._client.call("Txn", request)
+        else:
+            self.delete_log()
 
     def _build_length_puts(self, marker: bytes) -> list[Any]:
         """Return the operation that stores the length in marker under its job's own key, if any."""
