@@ -43,3 +43,18 @@ def test_share_of_a_failed_forker_is_forked_again(monkeypatch, kind):
         assert child.control.recv(100) == f"{index} {child.process_id}".encode()
         assert child.control.recv(100) == b""
         child.kill()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_child_discards_a_signal_to_the_launchers_process_group(monkeypatch, signal_number):
+    set_process_group = os.setpgid
+
+    def set_process_group_after_signal(*arguments):
+        signal.raise_signal(signal_number)
+        set_process_group(*arguments)
+
+    monkeypatch.setattr(os, "setpgid", set_process_group_after_signal)
+    (child,) = children.fork_children([(partial(send_identity, 0), [])])
+    child.control.settimeout(60)
+    assert child.control.recv(100) == f"0 {child.process_id}".encode()
+    child.kill()

@@ -187,6 +187,8 @@ def _run_child(
     try:
         _close_other_descriptors([control, *kept])
         os.setpgid(0, 0)  # terminal signals reach only the launcher
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, signal.SIG_IGN)  # discards one that was sent to the old group
         has_start_signal = bool(control.recv(1))  # sent once the launcher has become the parent
         set_parent_death_signal()
         if has_start_signal and os.getppid() == launcher_id:
