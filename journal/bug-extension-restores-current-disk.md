@@ -7,6 +7,10 @@ That also affects a later fault whose `duration_s` reaches back before the end.
 
 **Fix** (`runs/fault_checkpoint.py`). The old disk no longer exists, so `resume` exits 2 and names the fault. A horizon before a later fault is still accepted.
 
-**Cost.** Such a run cannot be reopened, even to restore tiles, unless the fault is after its horizon.
+**Cost.** Such a run cannot be extended beyond the fault.
+
+**Regression.** The independent test of the hosts' fixes found that `resume` also refused to restore the tiles of a run that had reached its target, for a fault
+that was 2,900 s away. A restoration is now always accepted (`test_restoration_does_not_need_the_old_disk_of_a_later_fault`). If it does reach the fault,
+that restores the disk as it was at the reopening. The results up to the target do not depend on it.
 
 **Test.** `test_extension_is_refused_if_a_stale_disk_fault_has_lost_its_old_disk` in `tests/runs/test_lifecycle.py`.

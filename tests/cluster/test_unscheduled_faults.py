@@ -231,3 +231,13 @@ def test_resume_without_the_log_does_not_start_the_job_again(start_gated_run, st
     resumed.wait(exit_status=1)
     assert "the commit log is empty" in resumed.read_stderr()
     assert "Traceback" not in resumed.read_stderr()
+
+
+def test_renamed_run_directory_is_named_and_can_be_resumed(start_gated_run, start_launcher):
+    launcher = start_gated_run()
+    directory = launcher.directory.rename(launcher.directory.with_name("renamed"))
+    wait_until(lambda: launcher.process.poll() is not None)
+    launcher.wait(exit_status=2)
+    assert "Traceback" not in launcher.read_stderr()
+    assert f"{launcher.directory} was moved or deleted" in launcher.read_stderr()
+    start_launcher(directory, "resume", directory).wait()

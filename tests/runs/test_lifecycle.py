@@ -232,3 +232,14 @@ def test_extension_is_refused_if_a_stale_disk_fault_has_lost_its_old_disk(tmp_pa
         assert (
             run_json_command("resume", directory, option, exit_status=3)["mission_time_s"] > end_s
         )
+
+
+def test_restoration_does_not_need_the_old_disk_of_a_later_fault(tmp_path):
+    settings = write_faults(tmp_path / "faults.csv", ["3000,stale_disk,sat3,3000"])
+    settings |= {"training.horizon_s": 4000, "training.target_accuracy": 0.2}
+    directory = tmp_path / "run"
+    run_json_command("run", SCENARIO, *build_options(SETTINGS | settings), "--output", directory)
+    shutil.rmtree(directory / "injector")  # as 0.3.0 did when a run finished
+    shutil.rmtree(directory / "satellites" / "5")
+    assert run_json_command("resume", directory)["restored_tile_count"] > 0
+    assert orbital.check(directory).verdict == "passed"

@@ -218,7 +218,7 @@ def launch_host(
         summary = read_json(directory.summary) if directory.summary.exists() else None
         if options.host_index > 0 and mode == "finish":
             log.require_entries()
-        if mode == "reopen" and summary is not None and polls_satellites:
+        if mode == "reopen" and summary and polls_satellites and not summary.get("reached_target"):
             require_old_disks(job, directory, topology)
         must_reopen = has_started and _prepare_continuation(job, log, mode, identity.job_id)
         if mode == "reopen" and not must_reopen and must_fetch_result(job, log):
@@ -565,7 +565,12 @@ def _lock_directory(directory: RunDirectory) -> Iterator[None]:
                 time.sleep(0.05)
         else:
             raise InputError(f"{directory.root} is in use by a running launcher or `check`.")
-        yield
+        try:
+            yield
+        except (FileNotFoundError, RuntimeError) as error:
+            if directory.lock.exists():
+                raise
+            raise InputError(f"{directory.root} was moved or deleted during the run.") from error
 
 
 def _write_forecast(inputs: Inputs, directory: RunDirectory) -> None:
