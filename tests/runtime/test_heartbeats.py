@@ -28,6 +28,7 @@ def test_heartbeats_outlast_a_blocking_operation(monkeypatch, state, is_ticking,
 
     host.read_coordinators.return_value = {}
     host.topology.get_satellites.return_value = range(1)
+    host.topology.satellite_count = 1
 
     def generate_intervals():
         for _ in range(INTERVAL_COUNT):
