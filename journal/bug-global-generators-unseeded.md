@@ -26,3 +26,7 @@ and refuses one that is never used. The cost is one search of the module's objec
 
 **Still open.** A rare branch that reads the clock or the operating system's entropy, as a new `random.Random()` does. There is no state to seed, and no fixed number of
 probes finds it. `tests/known_issues/test_user_code.py` has the expected failure.
+
+**A generator that a function imports locally** was missed, as the independent test of the fix found: three equal commands gave three models. The search resolved names only
+in the function's globals. It now also follows its import statements into the loaded modules (`test_generator_of_a_local_import_follows_the_seed`).
+A module that only the rare branch itself imports is not loaded at that time, and is still missed.

@@ -62,3 +62,24 @@ def test_rare_draws_follow_the_seed(monkeypatch, constructor, draw):
         return module.draws, result.parameters.tobytes()
 
     assert train_model() == train_model()
+
+
+@pytest.mark.parametrize("package", ["user_package", ""], ids=["absolute", "relative"])
+def test_generator_of_a_local_import_follows_the_seed(monkeypatch, tmp_path, package):
+    (directory := tmp_path / "user_package").mkdir()
+    (directory / "generators.py").write_text("import numpy\nRNG = numpy.random.default_rng()")
+    source = SOURCE.format(constructor="None", draw="RNG.random()").replace(
+        "if is_branch_taken:", f"from {package}.generators import RNG\n        if is_branch_taken:"
+    )
+    (directory / "models.py").write_text(f"import torch\nseeds = []\n{source}")
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def collect_draws():
+        fleet = Fleet("user_package.models:Model")
+        (module := sys.modules["user_package.models"]).is_branch_taken = True
+        fleet.run_round(build_recipe("fedavg", TrainingSettings(update_bits=64)))
+        for suffix in ("", ".models", ".generators"):
+            del sys.modules[f"user_package{suffix}"]
+        return module.draws
+
+    assert collect_draws() == collect_draws() != []

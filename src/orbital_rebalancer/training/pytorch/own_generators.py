@@ -1,10 +1,12 @@
 """Makes a module's own generators follow the seed. A probe can miss a rare draw from one."""
 
+import dis
 import gc
 import random
 import sys
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from itertools import product
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, get_args
 
@@ -126,6 +128,8 @@ def _is_ignored(module_name: object) -> bool:
 def _list_function_referents(function: FunctionType) -> list[object]:
     referents: list[object] = [function.__closure__, function.__defaults__, function.__kwdefaults__]
     names, namespaces = dict.fromkeys(_list_names(function.__code__)), [function.__globals__]
+    if not _is_ignored(function.__globals__.get("__name__")):
+        namespaces += map(vars, _list_local_imports(function))
     for namespace in namespaces:
         if _is_ignored(namespace.get("__name__")):
             continue
@@ -137,8 +141,25 @@ def _list_function_referents(function: FunctionType) -> list[object]:
     return referents
 
 
+def _list_local_imports(function: FunctionType) -> Iterator[ModuleType]:
+    """Yield the loaded modules that an import statement of function can name, at any level."""
+    parts = str(function.__globals__.get("__package__") or "").split(".")
+    for code in _walk_code(function.__code__):
+        if dis.opmap["IMPORT_NAME"] not in code.co_code:
+            continue
+        names = (item.argval for item in dis.get_instructions(code) if item.opname == "IMPORT_NAME")
+        for name, depth in product(names, range(len(parts) + 1)):
+            module: Any = sys.modules.get(".".join([*parts[:depth], name]).strip("."))
+            if issubclass(type(module), ModuleType):
+                yield module
+
+
 def _list_names(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
+    return (name for each in _walk_code(code) for name in each.co_names)
+
+
+def _walk_code(code: CodeType) -> Iterator[CodeType]:
+    yield code
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _list_names(constant)
+            yield from _walk_code(constant)
