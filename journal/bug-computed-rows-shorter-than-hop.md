@@ -12,3 +12,7 @@
 **Cost.** Such a plan looks further ahead.
 
 **Test.** `test_rows_of_a_slow_downlink_hold_the_model` in `tests/constellation/test_links.py`.
+
+**Wide updates,** found by the independent test of this fix. With `update_bits = 64` an update is over twice the model, so 2.7 Mbit/s committed no round while 2.6 Mbit/s reached the target.
+The hop is now the model's size times `update_bits / 16`, if that is larger (`test_rows_of_a_slow_downlink_hold_a_wide_update`). The case reaches its target in 17,877 s, against 14,882 s
+on the export of its earlier rows. The contacts are built before the recipe, so a width that only an algorithm's defaults set is not considered.

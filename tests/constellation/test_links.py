@@ -181,3 +181,11 @@ def test_rows_of_a_slow_downlink_hold_the_model(create_world):
     assert measure_longest_row(5e6) <= MAX_ROW_S
     with select_readers(is_legacy=False, has_legacy_geometry=True):
         assert measure_longest_row(5e5) <= MAX_ROW_S
+
+
+def test_rows_of_a_slow_downlink_hold_a_wide_update(create_world):
+    overrides = {"ground.rate_bps": 2.7e6, "training.model_bytes": 1e8, "training.update_bits": 64}
+    world = create_world(overrides, planes=3, satellites_per_plane=4, altitude_km=8000)
+    rows = get_rows(world, 0, 20000)
+    downlinks = rows[rows["rate_bps"] == 2.7e6]
+    assert np.median(downlinks["end_s"] - downlinks["start_s"]) > 2 * 8e8 / 2.7e6

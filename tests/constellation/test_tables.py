@@ -1,3 +1,4 @@
+import json
 import struct
 
 import numpy as np
@@ -167,3 +168,15 @@ def test_satellite_series_that_start_with_gs_are_not_stations(load_tables):
     assert world.node_names[: world.satellite_count] == ("GSAT-30", "gsat0101")
     assert world.notices[0].endswith("start with 'gs' (1): GSFC.")
     assert world.notices[1].endswith("skipped unknown columns (1): delay.")
+
+
+@pytest.mark.parametrize(("start_s", "notice_count"), [(10, 0), (1_700_000_000, 1)])
+def test_plan_after_the_horizon_gives_a_notice(create_world, write_file, start_s, notice_count):
+    times = {"startTime": start_s, "endTime": start_s + 100, "rateBitsPerSec": 10**9, "owlt": 0}
+    contacts = [
+        {"contact": index, "source": source, "dest": target, **times}
+        for index, (source, target) in enumerate([(1, 2), (2, 1), (1, 3), (3, 1)])
+    ]
+    path = write_file("plan.json", json.dumps({"contacts": contacts}))
+    world = create_world({"ground.nodes": ["3"]}, contacts=str(path), period_s=6000)
+    assert sum("no contact starts before" in notice for notice in world.notices) == notice_count

@@ -22,6 +22,8 @@ WARM_UP_S = 900.0
 MAX_ROW_S = 600.0
 """A link that lasts longer continues in a new row, after 50% to 100% of this time."""
 HOPS_PER_LONG_ROW = 8
+UPDATE_SIZE_MARGIN = 2
+"""Allows for the statistics and carry bits that an update has besides its parameters."""
 RANGE_MARGIN_KM = 0.02 * STEP_S**2 / 8 + 0.01
 """The most by which a range inside a step exceeds the ranges at both of its ends: the relative
 acceleration is under 2 g (0.02 km/s^2), and the interpolation error under 10 m."""

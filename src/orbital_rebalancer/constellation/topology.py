@@ -28,11 +28,17 @@ from orbital_rebalancer.constellation.elements import (
 )
 from orbital_rebalancer.constellation.formats.contact_list import ContactList
 from orbital_rebalancer.constellation.geometry import convert_to_days
-from orbital_rebalancer.constellation.links import MAX_ROW_S, LinkSimulator, compute_max_row_s
+from orbital_rebalancer.constellation.links import (
+    MAX_ROW_S,
+    UPDATE_SIZE_MARGIN,
+    LinkSimulator,
+    compute_max_row_s,
+)
 from orbital_rebalancer.constellation.notices import format_notice
 from orbital_rebalancer.constellation.orbits import Orbits, build_walker_orbits
 from orbital_rebalancer.constellation.rings import CrossPlaneRule, InPlaneRule, find_plane_neighbors
 from orbital_rebalancer.constellation.visibility import GroundRule, InterSatelliteRule, LinkRule
+from orbital_rebalancer.records.recipe import FLOAT_BITS
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import Scenario
 from orbital_rebalancer.scenario.tables import find_names
@@ -104,6 +110,12 @@ def load_topology(scenario: Scenario, notices: list[str]) -> Topology:
         nodes = replace(nodes, satellites=[nodes.satellites[index] for index in indices.argsort()])
         orbits = orbits.select(np.sort(indices))
     rows = build_contact_rows(contacts, nodes, notices)
+    if len(rows) and (first_s := rows["start_s"].min()) >= scenario.training.horizon_s:
+        notices.append(
+            f"{contacts.path}: no contact starts before training.horizon_s = "
+            f"{scenario.training.horizon_s:g}; the first starts at {first_s:,.0f} s. Numeric times "
+            "are seconds since the start of the mission, not Unix times."
+        )
     return Topology(tuple(nodes.satellites), tuple(nodes.stations), orbits, rows)
 
 
@@ -163,12 +175,14 @@ def build_contact_plan(scenario: Scenario, topology: Topology, end_s: float) -> 
     )
     coordinates_deg = get_station_coordinates(scenario, topology)
     uplink_rate_bps = ground.uplink_rate_bps or ground.rate_bps
-    links, model_bytes = scenario.links, scenario.training.model_bytes
+    links, hop_bytes = scenario.links, scenario.training.model_bytes
+    if (update_bits := scenario.training.update_bits) != "auto":
+        hop_bytes *= max(1.0, UPDATE_SIZE_MARGIN * update_bits / FLOAT_BITS)
     link_row_s = ground_row_s = MAX_ROW_S
     if not has_legacy_geometry():
-        ground_row_s = compute_max_row_s(model_bytes, ground.rate_bps)
+        ground_row_s = compute_max_row_s(hop_bytes, ground.rate_bps)
         if links.min_rate_bps == links.max_rate_bps:
-            link_row_s = compute_max_row_s(model_bytes, links.max_rate_bps)
+            link_row_s = compute_max_row_s(hop_bytes, links.max_rate_bps)
     max_rows_s = [link_row_s] * (len(rules) - 1) + [ground_row_s]
     simulator = LinkSimulator(topology.orbits, coordinates_deg, rules, uplink_rate_bps, max_rows_s)
     return ContactPlan(source=simulator, end_s=end_s)
