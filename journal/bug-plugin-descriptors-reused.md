@@ -25,3 +25,7 @@ would then carry.
 **A regression,** found by the independent test of the late fixes. `O_APPEND` also redirects `pwrite`, so a plug-in read zeros from its scratch file, and scored 0.09 instead of 0.53.
 Only a named file that is open in text mode now gets it (`test_positioned_writes_reach_their_offset`). That costs one scan of the heap for each new read-write file. A binary log
 needs mode `ab` or `wb`.
+
+**A `w+` log kept 150 of 387 lines,** as the independent test of that fix found. The trial round appended to it before its size was recorded, so later forks no longer saw it at its end.
+The size is now recorded before the first fork. That alone left 355 lines, because the launcher then wrote at its own old offset, so it now seeks past what its workers and
+its cluster have appended. `test_text_log_keeps_its_lines_after_the_trial_round` shows it. The cost is one listing of the descriptors for each group of workers.

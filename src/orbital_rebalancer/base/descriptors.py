@@ -14,8 +14,8 @@ from orbital_rebalancer.base.file_lock import LOCK_DESCRIPTORS
 _DIRECTORY = "/proc/self/fd"
 
 _user_descriptors: dict[int, os.stat_result] = {}
-_is_text_file: dict[tuple[int, int], bool] = {}
-"""By descriptor and inode."""
+_first_text_sizes: dict[tuple[int, int], int | None] = {}
+"""By descriptor and inode, the size before any fork could append. None for a binary file."""
 
 
 def _list_descriptors() -> Iterator[tuple[int, os.stat_result]]:
@@ -40,19 +40,20 @@ def retain_open_descriptors() -> None:
 
 def identify_text_files() -> None:
     """Record which named read-write files are open in text mode. Call this before gc.freeze."""
-    candidates = set()
+    candidates = {}
     for descriptor, status in _list_descriptors() if os.path.isdir(_DIRECTORY) else ():
         if stat.S_ISREG(status.st_mode) and status.st_nlink and descriptor not in LOCK_DESCRIPTORS:
             with suppress(OSError):  # Another thread may have closed it.
                 if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR:
-                    candidates.add((descriptor, status.st_ino))
-    candidates.difference_update(_is_text_file)
+                    candidates[descriptor, status.st_ino] = status.st_size
+    candidates = {key: size for key, size in candidates.items() if key not in _first_text_sizes}
     text_descriptors = set()
     for value in gc.get_objects() if candidates else ():
         if type(value) is io.TextIOWrapper:
             with suppress(AttributeError, OSError, ValueError):  # closed, or without a descriptor
                 text_descriptors.add(value.fileno())
-    _is_text_file.update((key, key[0] in text_descriptors) for key in candidates)
+    for key, size in candidates.items():
+        _first_text_sizes[key] = size if key[0] in text_descriptors else None
 
 
 def _is_readable(descriptor: int) -> bool:
@@ -97,12 +98,32 @@ def separate_read_offsets() -> None:
                     # A text file at its end is a log. Earlier children may have extended it.
                     offset = os.lseek(descriptor, 0, os.SEEK_CUR)
                     first_status = _user_descriptors.get(descriptor, status)
-                    is_text = _is_text_file.get((descriptor, status.st_ino))
-                    if is_text and offset >= min(status.st_size, first_status.st_size):
+                    text_size = _first_text_sizes.get((descriptor, status.st_ino))
+                    end_offset = min(status.st_size, first_status.st_size)
+                    if text_size is not None and offset >= min(end_offset, text_size):
                         flags |= os.O_APPEND
                     with open(os.open(f"{_DIRECTORY}/{descriptor}", flags), "rb", 0) as file:
                         file.seek(offset)
                         os.dup2(file.fileno(), descriptor, inheritable=False)
+
+
+@contextmanager
+def advance_log_offsets() -> Iterator[None]:
+    """On exit, seek past what the block's forks appended to text files that were at their end."""
+    identify_text_files()
+    logs = {}
+    for (descriptor, inode), text_size in list(_first_text_sizes.items()):
+        with suppress(OSError):  # It may have been closed.
+            if text_size is not None and (status := os.fstat(descriptor)).st_ino == inode:
+                logs[descriptor] = status
+    try:
+        yield
+    finally:
+        for descriptor, status in logs.items():
+            with suppress(OSError):
+                is_same_file = os.path.samestat(os.fstat(descriptor), status)
+                if is_same_file and os.lseek(descriptor, 0, os.SEEK_CUR) == status.st_size:
+                    os.lseek(descriptor, 0, os.SEEK_END)
 
 
 @contextmanager

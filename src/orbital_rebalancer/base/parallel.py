@@ -15,7 +15,7 @@ from typing import IO, Any, NoReturn, TypeVar
 
 import psutil
 
-from orbital_rebalancer.base.descriptors import separate_read_offsets
+from orbital_rebalancer.base.descriptors import advance_log_offsets, separate_read_offsets
 from orbital_rebalancer.base.process_tree import PROCESS_ERRORS, list_process_tree
 from orbital_rebalancer.base.worker_monitor import (
     allocate_call_state,
@@ -174,7 +174,7 @@ def _start_workers(
     worker_count: int,
     stall_timeout_s: float,
 ) -> Iterator[Iterator[Result]]:
-    with ExitStack() as stack:
+    with advance_log_offsets(), ExitStack() as stack:
         workers = [
             stack.enter_context(closing(_Worker(function, items[index::worker_count])))
             for index in range(worker_count)
