@@ -6,7 +6,16 @@
 
 **Fix.** It also covers the user's other modules that the launcher has loaded. The job id is unchanged, so stored runs resume. There is no cost.
 
-**Left.** Hosts do not compare a module that only a satellite imports, after the handshake, or the versions of the libraries that the user's code imports.
-The former needs hosts to exchange their `modules/` records, which was not attempted. `tests/known_issues/test_user_code.py` has the expected failure.
-
 **Test.** `test_hosts_with_different_dynamic_imports_refuse_each_other` in `tests/cluster/test_host_membership.py`.
+
+**Two gaps,** found by the independent test of that fix. A module that the launcher loads by its path was not compared, and equal modules were refused
+if their names derived from their directories. The handshake now hashes the set of contents, including the executed files, and no names.
+
+**Modules first imported during the job** were not compared at all. A fork now writes a pending record and blocks before it executes one. A service of its launcher
+registers the hash in etcd, where the first one wins, and then approves the record or stops the launcher with exit 2. A refused host has no record, so it resumes with the right file.
+Comparing after the import was rejected, since rounds would commit meanwhile. So was a request from the importing process, since one that has opened etcd must not fork.
+
+**Cost.** With user code on several hosts, one more process per host, and about 40 ms per host for each such module. `tests/cluster/test_module_comparison.py` has the tests.
+
+**Left.** The versions of imported libraries are not compared. Nor is a late module whose absolute and relative paths both differ between hosts.
+One that the launcher itself imports late, or that is imported before the first term, is compared only after it has executed.

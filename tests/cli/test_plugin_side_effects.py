@@ -136,3 +136,38 @@ def test_renamed_working_directory_does_not_fail_a_command(tmp_path):
 def test_standard_output_may_be_closed_or_named_as_the_output():
     subprocess.run(["sh", "-c", '"$@" >&-', "sh", *COMMAND, "validate"], check=True)
     assert "source,target,class,tile_count" in run_command("plan", "--output", "/dev/stdout").stdout
+
+
+LOGGING_MODEL = """
+import functools
+from torch import nn
+
+@functools.cache
+def open_logs():
+    return open("actual.log", "w+", 1), open("expected.log", "w", 1)
+{on_import}
+
+class Model(nn.Linear):
+    def forward(self, images):
+        for file in open_logs():
+            file.write("forward\\n")
+        return super().forward(images.mean((2, 3)))
+
+def build_model(class_count, band_count):
+    open_logs()
+    return Model(band_count, class_count)
+"""
+
+
+@pytest.mark.parametrize("on_import", ["open_logs()", ""], ids=["import", "factory"])
+def test_text_log_keeps_its_lines_after_the_trial_round(tmp_path, on_import):
+    pytest.importorskip("torch")
+    (tmp_path / "plugin.py").write_text(LOGGING_MODEL.format(on_import=on_import))
+    settings = ["model=plugin:build_model", "algorithm=fedavgm", "horizon_s=4", "model_bytes=1e5"]
+    options = [*QUICK_OPTIONS, "--policy=none", *(f"--set=training.{each}" for each in settings)]
+    run_command(
+        "run", *options, "--set=planner.pilot=false", "--output=run", exit_status=3, cwd=tmp_path
+    )
+    assert json.loads((tmp_path / "run/summary.json").read_text())["round_count"] > 0
+    actual, expected = ((tmp_path / f"{name}.log").read_text() for name in ("actual", "expected"))
+    assert actual.count("forward") == expected.count("forward") > 0

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 
+import pytest
 from cli_runner import wait_until
 from cluster_support import HOST_COUNT, get_outcome
 from etcd_support import SECRET
@@ -22,11 +23,19 @@ def test_hosts_with_different_code_refuse_each_other(start_host, tmp_path):
         assert "at 127.0.0.1 have different orbital-rebalancer code" in launcher.read_stderr()
 
 
-def test_hosts_with_different_dynamic_imports_refuse_each_other(start_host, tmp_path):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "__import__('constants')",
+        "import runpy; runpy.run_path(__file__.replace('entry.py', 'constants.py'))",
+    ],
+    ids=["name", "path"],
+)
+def test_hosts_with_different_dynamic_imports_refuse_each_other(start_host, tmp_path, statement):
     launchers = []
     for index in (0, 2):
         (directory := tmp_path / f"code-{index}").mkdir()
-        (directory / "entry.py").write_text(f"{ALGORITHM}__import__('constants')")
+        (directory / "entry.py").write_text(f"{ALGORITHM}{statement}")
         (directory / "constants.py").write_text(f"SCALE = {index}")
         settings = {"training.algorithm": "entry:algorithm"}
         import_path = os.pathsep.join([str(directory), os.environ.get("PYTHONPATH", "")])

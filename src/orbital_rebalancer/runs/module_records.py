@@ -1,7 +1,8 @@
 """Records the hash of each module of the user's that any process of a run executes."""
 
 import os
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 
@@ -18,10 +19,12 @@ from orbital_rebalancer.runs.user_code import (
     list_installed_package_prefixes,
     list_root_modules,
 )
-from orbital_rebalancer.scenario.executed_files import observe_executed_files
+from orbital_rebalancer.scenario.executed_files import list_executed_files, observe_executed_files
 from orbital_rebalancer.scenario.schema import Scenario
 
 MODULE_RECORD_DIRECTORY = "modules"
+PENDING_SUFFIX = ".pending"
+APPROVAL_POLL_INTERVAL_S = 0.02
 
 
 class ModuleRecord(msgspec.Struct, frozen=True):
@@ -39,42 +42,73 @@ def _find_base_directory(scenario: Scenario) -> Path | None:
     return next((paths[name].parent.resolve() for name in names), None)
 
 
-def record_executed_modules(
-    scenario: Scenario, directory: RunDirectory
-) -> AbstractContextManager[None]:
-    """Inside the block, this process and its forks write a ModuleRecord for each new module."""
-    if (base_directory := _find_base_directory(scenario)) is None:
-        return nullcontext()
+def _build_module_filter(scenario: Scenario) -> Callable[[str], bool]:
+    """Return a predicate for the paths of the user's modules that no import statement names."""
     module_paths = find_user_code(scenario).module_paths
     package_prefixes = list_installed_package_prefixes(module_paths)
+
+    def is_indirect_module(name: str) -> bool:
+        if (path := Path(name)) in module_paths.values() or path.is_relative_to(PACKAGE_DIRECTORY):
+            return False
+        return name.startswith(package_prefixes) or not is_library_file(path)
+
+    return is_indirect_module
+
+
+def hash_executed_modules(scenario: Scenario) -> set[str]:
+    """Return the code hashes of the user's indirect modules that this process has executed."""
+    if not find_user_code(scenario).module_paths:
+        return set()
+    names = filter(_build_module_filter(scenario), list_executed_files())
+    return {hash_module(Path(name)) for name in names if os.path.isfile(name)}
+
+
+def record_executed_modules(
+    scenario: Scenario, directory: RunDirectory, needs_approval: Callable[[], bool] = lambda: False
+) -> AbstractContextManager[None]:
+    """Inside the block, this process and its forks write a ModuleRecord for each new module.
+
+    If needs_approval(), the record gets PENDING_SUFFIX, and the import blocks until it is renamed.
+    """
+    if (base_directory := _find_base_directory(scenario)) is None:
+        return nullcontext()
+    is_indirect_module = _build_module_filter(scenario)
     output_directory = directory.root / MODULE_RECORD_DIRECTORY
 
     def record_module(name: str) -> None:
-        if (path := Path(name)) in module_paths.values() or path.is_relative_to(PACKAGE_DIRECTORY):
+        if not is_indirect_module(name):
             return
-        if is_library_file(path) and not name.startswith(package_prefixes):
-            return
+        path = Path(name)
         relative_path = os.path.relpath(path.parent.resolve() / path.name, base_directory)
         record_path = output_directory / f"{hash_value(ascii(relative_path))}.json"
         with suppress(OSError):  # Code can name an absent file. A full disk must fail no import.
             if not record_path.exists():
                 record = ModuleRecord(name, relative_path, hash_module(path))
                 output_directory.mkdir(exist_ok=True)
-                write_json(record_path, record)
+                if needs_approval():
+                    write_json(record_path.with_suffix(PENDING_SUFFIX), record)
+                    while not record_path.exists():
+                        time.sleep(APPROVAL_POLL_INTERVAL_S)
+                else:
+                    write_json(record_path, record)
                 sync_path(output_directory)
                 sync_path(directory.root)
 
     return observe_executed_files(record_module)
 
 
+def read_module_record(record_path: Path) -> ModuleRecord:
+    try:
+        return msgspec.convert(read_json(record_path), ModuleRecord)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{record_path}: {error}") from error
+
+
 def list_changed_modules(scenario: Scenario, directory: RunDirectory) -> Iterator[Path]:
     """Yield the recorded modules whose code differs. An absent one may have been temporary."""
     base_directory = _find_base_directory(scenario) or Path()
     for record_path in sorted((directory.root / MODULE_RECORD_DIRECTORY).glob("*.json")):
-        try:
-            record = msgspec.convert(read_json(record_path), ModuleRecord)
-        except msgspec.ValidationError as error:
-            raise InputError(f"{record_path}: {error}") from error
+        record = read_module_record(record_path)
         candidates = os.path.normpath(base_directory / record.relative_path), record.absolute_path
         path = next(filter(Path.is_file, map(Path, candidates)), None)
         if path is not None and hash_module(path) != record.code_hash:

@@ -14,6 +14,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from orbital_rebalancer.base.descriptors import advance_log_offsets
 from orbital_rebalancer.base.errors import DivergenceError, InfeasibleError, InputError
 from orbital_rebalancer.base.file_lock import lock_file
 from orbital_rebalancer.base.files import sync_path
@@ -48,7 +49,8 @@ from orbital_rebalancer.runs.inputs import Inputs
 from orbital_rebalancer.runs.late_host import continues_job, wait_for_open_job
 from orbital_rebalancer.runs.log_guard import verify_finished_run
 from orbital_rebalancer.runs.migration import migrate_run
-from orbital_rebalancer.runs.module_records import record_executed_modules
+from orbital_rebalancer.runs.module_comparison import monitor_executed_modules
+from orbital_rebalancer.runs.module_records import hash_executed_modules
 from orbital_rebalancer.runs.outputs import (
     IDENTITY_FILE,
     read_json,
@@ -171,7 +173,9 @@ def launch_host(
     stopping_values = [description.settings[key] for key in STOPPING_KEYS]
     contacts = inputs.world.contacts  # An empty replacement lacks a stored run's recorded rows.
     table = b"" if contacts.is_computed else contacts.rows.tobytes()
-    job_hash = hash_value([job.job_id, stopping_values, table, description.loaded_module_hashes])
+    # A module's name may derive from its path, which differs between hosts.
+    code_hashes = {*description.loaded_module_hashes.values(), *hash_executed_modules(job.scenario)}
+    job_hash = hash_value([job.job_id, stopping_values, table, sorted(code_hashes)])
     fingerprint = Fingerprint(code_hash, job_hash)
     if has_started:
         with enter_stage("Comparing the inputs with those of the run"):
@@ -398,7 +402,9 @@ def _run_cluster(
     initial_activity = _describe_activity(directory) if topology.host_count > 1 else None
     log.discard_copy()
     with contextlib.ExitStack() as stack:
-        stack.enter_context(record_executed_modules(job.scenario, directory))
+        log_offsets = stack.enter_context(contextlib.ExitStack())
+        log_offsets.enter_context(advance_log_offsets())
+        services = stack.enter_context(monitor_executed_modules(log))
         if not directory.profile.exists():
             write_json(directory.profile, inputs.profile)
         tasks, settings = list[Task](), job.scenario.cluster
@@ -417,13 +423,14 @@ def _run_cluster(
                     directory,
                     report_progress,
                     partial(_verify_stores, job, directory, topology.host_index),
-                    tasks,
+                    [*services, *tasks],
                 )
         except DivergenceError as error:
             if topology.host_index > 0:
                 raise InfeasibleError(str(error)) from error
             log.finish_job("diverged", str(error))
         except BaseException as error:
+            log_offsets.close()  # write_results calls the user's model in this process.
             # A refused replacement must leave its directory empty.
             has_joined = directory.progress.exists() or not isinstance(error, InputError)
             if topology.host_index == 0 and (has_joined or topology.host_count == 1):

@@ -139,7 +139,7 @@ class Launcher:
             self._leader.publish_coordinators()
             self._start_services()
             for task in tasks:
-                self._supervisor.watch_task(task, lambda outcome: None)
+                self._supervisor.watch_task(task, partial(self._handle_task_outcome, task))
             self._supervisor.start_children(self._host.satellites, is_fresh)
             for listener in topology.listeners[None]:
                 serve_connections(self._loop, listener, self._read_frame, self._handle_close)
@@ -176,6 +176,10 @@ class Launcher:
     def is_history_fetched(self) -> bool:
         """Whether host 0 has all of this host's history."""
         return self._is_fetched.is_set()
+
+    def _handle_task_outcome(self, task: Task, outcome: bytes | StopRun) -> None:
+        if task.is_required and isinstance(outcome, StopRun):
+            self._request_stop(outcome)
 
     def _start_services(self) -> None:
         host, timeout_s = self._host, self._settings.failure_timeout_s

@@ -27,11 +27,16 @@ def track_executed_files() -> None:
     sys.addaudithook(_handle_audit_event)
 
 
+def list_executed_files() -> list[str]:
+    """Return each absolute path since track_executed_files once."""
+    return list(dict.fromkeys(_paths))
+
+
 @contextmanager
 def observe_executed_files(callback: Callable[[str], None]) -> Iterator[None]:
     """Call callback with each absolute path so far, and with each later one before it executes."""
     track_executed_files()
-    for path in dict.fromkeys(_paths):
+    for path in list_executed_files():
         callback(path)
     _callbacks.append(callback)
     try:

@@ -12,6 +12,7 @@ Keys under the prefix:
     metadata/approval                the stopping limits that host 0 has validated, and the length
     metadata/limits                  the stopping limits of the newest term
     metadata/gauges/HOST             the battery gauges of a host whose satellites are stopped
+    metadata/modules/DIGEST          the code hash of a user's module, by the digest of its path
 
 Keys that outlive the log:
 
@@ -319,6 +320,14 @@ class EtcdLog:
             self._client.call("DeleteRange", rpc.DeleteRangeRequest(key=key))
         else:
             self._client.call("Put", rpc.PutRequest(key=key, value=value))
+
+    def write_metadata_if_absent(self, name: str, value: bytes) -> bytes | None:
+        """Return the first value that was stored for name. A log without a term stores none."""
+        key = self._root + b"metadata/" + name.encode()
+        has_term = rpc.Compare(key=self._term_key, target="VERSION", result="GREATER", version=0)
+        conditions, operations = [has_term, _compare_absent(key)], [_build_put(key, value)]
+        response = self._client.call("Txn", rpc.TxnRequest(compare=conditions, success=operations))
+        return value if response.succeeded else self.read_metadata(name)
 
     def read_metadata(self, name: str) -> bytes | None:
         """Return the value of the last write_metadata for name, if any."""

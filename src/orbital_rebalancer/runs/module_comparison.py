@@ -1,0 +1,87 @@
+"""Compares between hosts, through etcd, the modules that are first executed during the job."""
+
+import os
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from typing import TYPE_CHECKING, cast
+
+from orbital_rebalancer.base.errors import InputError
+from orbital_rebalancer.runs.fingerprint import hash_value
+from orbital_rebalancer.runs.module_records import (
+    APPROVAL_POLL_INTERVAL_S,
+    MODULE_RECORD_DIRECTORY,
+    PENDING_SUFFIX,
+    ModuleRecord,
+    read_module_record,
+    record_executed_modules,
+)
+from orbital_rebalancer.runs.stopped_log import StoppedLog
+from orbital_rebalancer.runs.user_code import list_root_modules
+from orbital_rebalancer.runtime.tasks import Task
+from orbital_rebalancer.storage.commit_log import LogUnavailableError
+
+if TYPE_CHECKING:
+    from orbital_rebalancer.storage.etcd_log import EtcdLog
+
+MIN_BLOCKED_TIMEOUT_S = 60.0
+"""Exceeds the timeout of a request to etcd."""
+
+
+@contextmanager
+def monitor_executed_modules(log: StoppedLog) -> Iterator[list[Task]]:
+    """Record the executed modules. On several hosts, a fork executes only the job's versions.
+
+    Yield the tasks that the launcher must supervise.
+    """
+    scenario, directory, settings = log.scenario, log.directory, log.scenario.cluster
+    if len(log.deployment.hosts) <= 1 or not list_root_modules(scenario):
+        with record_executed_modules(scenario, directory):
+            yield []
+        return
+    for path in (directory.root / MODULE_RECORD_DIRECTORY).glob(f"*{PENDING_SUFFIX}"):
+        path.unlink()
+    exempt_ids = {os.getpid()}  # The task and its supervisor would deadlock on an approval.
+
+    def run_service() -> None:
+        exempt_ids.add(os.getpid())
+        _approve_records_forever(log)
+
+    timeouts_s = settings.failure_timeout_s, max(settings.stall_timeout_s, MIN_BLOCKED_TIMEOUT_S)
+    with (
+        record_executed_modules(scenario, directory, lambda: os.getpid() not in exempt_ids),
+        closing(Task("the module comparison", run_service, *timeouts_s, is_required=True)) as task,
+    ):
+        yield [task]
+
+
+def _approve_records_forever(log: StoppedLog) -> None:
+    """Before the first term, a record is approved at once, and registered when the term exists."""
+    record_directory, registered_stems = log.directory.root / MODULE_RECORD_DIRECTORY, set[str]()
+    etcd_log = cast("EtcdLog", log.deployment.open_log(log.scenario, log.directory.commit_log))
+    while True:
+        with suppress(LogUnavailableError, OSError):  # Other processes report these failures.
+            for path in record_directory.glob("[!.]*"):
+                if path.stem in registered_stems or path.suffix not in (".json", PENDING_SUFFIX):
+                    continue
+                if _register_module(etcd_log, read_module_record(path)):
+                    registered_stems.add(path.stem)
+                if path.suffix == PENDING_SUFFIX:
+                    path.rename(path.with_suffix(".json"))
+        time.sleep(APPROVAL_POLL_INTERVAL_S)
+
+
+def _register_module(etcd_log: "EtcdLog", record: ModuleRecord) -> bool:
+    """Return False if etcd_log has no term. Raise InputError if it has another code_hash."""
+    if not etcd_log.get_leadership().term:  # Unlike a transaction, this costs etcd no disk write.
+        return False
+    for path in (record.relative_path, record.absolute_path):
+        name, code_hash = f"modules/{hash_value(ascii(path))}", record.code_hash.encode()
+        if (expected := etcd_log.write_metadata_if_absent(name, code_hash)) is None:
+            return False
+        if expected != code_hash:
+            raise InputError(
+                f"the code in {record.absolute_path} differs from the version that another host "
+                "has executed in this job. Copy that version here, and start this launcher again."
+            )
+    return True
