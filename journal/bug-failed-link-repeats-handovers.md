@@ -21,5 +21,9 @@ The independent test of the planner's fixes found that 2 of about 70 generated j
 heartbeats arrived, but 57 of its rounds were abandoned and the budget ran out. Probably its checkpoints took the failed link and could not afford a detour. That was
 not traced. A failed handover costs less, so the change was undone. `tests/protocol/orbit/test_budget_link_drops.py` runs that job.
 
+**Second attempt.** With [the checkpoints' detours](bug-checkpoints-repeat-failed-link.md), that job passes under the same change. But in a paired comparison with link drops,
+it shortened no job. Of 48 simulated jobs with scripted handovers, nine changed: each spent more energy, and they were up to 38% later. Of nine real
+runs with the planner's own handovers, two changed, and were 13% and 24% later. Probably a successor behind a failed link is a worse leader than the former one.
+
 **Tests.** `test_handover_avoids_a_failed_last_hop` and `test_failed_handover_does_not_wait_for_a_late_detour` in
 `tests/protocol/orbit/test_failed_leaders.py`.

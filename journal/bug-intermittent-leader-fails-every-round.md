@@ -18,6 +18,10 @@ The independent test of the fixes then showed three jobs that had reached their 
 
 These need only a few outages, whereas the old bug needs them to go on. So the change was undone.
 
-**Left to try.** Always hand over explicitly, on a fast link, and let a sender that a scheduled fault has stopped keep its state.
+**Second failed attempt.** Without a budget, after six interrupted epochs in a row, the leader planned an idle epoch whose successor was its fastest neighbor.
+In 46 paired simulated jobs, seven more reached their target, and none fewer. But two were 6% and 10% later, and their handover never completed.
+Two others spent 20% and 43% more energy. So it was not adopted. Without the idle epoch, `check` reported `unreported-knowledge` in three jobs.
+
+**Left to try.** That attempt, but only if the handover fits between two outages.
 
 **Test.** `test_intermittent_leader_is_replaced` in `tests/known_issues/test_leader_path.py`, an expected failure.

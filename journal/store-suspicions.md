@@ -20,3 +20,10 @@ The tile then stays missing until there is space. This was not reproduced. Remov
 A rollback between the two leaves a receipt whose pin is only in memory, until the next debit saves it again. A rollback just after the
 report does the same, and the sender keeps its copy until a later report. In 23 jobs in one process, without an archive and half of them with
 a partition, the disk was emptied or rolled back at exactly that point. `check` found no violation. The other order would only make the verification older.
+
+## A fault that never fires changes `energy_wh` in orbit
+The lead stated a difference of 0.1%, but no job. 26 pairs of real runs, with and without such a fault, had the same `energy_wh` and the same debits up to the target.
+They covered slow and fast links, passes, budgets and near horizons. It may predate [the fix of the hops in progress](bug-energy-omits-hops-in-progress.md).
+
+## A lease drops a deferred outage
+[The epoch without actions](bug-horizon-cuts-outage.md) had fixed that. With two outages and horizons of 100, 200 and 3,000 s, `recovery_s` is 600 s, as in one run.
