@@ -279,6 +279,7 @@ def validate_round(scenario, world, snapshot, schedule, down, up):
     if (is_omitted := eligible_classes & ~trained_classes).any():
         holders = snapshot.held_counts[:, is_omitted].any(1)
         assert 10 * world.tiles_per_s[holders].max() < world.tiles_per_s[trains].max()
+        assert world.tiles_per_s[holders].max() * (schedule.deadline_s - schedule.start_s) < 1
         assert training.target_accuracy < trained_classes.mean()
         assert not training.target_class_recall
     solve_s = 1.0 if scenario.planner.planning_s == "measured" else scenario.planner.planning_s

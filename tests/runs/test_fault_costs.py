@@ -1,5 +1,6 @@
 """The summary attributes missed updates and lost time to the faults that cause them."""
 
+import json
 from itertools import combinations
 
 import pytest
@@ -48,7 +49,7 @@ def run_files(directory, files):
     return result
 
 
-def run_chain(directory, aggregator, ground_intervals, fault_row):
+def run_chain(directory, aggregator, ground_intervals, fault_row, policy="none"):
     """Return the result for the chain gs0, sat0, ..., sat3. sat1 owns no tile."""
     contacts = [f"sat{index},sat{index + 1},0,9000,2e9" for index in range(3)]
     contacts += [f"gs0,sat0,{interval},1e9" for interval in ground_intervals]
@@ -57,7 +58,7 @@ def run_chain(directory, aggregator, ground_intervals, fault_row):
         "contacts.csv": ["source,target,start_s,end_s,rate_bps", *contacts],
         "counts.csv": [f"satellite,{CLASS_NAMES}", *counts],
         "faults.csv": ["time_s,kind,target,duration_s", fault_row],
-        "scenario.toml": [SCENARIO, f'aggregator = "{aggregator}"'],
+        "scenario.toml": [SCENARIO.replace("none", policy), f'aggregator = "{aggregator}"'],
     }
     return run_files(directory, files)
 
@@ -92,3 +93,28 @@ def test_rounds_of_a_revoked_lease_are_abandoned_if_the_ground_then_leads(tmp_pa
     leaders = list(result.rounds["leader"])
     assert (leaders[0], leaders[-1]) == ("sat0", "ground")
     assert result.summary["abandoned_round_count"] > result.summary["surplus_round_count"] == 0
+
+
+def check_edited_summary(directory, summary):
+    (directory / "run/summary.json").write_text(json.dumps(summary))
+    return [violation["code"] for violation in orbital.check(directory / "run").violations]
+
+
+def test_check_counts_the_missed_updates_of_a_satellite_that_received_its_tiles(tmp_path):
+    (path := tmp_path / "moves.csv").write_text(
+        "source,target,class,tile_count\nsat0,sat1,Forest,20"
+    )
+    summary = run_chain(
+        tmp_path, "ground", ["0,9000"], "100,crash,sat1,9000", f"table:{path}"
+    ).summary
+    assert summary["missed_update_count"] > 3
+    summary = summary | {"missed_update_count": summary["missed_update_count"] - 1}
+    assert check_edited_summary(tmp_path, summary) == ["summary-mismatch"]
+
+
+def test_check_applies_no_rule_of_format_5_to_a_later_log(tmp_path):
+    summary = run_chain(tmp_path, "ground", ["0,9000"], "20,crash,sat2,9000").summary
+    half_count = summary["missed_update_count"] // 2  # Format 5 counted sat2, but not sat3.
+    for count in half_count, half_count + 1:
+        edited = summary | {"format_version": 5, "missed_update_count": count}
+        assert check_edited_summary(tmp_path, edited) == ["summary-mismatch"]

@@ -144,6 +144,19 @@ def test_factor_beyond_its_range_keeps_direction_and_magnitude(magnitude):
     np.testing.assert_allclose(mean.statistics["other"], expected, atol=0.01 * magnitude)
 
 
+@pytest.mark.parametrize("magnitude", [0.0, 1e-5, 100.0])
+def test_sketched_factor_is_accurate_after_its_first_peaks(magnitude):
+    codec, updates = (
+        StochasticCodec(LAYOUT, {"other": (6,)}, 10, ["other"]),
+        draw_updates([magnitude]),
+    )
+    _, peaks = codec.decode(*encode_updates(codec, updates, [3], codec.initial_ranges, 0))
+    ranges = codec.predict_ranges(codec.initial_ranges, peaks, headroom=1.0, step_count=0)
+    mean, _ = codec.decode(*encode_updates(codec, updates, [3], ranges, 1))
+    expected = updates[0].statistics["other"]
+    np.testing.assert_allclose(mean.statistics["other"], expected, atol=0.01 * magnitude)
+
+
 def test_mean_of_kronecker_factors_beyond_their_range_is_unbiased():
     layout = ParameterLayout(6, 2, 1.0, (Matrix("layer", 2, 2, 0, 4),), (), ())
     codec = get_components(layout, recipe := build_recipe("kfac", TrainingSettings())).update_codec

@@ -72,6 +72,8 @@ def _bound_fault_counts(
     """Return the closed interval in which each count of faults and their effects must lie."""
     min_missed_count = max_missed_count = failed_count = silenced_count = amendment_count = 0
     suspects, silent, has_lost = np.zeros((3, log.satellite_count), bool)
+    initial_counts = log.genesis.initial_counts.sum(axis=1)
+    owned_counts = initial_counts.copy()
     for state in states:
         suspects = suspects | np.isin(np.arange(len(suspects)), state.revoked_leaders)
         if not isinstance(commit := state.record, Commit):
@@ -81,7 +83,9 @@ def _bound_fault_counts(
         trainers = plans[0].schedule.training["satellite"]
         if outcome:
             is_expected, is_absent = suspects.copy(), np.ones(log.satellite_count, bool)
-            has_tiles = np.asarray(log.genesis.initial_counts.any(axis=1) | counts_only_suspects)
+            has_tiles = (
+                (initial_counts > 0) | ((owned_counts > 0) & ~has_lost) | counts_only_suspects
+            )
             is_expected |= silent & commit.silent & (not counts_only_suspects)
             is_expected[trainers] = has_tiles[trainers] = True
             is_absent[outcome.contributions["satellite"]] = False
@@ -93,6 +97,13 @@ def _bound_fault_counts(
         amendment_count += len(plans) - 1
         suspects, silent = commit.get_suspects(), commit.silent
         has_lost[commit.lost["satellite"]] = True
+        sizes = (commit.handoffs["stop"] - commit.handoffs["first"]).tolist()
+        for transfer_id, size in zip(commit.get_handoff_ids().tolist(), sizes, strict=True):
+            opening_epoch, row = divmod(transfer_id, 1 << ROW_BITS)
+            source, target, *_ = log.plans[opening_epoch, 0].plan.schedule.transfers.item(row)
+            if source < log.satellite_count:
+                owned_counts[source] -= size
+                owned_counts[target] += size
     fault_count = len(set().union(*history.fault_ids.values())) if has_faults else 0
     is_complete = all(file.is_stopped for file in history.hosts.get(0, ()))
     return {
@@ -124,7 +135,7 @@ def _count_uncommitted_rounds(log: LogReplay, summary: Mapping[str, object]) -> 
             key = "surplus_round_count" if state in surplus else "abandoned_round_count"
             counts[key] += state.round_count - state.parent.round_count
     has_later_round = bool(leased) and log.head.round_count > leased[-1].round_count
-    may_ignore = _precedes_format_6(summary)
+    may_ignore = _precedes_format_6(summary, log)
     if has_later_round and not (may_ignore and summary.get("surplus_round_count")):
         return {"abandoned_round_count": sum(counts.values()), "surplus_round_count": 0.0}
     return counts
@@ -202,8 +213,9 @@ def has_earlier_format(summary: Mapping[str, object]) -> bool:
     return summary.get("format_version") in (1, 2, 3)
 
 
-def _precedes_format_6(summary: Mapping[str, object]) -> bool:
-    return summary.get("format_version") in (1, 2, 3, 4, 5)
+def _precedes_format_6(summary: Mapping[str, object], log: LogReplay) -> bool:
+    has_earlier_finish = log.finish is not None and log.finish.format_version < 6
+    return has_earlier_finish and summary.get("format_version") in (1, 2, 3, 4, 5)
 
 
 def _derive_test_scores(summary: Mapping[str, object]) -> dict[str, float]:
@@ -263,7 +275,7 @@ def check_summary(
         "moved_bits": tile_hop_count * 8.0 * scenario.data.tile_bytes,
         "refused_action_count": sum(len(commit.refusals) for commit in commits),
     }
-    may_use_first_routes = _precedes_format_6(summary)
+    may_use_first_routes = _precedes_format_6(summary, log)
     stated_bits = summary.get("moved_bits")
     if not (
         may_use_first_routes
@@ -309,7 +321,7 @@ def check_summary(
                 expected[key] = expected.get(key, 0.0) + value
     has_faults = bool(scenario.faults.schedule or scenario.faults.random_per_epoch)
     bounds = _bound_fault_counts(log, history, states, has_faults)
-    if _precedes_format_6(summary):  # These may omit the cut-off satellites.
+    if _precedes_format_6(summary, log):  # These may omit the cut-off satellites.
         # They also count only the faults that host 0 recorded.
         bounds["fault_count"] = has_faults * len(history.fault_ids[0]), bounds["fault_count"][1]
         key = "missed_update_count"

@@ -252,15 +252,33 @@ def test_relay_that_has_received_all_parcels_of_a_failed_handover_leads(tmp_path
     assert get_violation_codes(cluster) == set()
 
 
+def find_expected_leader(cluster):
+    """Return 2 if sat2 had every parcel when its first hop to sat1 failed, or else 0.
+
+    With equal rates, that depends on whether the second parcel is one byte longer than the first.
+    """
+    parcels = list_parcels(cluster, "Replication")
+    failure_s = min(
+        item.segments[-1][1] for item in parcels if (item.source, item.target) == (2, 1)
+    )
+    received = {
+        item.index for item in parcels if item.target == 2 and item.segments[-1][1] <= failure_s
+    }
+    return 2 if len(received) == parcels[0].count else 0
+
+
 @pytest.mark.parametrize("budget_wh", [None, 100])
 @pytest.mark.parametrize(
-    "rows",
-    # At exactly 1e7, rounding decides whether the relay has both parcels when the first one fails.
-    [["sat0,sat1,0,9000,1.001e7", "sat1,sat2,0,9000,1.001e7"], ["sat1,sat2,0,9000,1e8"]],
-    ids=["direct", "relayed"],
+    ("rows", "has_equal_rates"),
+    [
+        (["sat0,sat1,0,9000,1.001e7", "sat1,sat2,0,9000,1.001e7"], False),
+        (["sat0,sat1,0,9000,1e7", "sat1,sat2,0,9000,1e7"], True),
+        (["sat1,sat2,0,9000,1e8"], False),
+    ],
+    ids=["direct", "equal_rates", "relayed"],
 )
 def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
-    tmp_path, rows, budget_wh
+    tmp_path, rows, has_equal_rates, budget_wh
 ):
     rows = [*rows, "sat0,sat2,0,9000,1e7", "sat2,sat3,0,9000,1e7"]
     rows += ["gs0,sat0,0,20,1e9", "gs0,sat0,590,9000,1e9"]
@@ -269,17 +287,20 @@ def test_former_leader_resumes_after_a_failed_handover_of_several_parcels(
     job = build_mesh_job(tmp_path, **settings)
     cluster = run_job(job, [build_fault("crash", (1,), 30, 9000)], successors={2: 1})
     successions = [(item.leader, item.cause) for item in list_records(cluster, Succession)]
-    assert successions[:2] == [(0, "lease"), (0, "handover")]
+    leader = find_expected_leader(cluster) if has_equal_rates and not budget_wh else 0
+    assert successions[:2] == [(0, "lease"), (leader, "handover")]
     assert list_holders(cluster) == [0]
     assert sum(commit.round is not None for commit in list_records(cluster, Commit)) > 3
     assert get_violation_codes(cluster) == set()
 
 
 @pytest.mark.parametrize(
-    ("rate_bps", "leader"), [(9e6, 2), (1e7, 0), (1e8, 0)], ids=["relay", "equal_rates", "former"]
+    ("rate_bps", "leader"),
+    [(9e6, 2), (1e7, None), (1e8, 0)],
+    ids=["relay", "equal_rates", "former"],
 )
 def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path, rate_bps, leader):
-    """The relay has both parcels when the first one fails only if rate_bps is below 1e7."""
+    """The relay has both parcels when the first one fails only if rate_bps is at most 1e7."""
     rows = [f"sat{index},sat2,0,9000,1e7" for index in (0, 3)]
     rows += [f"sat1,sat2,0,9000,{rate_bps}", "gs0,sat0,0,9000,1e9"]
     job = build_mesh_job(tmp_path, **write_rows(tmp_path, rows), **{"training.horizon_s": 250})
@@ -292,6 +313,7 @@ def test_restarts_during_a_failed_handover_give_the_same_run(tmp_path, rate_bps,
     while cluster.run_step():
         if rng.random() < 0.05:
             cluster.restart_job()
+    leader = find_expected_leader(expected) if leader is None else leader
     assert list_successions(cluster) == [(0, "lease"), (leader, "handover")]
     assert [entry.payload for entry in cluster.log.read_entries()] == [
         entry.payload for entry in expected.log.read_entries()
