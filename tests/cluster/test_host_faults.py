@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import time
+from itertools import filterfalse
 from pathlib import Path
 
 import pytest
@@ -64,7 +66,9 @@ def test_one_of_two_partitioned_followers_is_left_out_until_the_end_of_the_parti
         launchers[0].advance_to_epoch(progress["epoch"] + 4)
         status = run_json_command("status", launchers[0].directory)
         assert status["round_count"] > progress["round_count"]
-        assert [warning[:14] for warning in status["warnings"]] == ["left out: host"]
+        # Under load, a host that takes part can be named for one slow round.
+        (warning,) = filterfalse(re.compile(r"host \d \S+ is slow").fullmatch, status["warnings"])
+        assert re.fullmatch(r"left out: host [12] \S+ cannot reach another host", warning)
         partitioned.clear()
         wait_for_recovery(launchers, "cannot reach another host")
 
