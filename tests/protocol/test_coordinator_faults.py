@@ -113,3 +113,18 @@ def test_horizon_does_not_close_a_stopping_lease_during_an_outage(tmp_path):
     starts_s = [item.start_s for item in schedules if item.leader is None]
     assert min(start_s for start_s in starts_s if start_s > target_s) >= outage.end_s
     assert get_violation_codes(cluster) == set()
+
+
+def test_outage_between_the_end_of_a_lease_and_its_last_deadline_is_charged(tmp_path):
+    settings = {"training.horizon_s": 300, "training.target_accuracy": 0.4}
+    job = build_mesh_job(tmp_path, **settings, **{"planner.policy": "none"})
+    baseline = run_job(job)
+    outage = Fault(list_records(baseline, Lease)[1].time_s + 0.01, "crash", (), True, OUTAGE_S)
+    assert outage.time_s < baseline.leader.journal.deadline_s
+    cluster = run_job(job, [outage])
+    extend_job(cluster, replace(job, faults=[outage]))
+    schedules = [plan.schedule for plan in list_records(cluster, Plan)[1:]]
+    planned_s = sum(item.deadline_s - item.start_s for item in schedules if item.leader is None)
+    elapsed_s = cluster.leader.committed.time_s - list_records(cluster, Lease)[1].time_s
+    assert elapsed_s - planned_s == pytest.approx(OUTAGE_S)
+    assert get_violation_codes(cluster) == set()

@@ -126,7 +126,7 @@ class FaultSchedule:
         self.checkpoint = msgspec.structs.replace(self.checkpoint, dead=frozenset(boundary.dead))
         if not is_led_by_ground:
             self._arm_ground_outages([key for _, key in due], start_s, boundary)
-        leader_fault = self._pop_leader_fault([key for _, key in due])
+        leader_fault = self._pop_leader_fault([key for _, key in due]) if is_led_by_ground else None
         if leader_fault is not None:
             boundary.armed.append(msgspec.structs.replace(leader_fault, targets=()))
             self._outages_s[epoch] += leader_fault.duration_s
@@ -193,7 +193,8 @@ class FaultSchedule:
         for key in keys:
             fault = self._active[key]
             if fault.includes_coordinator and fault.kind in PROCESS_FAULT_KINDS:
-                self._leader_fault_ids.add(key)
+                if fault.time_s <= start_s:  # the lease may end before a later fault begins
+                    self._leader_fault_ids.add(key)
                 if fault.end_s > start_s:
                     boundary.armed.append(msgspec.structs.replace(fault, targets=()))
 

@@ -92,8 +92,9 @@ class GroundLog:
         is_suspension = isinstance(record, Continuation) and not record.polls_satellites
         self.suspended_finish = self.finish if is_suspension else None
         if isinstance(record, Commit | Lease):
-            lease_s = record.time_s if isinstance(record, Lease) else -1.0
-            self._charged_until_s = max(self._charged_until_s, self.journal.deadline_s, lease_s)
+            is_lease = isinstance(record, Lease)
+            end_s = record.time_s if is_lease else self.open_plans[-1][0].schedule.deadline_s
+            self._charged_until_s = max(self._charged_until_s, end_s)
             deferred_s = record.deferred_outage_s if isinstance(record, Commit) else None
             self.deferred_outage_s = deferred_s or 0.0
         if isinstance(record, Plan):
