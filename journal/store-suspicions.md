@@ -27,3 +27,8 @@ They covered slow and fast links, passes, budgets and near horizons. It may pred
 
 ## A lease drops a deferred outage
 [The epoch without actions](bug-horizon-cuts-outage.md) had fixed that. With two outages and horizons of 100, 200 and 3,000 s, `recovery_s` is 600 s, as in one run.
+
+## Every file of a run returned an I/O error after a power loss
+`disks/power_loss_breaks_readers` failed once on a loaded machine: the kernel returned EIO for `run.lock` and `scenario.toml`. Six repetitions passed.
+Lost writes leave absent or empty files, so the probable cause is that the script mounted the file system again while it was still shut down.
+That is unproven, since the kernel's messages had been overwritten. With a second mount namespace that kept the mount alive, the script stopped in its set-up instead.
