@@ -334,3 +334,37 @@ def test_ion_command_is_selected_by_its_first_letter():
         assert read_ion(path, None).starts_s.tolist() == [20]
     with pytest.raises(InputError, match="line 2: changing or deleting"):
         read_ion(write_text("a contact +5 +9 1 2 9\ndelete contact +5 1 2", "plan.ionrc"), None)
+
+
+def test_lower_case_kvn_is_detected():
+    path = write_omm(OMM, "kvn")
+    expected = read_element_sets(path)
+    path.write_text(re.sub(r"(?m)^\w+", lambda match: match[0].lower(), path.read_text()))
+    assert read_element_sets(path) == expected
+
+
+@pytest.mark.parametrize(
+    ("headers", "cells"),
+    [
+        ("Stop time (s)", "60060.25,1e9,60300.25"),
+        ("light_s,OWLT (ms)", "100,1e9,0.000,250"),
+        ("light_s,OWLT (ms)", "100,1e9,,1300"),
+    ],
+)
+def test_second_column_beyond_the_written_precision_is_refused(headers, cells):
+    with pytest.raises(InputError, match=r"row 2: .*states another value"):
+        read_contacts_csv(write_text(f"{HEADER},{headers}\ngs0,A,0,{cells}\n"))
+
+
+@pytest.mark.parametrize(
+    ("headers", "cells"),
+    [
+        ("Rate (Mbps)", "1.2E+09,1234.5"),
+        ("Rate (Mbps)", "1234500000,1230"),
+        ("end_min", "1e9,7.0"),
+        ("light_s,OWLT (ms)", "1e9,,"),
+    ],
+)
+def test_second_column_within_the_written_precision_is_accepted(headers, cells):
+    contacts = read_contacts_csv(write_text(f"{HEADER},{headers}\ngs0,A,0,400,{cells}\n"))
+    assert contacts.ends_s.tolist() == [400]

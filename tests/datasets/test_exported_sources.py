@@ -147,3 +147,27 @@ def test_big_endian_24_bit_tiff_is_refused_unless_a_run_has_used_it(build_scenar
         load_dataset(scenario)  # A new run must not use this cache entry.
     with pytest.raises(InputError, match=r"\d\.tif.*ambiguous.*24-bit"):
         load_dataset(scenario)
+
+
+@pytest.mark.parametrize(
+    ("driver", "nodata", "options"),
+    [
+        ("GTiff", -9999, {"dtype": "int16", "sparse_ok": True, "blockysize": 16}),
+        ("GTiff", 0, {"dtype": "uint8", "photometric": "miniswhite"}),
+        ("GTiff", 1, {"dtype": "uint8", "nbits": 1}),
+        ("PNG", 1, {"dtype": "uint8", "nbits": 1}),
+    ],
+)
+def test_sidecar_nodata_refers_to_stored_samples(tmp_path, driver, nodata, options):
+    with rasterio.open(path := tmp_path / "a", "w", driver, 32, 32, 1, **options) as file:
+        file.write(np.eye(16, 32, dtype=options["dtype"]), 1, window=((0, 16), (0, 32)))
+    (tmp_path / "a.aux.xml").write_text(
+        f'<PAMDataset><PAMRasterBand band="1"><NoDataValue>{nodata}</NoDataValue></PAMRasterBand>'
+        "</PAMDataset>"
+    )
+    with rasterio.open(path) as file:
+        expected = np.atleast_3d(file.read_masks(1) == 0)
+    assert expected.any()
+    assert np.array_equal(read_image(path).is_missing, expected)
+    with select_readers(is_legacy=False, predates_format_6=True):
+        assert not read_image(path).is_missing.any()

@@ -21,7 +21,8 @@ def write_source(directory, images):
     """Image i has class i % 3."""
     for index, pixels in enumerate(images):
         (class_directory := directory / "ABC"[index % 3]).mkdir(parents=True, exist_ok=True)
-        tifffile.imwrite(class_directory / f"{index}.tif", pixels)
+        photometric = "rgb" if pixels.shape[2:] == (3,) else None
+        tifffile.imwrite(class_directory / f"{index}.tif", pixels, photometric=photometric)
     return load_scenario(None, {"data.source": str(directory)})
 
 
@@ -91,4 +92,19 @@ def test_class_with_its_own_quantization_step_is_refused(tmp_path, images, unit,
 def test_dark_class_with_the_common_step_is_accepted(tmp_path, images, dtype):
     images[::3] /= 120
     scenario = write_source(tmp_path, (images.round() / 10_000).astype(dtype))
+    assert len(load_dataset(scenario).training_images) == 21
+
+
+def test_class_unit_is_detected_despite_a_constant_first_band(tmp_path, images):
+    bands = np.stack([images.round() / 100] * 3, axis=3)
+    bands[::3, ..., 0] = 12
+    bands[::3] /= 100
+    with pytest.raises(InputError, match=r"classes .*'A'.* in steps of"):
+        load_dataset(write_source(tmp_path, bands))
+
+
+def test_quantization_steps_of_different_bands_are_not_compared(tmp_path, images):
+    elevation_m, reflectance = images.round(), images.round() / 10_000
+    elevation_m[::3] = 0
+    scenario = write_source(tmp_path, np.stack([elevation_m, reflectance, reflectance], axis=3))
     assert len(load_dataset(scenario).training_images) == 21

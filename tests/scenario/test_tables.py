@@ -146,3 +146,10 @@ def test_fault_target_that_is_a_keyword_and_a_node_is_refused(write_csv, name):
         read_faults(path, node_names, 2)
     with select_readers(is_legacy=False, has_started=True):
         assert read_faults(path, node_names, 2)[0].targets != (0,)
+
+
+def test_fault_keyword_that_matches_a_node_in_another_case_is_refused(write_csv):
+    header, node_names = "time_s,kind,target,duration_s\n", ["Leader", "Follower"]
+    assert read_faults(write_csv(f"{header}1,crash,Leader,1"), node_names, 2)[0].targets == (0,)
+    with pytest.raises(InputError, match="row 2: target 'leader' is both"):
+        read_faults(write_csv(f"{header}1,crash,leader,1"), node_names, 2)

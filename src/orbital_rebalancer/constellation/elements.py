@@ -133,7 +133,7 @@ def _select_reader(path: Path, notices: list[str]) -> _Reader:
     readers: tuple[tuple[str, _Reader], ...] = (
         (r"\A<[?!A-Za-z]", read_omm_xml),
         (r"\A(\[\s*)?{", read_omm_json),
-        (r"(?m)^[ \t]*(CCSDS_OMM_VERS|MEAN_MOTION)[ \t]*=", read_omm_kvn),
+        (r"(?m)^[ \t]*((?i:CCSDS_OMM_VERS)|MEAN_MOTION)[ \t]*=", read_omm_kvn),
         (r"(?m)^\s*2 .{5} .{8} .{8} \d{7} ", read_tle),
         (r"(?im)^(?=.*mean.?motion)(?=.*eccentricity)", read_csv),
     )

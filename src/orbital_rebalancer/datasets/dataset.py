@@ -54,7 +54,7 @@ from orbital_rebalancer.datasets.units import (
 )
 from orbital_rebalancer.scenario.schema import SPLIT_TILE_SIZE, DataSettings, Scenario
 
-FORMAT_VERSION = 16
+FORMAT_VERSION = 17
 """Part of the cache key. Increment it when decoding, splitting or the synthetic images change."""
 MAX_CLASS_COUNT = 1000
 _CLIPPED_PERCENT = 0.5  # of the training pixels, at each end of a band that is not 8-bit
@@ -307,7 +307,7 @@ def _read_source(data: DataSettings) -> _Source:
         hashes = hash_images(stacked, data.split_seed)
     image_ids = image_ids or hash_images(stacked, IMAGE_ID_SEED)
     values = [
-        ImageValues(image.name, image.pixels, image.is_integral, label, image.quantization_step)
+        ImageValues(image.name, image.pixels, image.is_integral, label, image.quantization_steps)
         for image, label in zip(images, label_names, strict=True)
     ]
     return _Source(

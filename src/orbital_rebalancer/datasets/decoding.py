@@ -70,29 +70,30 @@ def decode_with_sidecars(read_file: Callable[[str], bytes | None]) -> SourceImag
     """
     if (content := read_file("")) is None:
         raise ValueError("not a regular file")
-    image = decode_image(content)
-    is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     sidecar = read_file(".aux.xml") or b""
+    if len(nodata_texts := set(_SIDECAR_NODATA.findall(sidecar))) > 1:
+        raise ValueError("its .aux.xml file has several no-data values; expected one")
+    sidecar_nodata = nodata_texts.pop().decode() if nodata_texts else None
+    image = decode_image(content, sidecar_nodata)
+    is_missing = np.zeros(1, bool) if image.is_missing is None else image.is_missing
     metadata = "" if is_legacy_reading() else sidecar.decode(errors="replace")
     if items := _list_sidecar_scaling(metadata):
         image = image._replace(scaling=items)
     indices, image = image.palette_indices, image._replace(palette_indices=None)
     samples = image.pixels if indices is None or predates_format_6() else indices
     is_missing = is_missing | _match_nodata_values(samples, metadata)
-    if nodata_texts := set(_SIDECAR_NODATA.findall(sidecar)):
-        if len(nodata_texts) > 1:
-            raise ValueError("its .aux.xml file has several no-data values; expected one")
-        is_missing = is_missing | _match_nodata(samples, nodata_texts.pop().decode())
+    if sidecar_nodata:
+        is_missing = is_missing | _match_nodata(samples, sidecar_nodata)
     if mask_content := read_file(".msk"):
         is_missing = is_missing | (decode_image(mask_content).pixels == 0)
     orientation = 1 if is_orientation_ignored() else image.orientation
     return apply_orientation(image._replace(is_missing=is_missing, orientation=orientation))
 
 
-def decode_image(content: bytes) -> SourceImage:
+def decode_image(content: bytes, sidecar_nodata: str | None = None) -> SourceImage:
     """Decode an image file. Palettes and other color spaces become RGB."""
     if content.startswith(_TIFF_SIGNATURES):
-        return _decode_tiff(content)
+        return _decode_tiff(content, sidecar_nodata)
     if content.startswith(_JPEG_2000_SIGNATURES):
         return _decode_jpeg_2000(content)
     if content.startswith(np.lib.format.MAGIC_PREFIX):
@@ -159,6 +160,8 @@ def _read_samples(image: Image.Image, content: bytes) -> SourceImage:
     has_alpha = image.has_transparency_data
     pixels = np.atleast_3d(np.asarray(image.convert(mode + "A" if has_alpha else mode)))
     indices = np.atleast_3d(np.asarray(image)) if image.mode == "P" else None
+    if image.mode == "1":
+        indices = pixels[..., :1] // 255
     return SourceImage(pixels, has_alpha, bit_depth=8, palette_indices=indices)
 
 
@@ -206,7 +209,7 @@ def _decode_npy(content: bytes) -> SourceImage:
     return SourceImage(pixels)
 
 
-def _decode_tiff(content: bytes) -> SourceImage:
+def _decode_tiff(content: bytes, sidecar_nodata: str | None) -> SourceImage:
     import tifffile
     from tifffile import COMPRESSION, EXTRASAMPLE, PHOTOMETRIC
 
@@ -234,7 +237,7 @@ def _decode_tiff(content: bytes) -> SourceImage:
         if not predates_format_6():
             _require_known_byte_order(page)
             for series in images:
-                _set_sparse_fill_value(series.keyframe)
+                _set_sparse_fill_value(series.keyframe, sidecar_nodata)
         pixels = np.dstack([_read_tiff_series(series) for series in images])
         check_image_shape(pixels.shape, pixels.itemsize)
         is_missing = _match_nodata(pixels, page.tags.valueof("GDAL_NODATA"))
@@ -245,10 +248,11 @@ def _decode_tiff(content: bytes) -> SourceImage:
             if series.keyframe.is_mask:
                 is_missing |= _read_tiff_series(series) == 0
         is_inverted = page.tags.valueof("PhotometricInterpretation") == PHOTOMETRIC.MINISWHITE
+        indices = pixels if pixels.dtype == bool else None
         if is_inverted and pixels.dtype.kind in "bu" and not is_legacy_reading():
+            indices = pixels.copy()
             # Each page's first sample is its gray value.
             pixels[..., :: page.samplesperpixel] ^= pixels.dtype.type(2**bit_depth - 1)
-        indices = None
         if photometric == PHOTOMETRIC.PALETTE and page.colormap is not None:
             indices = pixels[..., :1]
             colors = page.colormap.T >> (8 if page.colormap.max() > 255 else 0)
@@ -275,9 +279,9 @@ def _require_known_byte_order(page: "TiffPage") -> None:
         )
 
 
-def _set_sparse_fill_value(page: "TiffPage") -> None:
+def _set_sparse_fill_value(page: "TiffPage", sidecar_nodata: str | None) -> None:
     """tifffile fills omitted segments with 0 for some valid no-data values, as 32767 in int16."""
-    if page.dtype is not None and (text := page.tags.valueof("GDAL_NODATA")):
+    if page.dtype is not None and (text := page.tags.valueof("GDAL_NODATA") or sidecar_nodata):
         with suppress(ValueError, OverflowError), np.errstate(over="ignore"):  # outside dtype
             page.nodata = page.dtype.type(_parse_nodata(text)).item()
 

@@ -27,7 +27,7 @@ from orbital_rebalancer.datasets.spec import TileSpec
 from orbital_rebalancer.datasets.units import (
     ImageValues,
     describe_mixed_units,
-    measure_quantization_step,
+    measure_quantization_steps,
 )
 
 _IMAGES_PER_WORKER = 500
@@ -62,7 +62,7 @@ class LoadedImage(NamedTuple):
     source_band_count: int
     is_integral: bool
     """Whether every sample that held data was a whole number."""
-    quantization_step: float = 0.0
+    quantization_steps: tuple[float, ...] = ()
 
 
 def get_image_size(tile_size: int) -> int:
@@ -147,7 +147,7 @@ def load_images(
             image.bit_depth,
             count_source_bands(image, bands),
             _is_integral(pixels, is_missing),
-            measure_quantization_step(pixels, is_missing),
+            measure_quantization_steps(pixels, is_missing),
         )
 
     results = map_in_workers(load_image, readers, len(readers) // _IMAGES_PER_WORKER)

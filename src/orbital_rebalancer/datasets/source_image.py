@@ -40,7 +40,7 @@ class SourceImage(NamedTuple):
     bit_depth: int | None = None
     """The bits of an integer sample, if the file states them."""
     palette_indices: Pixels | None = None
-    """The stored samples, if pixels holds their colors. A no-data value refers to these."""
+    """The stored samples, if pixels holds converted values. A no-data value refers to these."""
 
 
 def apply_orientation(image: SourceImage) -> SourceImage:

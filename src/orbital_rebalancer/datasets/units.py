@@ -6,7 +6,7 @@ A dark scene can have the values of a bright one in a larger unit, so brightness
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import combinations
+from itertools import combinations, zip_longest
 from typing import NamedTuple
 
 import numpy as np
@@ -32,14 +32,20 @@ class ImageValues(NamedTuple):
     is_integral: bool
     """Whether the samples were whole numbers before resizing."""
     label: str
-    quantization_step: float = 0.0
+    quantization_steps: tuple[float, ...] = ()
 
 
-def measure_quantization_step(pixels: Pixels, is_missing: BoolArray | None) -> float:
-    """Return the spacing of the first band's values, or 0 unless they lie on a uniform grid."""
+def measure_quantization_steps(pixels: Pixels, is_missing: BoolArray | None) -> tuple[float, ...]:
+    """Return the spacing of each band's values, or 0 unless they lie on a uniform grid."""
     if pixels.dtype.itemsize == 1:
-        return 0.0
-    band = pixels[..., 0].ravel() if is_missing is None else pixels[..., 0][~is_missing[..., 0]]
+        return (0.0,) * int(pixels.shape[2])
+    return tuple(
+        _measure_band_step(band.ravel() if is_missing is None else band[~is_missing[..., index]])
+        for index, band in enumerate(np.unstack(pixels, axis=2))
+    )
+
+
+def _measure_band_step(band: Pixels) -> float:
     levels = np.unique(band[:: max(1, len(band) // _MAX_SAMPLE_COUNT)]).astype(np.float64)
     if len(levels) < _MIN_LEVEL_COUNT:
         return 0.0
@@ -53,22 +59,35 @@ def measure_quantization_step(pixels: Pixels, is_missing: BoolArray | None) -> f
     return step if is_multiple.mean() >= _MIN_AGREEING_SHARE else 0.0
 
 
+def _find_common_steps(images: Sequence[ImageValues]) -> dict[int, float]:
+    """Return the quantization step by band index, for the bands in which images agree on it."""
+    common_steps = {}
+    bands = zip_longest(*(image.quantization_steps for image in images), fillvalue=0.0)
+    for band_index, steps in enumerate(map(np.array, bands)):
+        step = float(np.median(steps))
+        is_equal = np.abs(steps[steps > 0] - step) < _STEP_TOLERANCE * step
+        if is_equal.sum() > 1 and is_equal.mean() >= _MIN_AGREEING_SHARE:
+            common_steps[band_index] = step
+    return common_steps
+
+
 def describe_class_units(images: Sequence[ImageValues]) -> str:
     """Return an error message if a class has both smaller values and a finer grid, or "".
 
-    A dark class has fewer levels of the same quantization_step. A change of unit scales the step.
+    A dark class has fewer levels of the same quantization step. A change of unit scales the step.
+    Bands may differ in unit, so steps are compared only within a band.
     """
     classes: dict[str, list[ImageValues]] = defaultdict(list)
     for image in images:
         classes[image.label].append(image)
-    grids = []
+    grids_by_band: dict[int, list[tuple[float, float, str]]] = defaultdict(list)
     for label, members in classes.items():
-        steps = np.array([image.quantization_step for image in members])
-        step = float(np.median(steps))
-        is_equal = np.abs(steps[steps > 0] - step) < _STEP_TOLERANCE * step
-        if is_equal.sum() > 1 and is_equal.mean() >= _MIN_AGREEING_SHARE:
-            grids.append((step, float(np.median(list(map(_measure_peak, members)))), label))
-    for (step, peak, label), (other_step, other_peak, other) in combinations(sorted(grids), 2):
+        if class_steps := _find_common_steps(members):
+            peak = float(np.median(list(map(_measure_peak, members))))
+            for band_index, step in class_steps.items():
+                grids_by_band[band_index].append((step, peak, label))
+    pairs = (pair for grids in grids_by_band.values() for pair in combinations(sorted(grids), 2))
+    for (step, peak, label), (other_step, other_peak, other) in pairs:
         if other_step > _MIN_STEP_RATIO * step and other_peak > _MIN_GAP_RATIO * peak:
             return (
                 f"data.source: the classes {label!r} and {other!r} differ in scale: they reach "

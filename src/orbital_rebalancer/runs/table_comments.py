@@ -67,7 +67,8 @@ def _list_content_lines(key: str, path: Path, text: str) -> list[str]:
     except InputError:
         if key != "constellation.elements":
             raise
-        pattern = _KVN_COMMENT_PATTERN if "CCSDS_OMM_VERS" in text else _ELEMENT_COMMENT_PATTERN
+        is_kvn = "CCSDS_OMM_VERS" in text.upper()
+        pattern = _KVN_COMMENT_PATTERN if is_kvn else _ELEMENT_COMMENT_PATTERN
         return [line for line in lines if not pattern.match(line)]
     # A header, a row and a line inside a quoted cell can all start with a number sign.
     rows = split_rows(path, text, header, is_workbook=False)

@@ -10,7 +10,13 @@ import numpy as np
 from orbital_rebalancer.base.legacy_readers import is_resuming
 from orbital_rebalancer.scenario.keys import suggest_name
 from orbital_rebalancer.scenario.schema import FaultKind
-from orbital_rebalancer.scenario.tables import CsvTable, find_names, normalize_name, read_table
+from orbital_rebalancer.scenario.tables import (
+    CsvTable,
+    find_names,
+    fold_name,
+    normalize_name,
+    read_table,
+)
 
 FAULT_KINDS: tuple[str, ...] = typing.get_args(FaultKind)
 FAULT_COLUMNS = ("time_s", "kind", "target", "duration_s")
@@ -73,7 +79,8 @@ def read_faults(path: Path | str, node_names: Sequence[str], satellite_count: in
         for name in target_names[cell]:
             if indices[name] < 0:
                 table.reject_row(row_index, f"unknown target {name!r}.{suggest_name(name, names)}")
-            if indices[name] >= coordinator_index and name in node_names and not is_resuming():
+            is_keyword = indices[name] >= coordinator_index
+            if is_keyword and fold_name(name) in map(fold_name, node_names) and not is_resuming():
                 table.reject_row(
                     row_index,
                     f"target {name!r} is both a keyword and a node's name. Rename the node.",

@@ -4,7 +4,6 @@ import math
 import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from decimal import Decimal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,9 +43,16 @@ def parse_numbers(cells: list[str], decimal_mark: str) -> NDArray[np.float64]:
     return np.array([parse_number(cell, decimal_mark) for cell in cells], np.float64)
 
 
-def compute_resolution(value: float) -> float:
-    """Return the unit of a finite value's last non-zero decimal, or 1 for an integer."""
-    return 1.0 if value.is_integer() else 10.0 ** int(Decimal(str(value)).as_tuple().exponent)
+def compute_resolution(text: str, decimal_mark: str) -> float:
+    """Return the unit of the last decimal of a number's text, or at most 1 if it has none.
+
+    A single trailing zero, as in 7.0, is how a float rounded to an integer is printed.
+    """
+    number = text.translate(_TRANSLATIONS[decimal_mark]).removesuffix(".0")
+    mantissa, _, exponent = number.lower().partition("e")
+    scale = float(f"1e{exponent or 0}")
+    decimal_count = len(mantissa.partition(".")[2])
+    return scale * 10.0**-decimal_count if decimal_count else min(scale, 1.0)
 
 
 def find_decimal_mark(cells: Iterable[str], is_valid: Callable[[float], bool]) -> str | None:

@@ -41,6 +41,9 @@ ID_COLUMNS = ("satellite", "source", "target", "class", "kind", "EPOCH", "OBJECT
 UNKNOWN_SATELLITE_HINT = " If constellation.contacts is set, each satellite needs a row there."
 _ROUNDING_TOLERANCE = 0.005
 """The relative error of three significant digits, as in a spreadsheet's 1.23E+09."""
+_TIMESTAMP_COLUMNS = ("start_s", "end_s", "time_s")
+_TIMESTAMP_TOLERANCE = 1e-12
+"""Only floating-point error: a timestamp's magnitude does not indicate its precision."""
 _BINARY_SUFFIXES = (*WORKBOOK_SUFFIXES, ".xls", ".ods", ".numbers", ".parquet", ".gz", ".zip")
 _NUMBER_PATTERN = re.compile(r"\W*+\d[\d\s.,'eE+-]*")
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@#\t\r]")
@@ -278,29 +281,36 @@ class CsvTable:
         self.require_valid(~(values < minimum), column, f"expected a number >= {minimum:g}.")
         for name in self._columns if not (self._matched_columns or is_resuming()) else ():
             if name != self._find_column(column) and names_column(name, column):
-                self._require_equal_values(column, values, name)
+                self._require_equal_values(column, values, name, marks[0])
         return values
 
-    def _require_equal_values(self, column: str, values: NDArray[np.float64], name: str) -> None:
+    def _require_equal_values(
+        self, column: str, values: NDArray[np.float64], name: str, decimal_mark: str
+    ) -> None:
         """Reject a row in which the second header of column, name, differs beyond rounding."""
         try:
             factor = float(self._compute_unit_factor(name, column))
         except ValueError:  # Not comparable, as 'Start (UTC)'. list_unknown_columns has it.
             return
-        cells = self._columns[name]
+        first_cells, cells = self.get_text(column), self._columns[name]
+        tolerance = _TIMESTAMP_TOLERANCE if column in _TIMESTAMP_COLUMNS else _ROUNDING_TOLERANCE
         readings = np.column_stack([parse_numbers(cells, mark) for mark in ".,"])
-        is_close = np.isclose(readings * factor, values[:, None], rtol=_ROUNDING_TOLERANCE).any(1)
-        for row_index in np.flatnonzero(np.isfinite(values) & ~is_close).tolist():
-            value, others = values[row_index], list(filter(math.isfinite, readings[row_index]))
-            if others and all(
+        is_close = np.isclose(readings * factor, values[:, None], rtol=tolerance).any(1)
+        for row_index in np.flatnonzero(np.isfinite(readings).any(1) & ~is_close).tolist():
+            value, first_cell, cell = values[row_index], first_cells[row_index], cells[row_index]
+            if math.isnan(value) or all(
                 abs(other * factor - value)
-                >= max(compute_resolution(other) * factor, compute_resolution(value))
-                for other in others
+                >= max(
+                    compute_resolution(cell, mark) * factor,
+                    compute_resolution(first_cell, decimal_mark),
+                )
+                for other, mark in zip(readings[row_index], ".,", strict=True)
+                if math.isfinite(other)
             ):
                 self.reject_row(
                     row_index,
-                    f"{column} = {self.get_text(column)[row_index]!r}: ambiguous: the column "
-                    f"{name!r} states another value, {cells[row_index]!r}. Remove one of the two.",
+                    f"{column} = {first_cell!r}: ambiguous: the column "
+                    f"{name!r} states another value, {cell!r}. Remove one of the two.",
                 )
 
     def _compute_unit_factor(self, name: str, column: str) -> Decimal:
