@@ -13,5 +13,7 @@ def build_round(parent):
 def test_shorter_of_two_forks_after_the_last_version_is_abandoned():
     head = build_round(None)
     states = [head, build_round(head), longer := build_round(head), build_round(longer)]
-    counts = _count_uncommitted_rounds(Mock(head=head, states=dict(enumerate(states))), {})
+    counts = _count_uncommitted_rounds(
+        Mock(head=head, states=dict(enumerate(states)), finish=None), {}
+    )
     assert counts == {"abandoned_round_count": 1, "surplus_round_count": 2}
