@@ -16,8 +16,11 @@ The rule for slow links then limits a leader behind it, if the other group also 
 Of 52 computed fleets with little energy, 50 were unchanged, one was 1% faster, and one 6% slower. With eight more seeds, that one was from 6% faster to 5% slower.
 The forecasts of `orbit.toml`, `water_only` and `pairwise` are unchanged.
 
+**Regression.** The independent test of the fix found that a satellite with all classes and 96% of the tiles lost the lease, so the job missed its target. Another exhausted
+its budget. The rule now limits only a group that has fewer classes. That gives up a gain of 3.5 times in two of that test's jobs. The comparison above was not repeated.
+
 **Cost.** The larger group can spend more: up to 2.4 times the energy, for 20% less time.
 
 **Still open.** As with slow links, the other group needs twice the satellites, and always the fastest downlink. A stranded leader keeps its lease, since `review_isolation` acts only if there is a suspect.
 
-**Tests.** The last two in `tests/planning/test_leader_selection.py`. The open case is the last in `tests/known_issues/test_leader_path.py`.
+**Tests.** The last three in `tests/planning/test_leader_selection.py`. The open case is the last in `tests/known_issues/test_leader_path.py`.

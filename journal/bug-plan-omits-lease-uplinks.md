@@ -21,3 +21,6 @@ the omitted bundles were 0.2% of their energy or less. That is the predictor's e
 
 **Tests.** `test_forecast_includes_the_uplinks_of_a_lease` in `tests/protocol/orbit/test_energy_forecast.py`, and
 `test_budget_must_cover_the_uplink_of_a_pretrained_model_without_a_margin` in `tests/planning/test_forecast.py`.
+
+**Regression.** The independent test of the fix found that every notice was priced on the Grant's route. After one slow first pass, `plan` refused 1.2 Wh for a job that needed 0.64 Wh.
+With a contact table, each notice is now routed at its own time, which costs one route search per heartbeat (`test_forecast_prices_each_notice_on_the_uplink_of_its_time`).

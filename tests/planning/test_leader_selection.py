@@ -8,6 +8,8 @@ from orbit_support import build_mesh_job
 from planning.scheduling_worlds import build_planner, build_table_world, connect_pairs
 from protocol.orbit.test_failed_leaders import write_rows
 
+from orbital_rebalancer.datasets.synthetic import CLASS_NAMES
+
 SLOW_LINK_CASES = [(5e6, 0), (2e9, 5)]
 
 
@@ -78,14 +80,16 @@ def test_short_horizon_gives_no_lease_to_an_isolated_satellite_with_the_last_pas
     assert select_small_job_leader(7, contacts, horizon_s) in range(1, 7)
 
 
-def select_chain_leader(directory, skew="shards", first_tiles_per_s=2, last_downlink_bps=1e9):
+def select_chain_leader(
+    directory, skew="shards", first_tiles_per_s=2, last_downlink_bps=1e9, **settings
+):
     """In a chain of four satellites, sat1 has almost no spare energy."""
     path = directory / "overrides.csv"
     header = "satellite,initial_wh,idle_w,allowance_wh_per_orbit,tiles_per_s"
     path.write_text(f"{header}\nsat0,,,,{first_tiles_per_s}\nsat1,48.01,0,0.1,")
     rows = [f"sat{index},sat{index + 1},0,9000,1e9" for index in range(3)]
     rows += ["gs0,sat0,0,9000,1e9", f"gs0,sat3,0,9000,{last_downlink_bps}"]
-    settings = {"constellation.overrides": str(path), "data.skew": skew}
+    settings |= {"constellation.overrides": str(path), "data.skew": skew}
     planner = build_mesh_job(directory, **write_rows(directory, rows), **settings).planner
     return planner.schedule_epoch(planner.build_initial_snapshot()).successor
 
@@ -96,3 +100,10 @@ def test_satellite_behind_a_drained_relay_gets_no_lease(tmp_path):
 
 def test_fast_satellite_that_needs_no_relay_gets_the_lease(tmp_path):
     assert select_chain_leader(tmp_path, "iid", first_tiles_per_s=40) == 0
+
+
+def test_satellite_with_all_classes_and_most_tiles_gets_the_lease(tmp_path):
+    rows = [f"sat{index}" + f",{count}" * 10 for index, count in enumerate((300, 1, 1, 1))]
+    path = tmp_path / "counts.csv"
+    path.write_text("\n".join(["satellite," + ",".join(CLASS_NAMES), *rows]))
+    assert select_chain_leader(tmp_path, **{"data.label_counts": str(path)}) == 0

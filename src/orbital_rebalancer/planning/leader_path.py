@@ -252,7 +252,7 @@ def _compute_bottleneck_rates(
     slower downlink than the rest of its component. Others get infinity.
 
     limits_relays applies model.max_relay_bps. The other group then also needs twice the
-    arithmetic, since the smaller one could otherwise finish sooner without the relay.
+    arithmetic and more classes, since the smaller one could otherwise finish without the relay.
     """
     (targets, sources), labels = timeline.edges, timeline.labels.ravel()
     slot_count, size = len(timeline.labels), len(labels)
@@ -277,7 +277,8 @@ def _compute_bottleneck_rates(
     # The search does not price the checkpoints that would cross slow links to a faster downlink.
     needs_relay = np.tile(is_slower.reshape(slot_count, -1).any(0), slot_count)
     is_candidate = np.isin(groups, groups[has_downlink & ~needs_relay])
-    is_candidate &= class_counts == _compute_maxima(labels, class_counts, size)[labels]
+    max_class_counts = _compute_maxima(labels, class_counts, size)[labels]
+    is_candidate &= class_counts == max_class_counts
     member_counts = np.bincount(groups)[groups]
     max_counts = _compute_maxima(labels, member_counts * is_candidate, size)[labels]
     limits_bps = np.minimum(inbound_bps, outbound_bps)[groups]
@@ -285,6 +286,7 @@ def _compute_bottleneck_rates(
     if limits_relays:
         speeds = np.bincount(groups, np.tile(model.speeds, slot_count))[groups]
         is_minor &= 2 * speeds <= _compute_maxima(labels, speeds * is_candidate, size)[labels]
+        is_minor &= class_counts < max_class_counts
     return np.where(is_minor, limits_bps, np.inf).reshape(slot_count, -1)
 
 

@@ -95,7 +95,8 @@ def predict_lease_energy(
     target_count = final.round_count + rest.round_count
     surplus_wh = round_wh * max(len(times_s) - target_count, 0)
     spent_wh = handover_wh + sum(checkpoints_wh.values()) + surplus_wh
-    spent_wh += notice_wh * _count_heartbeats(times_s, leaders)
+    notices_wh = _predict_notices(world, times_s, leaders, notice_wh)
+    spent_wh += notice_wh + float(notices_wh.sum())
     if final.leader is None or not checkpoints_wh:
         return LeaseEnergy(spent_wh + grant_wh, spent_wh, grant_wh)
     streak = [count for count in checkpoints_wh if count >= target_count][:STREAK_LENGTH]
@@ -105,7 +106,7 @@ def predict_lease_energy(
     gap_count = _count_gap_rounds(world, times_s[surplus], leaders[surplus], routed_end_s)
     surplus_count = max(last_count - target_count - gap_count, 0)
     required_wh = handover_wh + sum(sent_wh) + round_wh * surplus_count
-    required_wh += notice_wh * _count_heartbeats(times_s[:last_count], leaders[:last_count])
+    required_wh += notice_wh + float(notices_wh[:last_count].sum())
     required_wh += FINAL_REPORT_COUNT * max(sent_wh)
     return LeaseEnergy(spent_wh + grant_wh, required_wh, grant_wh)
 
@@ -127,14 +128,22 @@ def _predict_uplinks(
     return grant_wh, notice_wh
 
 
-def _count_heartbeats(times_s: FloatArray, leaders: IntArray) -> int:
-    """Return the heartbeats during the rounds that end at times_s. A Notice answers each."""
-    heartbeat_count, due_s = 1, 0.0
-    for time_s in times_s[leaders >= 0].tolist():
-        if time_s > due_s:
-            heartbeat_count += 1
+def _predict_notices(
+    world: World, times_s: FloatArray, leaders: IntArray, notice_wh: float
+) -> FloatArray:
+    """Return, per round, the watt-hours of the Notice that answers its heartbeat, if it has one.
+
+    Computed uplinks all cost notice_wh. Those of a table may differ from pass to pass.
+    """
+    notices_wh, due_s = np.zeros(len(times_s)), 0.0
+    for index, (time_s, leader) in enumerate(zip(times_s.tolist(), leaders.tolist(), strict=True)):
+        if leader >= 0 and time_s > due_s:
+            if not world.contacts.is_computed:
+                request = RouteRequest(world.satellite_count, leader, time_s, 8 * NOTICE_BYTES)
+                notice_wh = route_bundle(world, request).energy_wh
+            notices_wh[index] = notice_wh
             due_s = time_s + max(MIN_HEARTBEAT_INTERVAL_S, HEARTBEAT_INTERVAL_SHARE * time_s)
-    return heartbeat_count
+    return notices_wh
 
 
 def _count_gap_rounds(

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from orbit_support import build_mesh_job, write_contacts
-from protocol.orbit.test_failed_leaders import run_planned_job
+from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
 from orbital_rebalancer.planning.forecast import forecast_run
 from orbital_rebalancer.records.history import Debited, LoadDebited
@@ -41,5 +41,15 @@ def test_forecast_includes_the_checkpoints_of_a_slow_downlink(tmp_path):
 )
 def test_forecast_includes_the_uplinks_of_a_lease(tmp_path, is_pretrained, uplink_bps):
     job = build_slow_uplink_job(tmp_path, is_pretrained, uplink_bps)
+    debited_wh = sum_debits_wh(run_planned_job(job))
+    assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)
+
+
+def test_forecast_prices_each_notice_on_the_uplink_of_its_time(tmp_path):
+    rows = [f"sat0,sat{index},0,9000,1e9,1e9" for index in (1, 2, 3)]
+    rows += ["gs0,sat0,0,20,3e3,1e9", "gs1,sat0,20,9000,1e9,1e9"]
+    settings = write_rows(tmp_path, rows, "source,target,start_s,end_s,rate_bps,reverse_rate_bps")
+    settings |= {"energy.compute_w": 2, "training.model_bytes": 1e6}
+    job = build_mesh_job(tmp_path, **settings)
     debited_wh = sum_debits_wh(run_planned_job(job))
     assert forecast_run(job.planner).energy_wh == pytest.approx(debited_wh, rel=0.25)
