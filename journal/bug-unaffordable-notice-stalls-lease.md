@@ -16,7 +16,11 @@ Those 13 train up to two more rounds, and the other 15 have the same rounds and 
 
 **Cost.** One more route search for each Grant under a budget.
 
-**Limits, from reading the code.** The leader can still wait if the last affordable notice is lost, or if the next one's route costs over twice as much.
-A notice is also charged for framing that it may not use, which the forecast omits.
+**Still open.** An independent review showed two cases on the real system in which the leader still waits until the horizon, with a reason that does not name the budget.
+In one, the uplink falls from 1 Mbit/s to 2 kbit/s, so the next notice costs over twice as much. In the other, a link drop of 9 s loses the last affordable notice,
+and the job misses its target with 0.76 of 1 Wh spent. `_send_notice` cannot debit another notice, while heartbeats keep the lease open. No fix was attempted.
+Both are expected failures in `tests/known_issues/test_unaffordable_notices.py`.
+
+**Limit, from reading the code.** A notice is also charged for framing that it may not use, which the forecast omits.
 
 **Test.** `tests/protocol/orbit/test_notice_budget.py`.

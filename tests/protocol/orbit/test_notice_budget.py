@@ -1,13 +1,44 @@
 """A leader learns its highest limit, even if one notice costs much of the energy budget."""
 
+from itertools import combinations
+
 import pytest
 from orbit_support import build_mesh_job, list_records
 from protocol.orbit.test_failed_leaders import run_planned_job, write_rows
 
+import orbital_rebalancer as orbital
 from orbital_rebalancer.records.log import Finish
 from orbital_rebalancer.simulation.budget_simulator import sum_debited_wh
 
 ROUND_WH = 0.062
+SLOW_UPLINK_ROWS = ["gs0,sat0,0,50000,3e3,1e9,0"]
+SCENARIO = """
+constellation.contacts = "contacts.csv"
+data = { tiles_per_satellite = 300, tile_size = 8, skew = "iid" }
+energy.compute_w = 5
+planner = { policy = "none", pilot = false }
+training.aggregator = "orbit"
+training.model = "mlp"
+training.model_bytes = 1e6
+training.tiles_per_s = 5
+training.samples_per_round = 64
+training.horizon_s = 1500
+"""
+
+
+def run_scenario(directory, station_rows, fault_row, budget_wh, target_accuracy):
+    """Run four connected satellites as processes, and return the summary."""
+    rows = ["source,target,start_s,end_s,rate_bps,reverse_rate_bps,light_s"]
+    rows += [f"sat{a},sat{b},0,50000,2e9,2e9,0" for a, b in combinations(range(4), 2)]
+    (directory / "contacts.csv").write_text("\n".join(rows + station_rows))
+    text = f"{SCENARIO}training.energy_budget_wh = {budget_wh}\n"
+    text += f"training.target_accuracy = {target_accuracy}\n"
+    if fault_row:
+        (directory / "faults.csv").write_text(f"time_s,kind,target,duration_s\n{fault_row}\n")
+        text += 'faults.schedule = "faults.csv"\n'
+    (directory / "scenario.toml").write_text(text)
+    scenario = orbital.load_scenario(directory / "scenario.toml")
+    return orbital.run(scenario, output=directory / "run").summary
 
 
 @pytest.mark.parametrize(
@@ -25,3 +56,11 @@ def test_job_that_exhausts_its_budget_ends_before_the_horizon(tmp_path, uplink_b
     assert "training.energy_budget_wh" in finish.reason
     assert cluster.leader.committed.spent_wh > 0.98 * budget_wh - ROUND_WH
     assert sum_debited_wh(cluster.events) <= budget_wh
+
+
+def test_unaffordable_probe_does_not_revoke_the_lease(tmp_path):
+    fault_row = "92,link_drop,gs0;sat0,9"
+    summary = run_scenario(
+        tmp_path, SLOW_UPLINK_ROWS, fault_row, budget_wh=1.2, target_accuracy=0.33
+    )
+    assert summary["reached_target"]

@@ -438,15 +438,17 @@ class LeaseManager:
             ),
         )
 
-    def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float]:
-        """Return the planned arrival, or infinity.
+    def _send_notice(self, leader: int, needs_reply: bool) -> Effects[float | None]:
+        """Return the planned arrival, infinity without a route, or None if the debit fails.
 
         The last notice that the budget covers states the highest limit, so leader awaits no other.
         """
         notice = replace(self._build_notice(), needs_reply=needs_reply)
         routing = yield from self._courier.route_bundle(leader, notice, self._log.committed)
-        if not (routing.routes and self._ledger.debit_bundle(routing.energy_wh)):
+        if not routing.routes:
             return math.inf
+        if not self._ledger.debit_bundle(routing.energy_wh):
+            return None
         ledger, lease, notice_wh = self._ledger, notice.lease, routing.energy_wh
         ledger.update_limit(lease, notice_wh)
         if lease not in notice.unsettled_leases and not ledger.can_afford_next_notice(notice_wh):
@@ -465,9 +467,12 @@ class LeaseManager:
         return PROBE_LATENCY_FACTOR * (arrival_s - time_s) + compute_heartbeat_interval_s(time_s)
 
     def _send_probe(self) -> Effects[None]:
-        """A probe counts once it has left. While the stations are out, the lease stays."""
+        """A probe counts once it has left. Without a station or the energy, the lease stays."""
         state, time_s = self._state, self._courier.time_s
         arrival_s = yield from self._send_notice(state.leader, needs_reply=True)
+        if arrival_s is None:
+            state.due_s = time_s + compute_heartbeat_interval_s(time_s)
+            return
         timeout_s = yield from self._compute_reply_timeout_s(arrival_s)
         if timeout_s == math.inf:
             state.is_probed = True
