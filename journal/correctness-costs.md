@@ -46,6 +46,29 @@ These comparisons ran the policies `planned`, `none` and `full` of the same thre
 Each new median lies within the old commit's range. In the last two rows, 48 of 63 pairs have the same mission time, the others differ by up to 14%, and the geometric mean
 of all ratios is 0.997. On the first three seeds, `full` seemed to have become 16% sooner than `planned` in `ocean`. On all ten, that was 4%, within the interval.
 
+### From 48e263f to 62029b1
+
+The two commits took turns on seeds 200 to 202, with the same nine runs in each turn. All 54 runs reached their target and passed `check`.
+Each ratio is new over old: the geometric mean of the pairs, and their range.
+
+| Runs | Pairs | Mission time | Energy | Wall-clock time |
+|---|---|---|---|---|
+| `ocean`, all policies | 9 | 0.99 (0.94-1.00) | 1.00 (0.97-1.00) | 1.03 (0.93-1.14) |
+| `water_only`, all policies | 9 | 1.00 (1.00-1.00) | 1.00 (1.00-1.00) | 1.04 (0.93-1.16) |
+| `pairwise`, `planned` | 3 | 0.73 (0.63-1.00) | 0.70 (0.51-1.00) | 0.81 (0.64-1.13) |
+| `pairwise`, `none` | 3 | 0.81 (0.70-0.98) | 0.81 (0.70-0.98) | 0.90 (0.68-1.19) |
+| `pairwise`, `full` | 3 | 1.04 (1.00-1.09) | 1.02 (0.99-1.03) | 1.04 (0.88-1.16) |
+| All | 27 | 0.94 (0.63-1.09) | 0.94 (0.51-1.03) | 0.99 (0.64-1.19) |
+
+| Whole turns | 48e263f | 62029b1 | Ratio |
+|---|---|---|---|
+| Wall-clock time (s) | 355, 380, 347 | 337, 325, 404 | 0.98 (0.86-1.16) |
+| CPU time (s) | 4,658, 4,518, 4,046 | 4,365, 4,384, 4,599 | 1.01 (0.94-1.14) |
+
+No cost in wall-clock or CPU time is visible, but three turns with this spread could hide one of 10%. 18 of the 27 pairs have the same mission time and model,
+and energies within 0.2 Wh, so counting the parcels in flight at the target hardly changes these scenarios. The others are eight runs of `pairwise` and one of `full` in `ocean`.
+The likely cause in `pairwise`, whose rounds have few samples of each class, is the fix of replay (f37370d). That was not traced.
+
 ## Availability
 
 | Fix | Cost |
