@@ -73,7 +73,7 @@ Seeds 203 to 209 then ran on 62029b1 alone, and all 63 runs reached their target
 on 32 cores), so their published `wall_time_s` and `max_planning_wall_s` are not comparable with those of the first three seeds.
 
 Against the 90 runs of b7b86b1 that they replace, mission time is 0.98 (0.63-1.30) and energy 0.98 (0.51-1.32), and 54 mission times are equal. Not all of that is due to these fixes:
-the runs of 48e263f already differ from those of b7b86b1 in 6 of 27 mission times and in every model's hash. `planned` in `pairwise` is sooner only on seeds 200 and 201,
+the runs of 48e263f already differ from those of b7b86b1 in 7 of 27 mission times and in every model's hash. `planned` in `pairwise` is sooner only on seeds 200 and 201,
 and seed 201 has switched between about 6,300 s and 10,100 s before, so that is no evidence of a general gain.
 
 ## Availability
