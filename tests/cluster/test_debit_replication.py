@@ -98,6 +98,13 @@ def test_reserve_margin_is_not_zero_after_host_zero_is_replaced(start_host, tmp_
     lost_directory = directory.root.rename(tmp_path / "lost")
     summary, *_ = wait_for_exits(start_hosts(start_host, ORBIT_JOB), 4, 0, 0)
     assert summary["logged_reserve_margin_wh"] < 1 < summary["min_reserve_margin_wh"]
+    stored = json.loads(directory.summary.read_text())
+    for margin_wh in stored["logged_reserve_margin_wh"], stored["min_reserve_margin_wh"] + 0.01:
+        directory.summary.write_text(json.dumps(stored | {"min_reserve_margin_wh": margin_wh}))
+        (violation,) = run_json_command("check", directory.root, exit_status=1)["violations"]
+        assert violation["code"] == "summary-mismatch"
+        assert "min_reserve_margin_wh" in violation["message"]
+    directory.summary.write_text(json.dumps(stored))
     for path in lost_directory.glob("history/host-0-*.jsonl"):
         shutil.copy(path, directory.history)
     expected_wh = summarize_log(LogReader(directory)).build_summary()["min_reserve_margin_wh"]

@@ -1,6 +1,5 @@
 """Hosts compare the modules that no import statement names."""
 
-from cli_runner import wait_until
 from cluster_support import HOST_COUNT
 from runs.test_indirect_imports import LATE_IMPORT
 
@@ -33,15 +32,16 @@ def wait_for_exit_statuses(launchers):
 
 def test_hosts_compare_a_module_that_only_the_job_imports(start_host, tmp_path):
     directories = [tmp_path / f"code-{index}" for index in range(HOST_COUNT)]
+    settings = SETTINGS | {"cluster.stall_timeout_s": 30}
     launchers = [
-        start_host(index, SETTINGS, write_project(directory, index))
+        start_host(index, settings, write_project(directory, index))
         for index, directory in enumerate(directories)
     ]
-    wait_until(lambda: sum(each.process.poll() is None for each in launchers) <= 1)
+    assert sorted(wait_for_exit_statuses(launchers)) == [2, 2, 3]
     assert len(list(tmp_path.glob("code-*/library/*.used"))) == 1
     for launcher, directory in zip(launchers, directories, strict=True):
         if not (directory / "library/optimizer.py.used").exists():
-            launcher.wait(exit_status=2)
+            assert launcher.process.returncode == 2
             assert f"{directory}/library/optimizer.py differs" in launcher.read_stderr()
 
 
